@@ -21,12 +21,31 @@ final class JvmOptions {
           "-XX:+UseTransparentHugePages",
           "-XX:+PerfDisableSharedMem",
           "-XX:CICompilerCount=3",
+          // The compilers leave about 100 MB of free memory in the C heap.
+          "-XX:TrimNativeHeapInterval=20000",
           "-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=2",
           "-Dorg.apache.ratis.thirdparty.io.netty.eventLoopThreads=2");
 
+  /** Beyond this many sites, their replicas would not fit 128 GB with the usual options. */
+  private static final int MAX_LARGE_SITE_COUNT = 32;
+
+  /** These override a site's usual options, for half of the memory and a slower ingest. */
+  private static final List<String> SMALL_SITE =
+      List.of(
+          "-Xms64m",
+          "-XX:NewSize=24m",
+          "-XX:MaxNewSize=32m",
+          "-XX:G1HeapRegionSize=2m",
+          "-XX:MinHeapFreeRatio=10",
+          "-XX:MaxHeapFreeRatio=30",
+          "-XX:-UseTransparentHugePages",
+          "-XX:ActiveProcessorCount=2",
+          "-XX:CICompilerCount=2",
+          "-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=1");
+
   private JvmOptions() {}
 
-  static List<String> listOptions(Role role) {
+  static List<String> listOptions(Role role, int siteCount) {
     List<String> options = new ArrayList<>(COMMON);
     options.addAll(
         switch (role) {
@@ -39,6 +58,8 @@ final class JvmOptions {
                   "-XX:MaxNewSize=256m",
                   "-XX:SurvivorRatio=3",
                   "-XX:G1HeapRegionSize=4m",
+                  // Else it is compiled into each of its five callers, for 0.5 s each.
+                  "-XX:CompileCommand=dontinline,org.ruvale.site.share.ColumnShareSource::shareChunk",
                   "-XX:+UnlockExperimentalVMOptions",
                   "-XX:G1ExpandByPercentOfAvailable=0",
                   limitGcThreads(2));
@@ -74,6 +95,9 @@ final class JvmOptions {
           case CONTROL, GATEWAY, ADMIN ->
               List.of("-Xms64m", "-Xmx1g", "-XX:TieredStopAtLevel=1", limitGcThreads(2));
         });
+    if (role == Role.SITE && siteCount > MAX_LARGE_SITE_COUNT) {
+      options.addAll(SMALL_SITE);
+    }
     return options;
   }
 

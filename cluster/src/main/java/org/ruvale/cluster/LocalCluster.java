@@ -170,6 +170,7 @@ public final class LocalCluster {
   }
 
   private NodeProcess createProcess(NodeDescriptor node) {
-    return new NodeProcess(node, getNodeDirectory(directory, node.name()));
+    return new NodeProcess(
+        node, getNodeDirectory(directory, node.name()), getNetwork().sites().size());
   }
 }

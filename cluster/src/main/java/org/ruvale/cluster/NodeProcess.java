@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.ruvale.cluster.provision.NodeDirectory;
 import org.ruvale.protocol.config.NodeDescriptor;
+import org.ruvale.protocol.config.Role;
 
 /** The operating system process of one node of a local cluster. */
 public final class NodeProcess {
@@ -25,8 +26,10 @@ public final class NodeProcess {
 
   private final NodeDescriptor node;
   private final NodeDirectory directory;
+  private final int siteCount;
 
-  NodeProcess(NodeDescriptor node, NodeDirectory directory) {
+  NodeProcess(NodeDescriptor node, NodeDirectory directory, int siteCount) {
+    this.siteCount = siteCount;
     this.node = node;
     this.directory = directory;
   }
@@ -74,7 +77,7 @@ public final class NodeProcess {
     if (findProcess().isPresent()) {
       return;
     }
-    List<String> options = JvmOptions.listOptions(node.role());
+    List<String> options = JvmOptions.listOptions(node.role(), siteCount);
     options.addAll(List.of("-cp", System.getProperty("java.class.path")));
     options.addAll(extraJvmOptions);
     List<String> lines =
@@ -97,7 +100,10 @@ public final class NodeProcess {
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
     // glibc's default of eight arenas for each core multiplies the footprint of dozens of JVMs.
-    builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
+    // Workers need it: BoringSSL allocates each TLS record, on dozens of threads.
+    if (node.role() != Role.AGGREGATOR) {
+      builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
+    }
     Process process = builder.start();
     process.getOutputStream().close();
     Files.writeString(getPidFile(), Long.toString(process.pid()));
