@@ -26,7 +26,7 @@ public record AggregatorSettings(
     long sentBytesPerSecond,
     int peerTimeoutMillis) {
   public static final AggregatorSettings DEFAULT =
-      new AggregatorSettings(38, 12, 17, 10, 512, 30, 1_000_000_000, 1500);
+      new AggregatorSettings(38, 12, 17, 12, 512, 30, 2_000_000_000, 1500);
 
   public AggregatorSettings {
     checkArgument(

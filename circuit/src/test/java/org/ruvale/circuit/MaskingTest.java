@@ -3,6 +3,8 @@ package org.ruvale.circuit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -78,14 +80,19 @@ class MaskingTest {
 
   private record RecordingLink(Link link, ByteArrayOutputStream received) implements Link {
     @Override
-    public void send(Peer peer, byte[] bytes, int offset, int length) {
-      link.send(peer, bytes, offset, length);
+    public void send(Peer peer, MemorySegment bytes) {
+      link.send(peer, bytes);
     }
 
     @Override
-    public void receive(Peer peer, byte[] bytes, int offset, int length) {
-      link.receive(peer, bytes, offset, length);
-      received.write(bytes, offset, length);
+    public void flush() {
+      link.flush();
+    }
+
+    @Override
+    public void receive(Peer peer, MemorySegment bytes) {
+      link.receive(peer, bytes);
+      received.writeBytes(bytes.toArray(ValueLayout.JAVA_BYTE));
     }
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Suppliers;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,8 +77,10 @@ class PartyLinkTest {
       long sessionId = random.nextLong();
       try (SessionLinks sender = leftNetwork.openSession(sessionId, List.of(right));
           SessionLinks receiver = rightNetwork.openSession(sessionId, List.of(left))) {
-        sender.openStream(right, 0).send(new byte[10], 0, 10);
-        receiver.openStream(left, 0).receive(new byte[10], 0, 1 + round % 10);
+        PeerStream stream = sender.openStream(right, 0);
+        stream.send(MemorySegment.ofArray(new byte[10]));
+        stream.flush();
+        receiver.openStream(left, 0).receive(MemorySegment.ofArray(new byte[1 + round % 10]));
       }
       exchangeBytes(100);
     }
@@ -140,10 +143,11 @@ class PartyLinkTest {
         SessionLinks rightLinks = rightNetwork.openSession(sessionId, List.of(left))) {
       List<PeerStream> streams =
           List.of(leftLinks.openStream(right, 0), rightLinks.openStream(left, 0));
-      streams.forEach(stream -> stream.send(expected, 0, length));
+      streams.forEach(stream -> stream.send(MemorySegment.ofArray(expected)));
+      streams.forEach(PeerStream::flush);
       for (PeerStream stream : streams) {
         byte[] received = new byte[length];
-        stream.receive(received, 0, length);
+        stream.receive(MemorySegment.ofArray(received));
         assertThat(Arrays.mismatch(received, expected)).isEqualTo(-1);
       }
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import org.ruvale.mpc.circuit.SharedArrayPool;
 
 /**
  * Moves bit planes from row order into the slots of some slices. Eight planes travel together as
@@ -19,7 +20,12 @@ public final class Permutation {
   /** Below this many needed rows, reading single bits is cheaper than transposing the block. */
   private static final int SPARSE_ROW_COUNT = 512;
 
-  private static final int BLOCKS_PER_TASK = 8;
+  /** The bytes of this many blocks stay in the second-level cache. */
+  private static final int BLOCKS_PER_TASK = 4;
+
+  private static final SharedArrayPool<byte[]> BUFFERS =
+      new SharedArrayPool<>(
+          byte[]::new, buffer -> buffer.length, Runtime.getRuntime().maxMemory() / 32);
 
   private final int planeCount;
 
@@ -38,11 +44,15 @@ public final class Permutation {
         slices.parallelStream()
             .map(slice ->
                 IntStream.range(0, groupCount)
-                    .mapToObj(_ -> slice.createStagingBuffer())
+                    .mapToObj(_ -> allocateZeros(slice.getStagingLength()))
                     .toArray(byte[][]::new))
             .toList();
     Lists.partition(blocks, BLOCKS_PER_TASK).parallelStream()
-        .forEach(taskBlocks -> stageBlocks(taskBlocks, slices, buffers));
+        .forEach(taskBlocks -> {
+          for (int group = 0; group < groupCount; group++) {
+            stageBlocks(taskBlocks, group, slices, buffers);
+          }
+        });
     for (int i = 0; i < slices.size(); i++) {
       stagingBuffers.put(slices.get(i), buffers.get(i));
     }
@@ -55,43 +65,49 @@ public final class Permutation {
     for (byte[] buffer : buffers) {
       int groupPlaneCount = Math.min(Byte.SIZE, planeCount - planes.size());
       Collections.addAll(planes, slice.gatherPlanes(buffer, groupPlaneCount));
+      BUFFERS.release(buffer);
     }
     return planes;
   }
 
+  private static byte[] allocateZeros(int length) {
+    byte[] buffer = BUFFERS.allocate(length);
+    Arrays.fill(buffer, 0, length, (byte) 0);
+    return buffer;
+  }
+
+  /** Visits each slice once for all blocks, whose rows are adjacent in its buffer and its index. */
   private static void stageBlocks(
-      List<SourceBlock> blocks, List<Slice> slices, List<byte[][]> buffers) {
-    byte[] blockBytes = null;
+      List<SourceBlock> blocks, int group, List<Slice> slices, List<byte[][]> buffers) {
+    List<SourceBlock> denseBlocks = new ArrayList<>();
+    List<byte[]> blockBytes = new ArrayList<>();
     for (SourceBlock block : blocks) {
       int rowCount = 0;
       for (Slice slice : slices) {
         rowCount += slice.countRows(block.site(), block.blockIndex());
       }
-      List<List<PlaneView>> groups = Lists.partition(block.planes(), Byte.SIZE);
-      for (int group = 0; group < groups.size() && rowCount > 0; group++) {
-        List<PlaneView> planes = groups.get(group);
-        if (rowCount < SPARSE_ROW_COUNT) {
-          for (int i = 0; i < slices.size(); i++) {
-            slices
-                .get(i)
-                .stageBits(block.site(), block.blockIndex(), planes, buffers.get(i)[group]);
-          }
-          continue;
-        }
-        if (blockBytes == null) {
-          blockBytes = new byte[SourceBlocks.BLOCK_ROWS];
-        } else {
-          Arrays.fill(blockBytes, (byte) 0);
-        }
+      List<PlaneView> planes = Lists.partition(block.planes(), Byte.SIZE).get(group);
+      if (rowCount >= SPARSE_ROW_COUNT) {
+        denseBlocks.add(block);
+        blockBytes.add(allocateZeros(SourceBlocks.BLOCK_ROWS));
         for (int bit = 0; bit < planes.size(); bit++) {
-          BitTransposer.insertPlane(planes.get(bit), bit, blockBytes);
+          BitTransposer.insertPlane(planes.get(bit), bit, blockBytes.getLast());
         }
+      } else if (rowCount > 0) {
         for (int i = 0; i < slices.size(); i++) {
-          slices
-              .get(i)
-              .stageBytes(block.site(), block.blockIndex(), blockBytes, buffers.get(i)[group]);
+          slices.get(i).stageBits(block.site(), block.blockIndex(), planes, buffers.get(i)[group]);
         }
       }
     }
+    for (int i = 0; i < slices.size(); i++) {
+      for (int index = 0; index < denseBlocks.size(); index++) {
+        SourceBlock block = denseBlocks.get(index);
+        slices
+            .get(i)
+            .stageBytes(
+                block.site(), block.blockIndex(), blockBytes.get(index), buffers.get(i)[group]);
+      }
+    }
+    blockBytes.forEach(BUFFERS::release);
   }
 }

@@ -159,8 +159,8 @@ public final class Slice {
     return plane;
   }
 
-  byte[] createStagingBuffer() {
-    return new byte[blockRows.length + 1];
+  int getStagingLength() {
+    return blockRows.length + 1;
   }
 
   int countRows(int site, int blockIndex) {
@@ -229,7 +229,7 @@ public final class Slice {
   /** Reads the buffer sequentially, which loads it much faster than the gather's random reads. */
   private void prefetchStaging(byte[] staging) {
     int sum = 0;
-    for (int i = directLength; i < staging.length; i += CACHE_LINE_BYTES) {
+    for (int i = directLength; i < blockRows.length; i += CACHE_LINE_BYTES) {
       sum += staging[i];
     }
     prefetchSink = sum;

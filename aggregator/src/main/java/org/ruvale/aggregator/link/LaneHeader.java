@@ -3,6 +3,7 @@ package org.ruvale.aggregator.link;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 
 /** Starts a lane on a connection. The lane's bytes follow without framing. */
 record LaneHeader(long sessionId, long lane) {
@@ -15,6 +16,6 @@ record LaneHeader(long sessionId, long lane) {
 
   void write(TlsChannel channel) throws IOException {
     byte[] bytes = Bytes.concat(Longs.toByteArray(sessionId), Longs.toByteArray(lane));
-    channel.write(bytes, 0, bytes.length);
+    channel.write(MemorySegment.ofArray(bytes));
   }
 }

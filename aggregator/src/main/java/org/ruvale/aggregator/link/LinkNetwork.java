@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.ServerSocketChannel;
@@ -136,7 +137,7 @@ public final class LinkNetwork implements AutoCloseable {
           throw new IOException("signal length " + length + " exceeds " + MAX_SIGNAL_BYTES);
         }
         byte[] bytes = new byte[(int) length];
-        channel.read(bytes, 0, bytes.length);
+        channel.read(MemorySegment.ofArray(bytes));
         handleSignal(peer, AggregatorSignal.parseFrom(bytes));
       }
     } finally {

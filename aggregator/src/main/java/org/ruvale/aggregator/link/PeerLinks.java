@@ -3,6 +3,7 @@ package org.ruvale.aggregator.link;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.channels.SocketChannel;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -81,7 +82,8 @@ final class PeerLinks {
         LaneHeader.SIGNALS.write(channel);
       }
       byte[] framed = Bytes.concat(Longs.toByteArray(signal.length), signal);
-      channel.write(framed, 0, framed.length);
+      channel.write(MemorySegment.ofArray(framed));
+      channel.flush();
     } catch (IOException e) {
       LOGGER.debug("no signal reached {}", peer.name(), e);
       closeSignalChannel();

@@ -2,11 +2,12 @@ package org.ruvale.aggregator.link;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -31,6 +32,7 @@ public final class PeerStream {
   private final AtomicReference<@Nullable TlsChannel> output = new AtomicReference<>();
   private Mailbox.@Nullable IncomingLane input;
   private long sentBytes;
+  private long flushedBytes;
   private long receivedBytes;
 
   PeerStream(LaneHeader header, Mailbox mailbox, PeerLinks links, Counter sentBytesCounter) {
@@ -42,52 +44,71 @@ public final class PeerStream {
     var _ = mailbox.getFailure().thenRun(this::closeOutput);
   }
 
-  /** Transmits bytes, and does not wait for the peer to read them. */
-  public void send(byte[] bytes, int offset, int length) {
-    if (length == 0) {
+  /** Buffers or transmits bytes, and does not wait for the peer to read them. */
+  public void send(MemorySegment bytes) {
+    if (bytes.byteSize() == 0) {
       return;
     }
     try {
       TlsChannel channel = output.get();
-      (channel == null ? openOutput() : channel).write(bytes, offset, length);
+      (channel == null ? openOutput() : channel).write(bytes);
     } catch (IOException e) {
       throw describeFailure(e);
     }
-    sentBytes += length;
-    sentBytesCounter.increment(length);
+    sentBytes += bytes.byteSize();
   }
 
-  public void receive(byte[] bytes, int offset, int length) {
-    if (length == 0) {
+  /** Transmits the buffered bytes. */
+  public void flush() {
+    if (flushedBytes == sentBytes) {
+      return;
+    }
+    try {
+      TlsChannel channel = output.get();
+      if (channel == null) {
+        throw new ClosedChannelException();
+      }
+      channel.flush();
+    } catch (IOException e) {
+      throw describeFailure(e);
+    }
+    sentBytesCounter.increment((double) (sentBytes - flushedBytes));
+    flushedBytes = sentBytes;
+  }
+
+  /** Fills {@code bytes}. */
+  public void receive(MemorySegment bytes) {
+    if (bytes.byteSize() == 0) {
       return;
     }
     if (input == null) {
       input = mailbox.awaitLane(peer, header.lane());
     }
     try {
-      input.channel().read(bytes, offset, length);
+      input.channel().read(bytes);
     } catch (IOException e) {
       throw describeFailure(e);
     }
-    receivedBytes += length;
+    receivedBytes += bytes.byteSize();
     links.recordActivity();
   }
 
-  /** Sends {@code message} after its length. */
+  /** Transmits {@code message} after its length. */
   public void sendMessage(byte[] message) {
-    byte[] framed = Bytes.concat(Ints.toByteArray(message.length), message);
-    send(framed, 0, framed.length);
+    send(MemorySegment.ofArray(Ints.toByteArray(message.length)));
+    send(MemorySegment.ofArray(message));
+    flush();
   }
 
   public byte[] receiveMessage() {
     byte[] lengthBytes = new byte[Integer.BYTES];
-    receive(lengthBytes, 0, lengthBytes.length);
+    receive(MemorySegment.ofArray(lengthBytes));
     int length = Ints.fromByteArray(lengthBytes);
     if (length < 0 || length > RpcChannels.MAX_MESSAGE_BYTES) {
       throw SessionFailure.forWorker(peer, "sent the invalid message length " + length);
     }
     byte[] message = new byte[length];
-    receive(message, 0, length);
+    receive(MemorySegment.ofArray(message));
     return message;
   }
 

@@ -3,6 +3,7 @@ package org.ruvale.aggregator.link;
 import com.google.common.primitives.Longs;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
@@ -29,12 +30,14 @@ import org.ruvale.protocol.security.TlsIdentity;
  * call for several records.
  */
 final class TlsChannel implements AutoCloseable {
-  private static final int PROTOCOL_VERSION = 2;
+  private static final int PROTOCOL_VERSION = 3;
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
   private static final int KEEPALIVE_SECONDS = 1;
-  private static final int RECORD_PLAINTEXT_BYTES = 16 * 1024;
-  private static final int MAX_RECORD_BYTES = RECORD_PLAINTEXT_BYTES + 1024;
+  private static final int MAX_RECORD_BYTES = 17 * 1024;
   private static final int RECORDS_PER_SYSTEM_CALL = 4;
+
+  /** With its TLS overhead, a write fits one 64 KB TCP segment; see journal/party-links.md. */
+  private static final int RECORD_PLAINTEXT_BYTES = 63 * 1024 / RECORDS_PER_SYSTEM_CALL;
 
   private final SocketChannel socket;
   private final SocketWriter writer;
@@ -43,7 +46,9 @@ final class TlsChannel implements AutoCloseable {
   private final ByteBuffer outgoingPlaintext;
   private final ByteBuffer outgoingRecords;
   private final ByteBuffer incomingRecords;
-  private final ByteBuffer incomingPlaintext = ByteBuffer.allocateDirect(MAX_RECORD_BYTES).flip();
+  private final ByteBuffer incomingPlaintext = ByteBuffer.allocateDirect(MAX_RECORD_BYTES);
+  private final MemorySegment incomingSegment = MemorySegment.ofBuffer(incomingPlaintext);
+  private final MemorySegment outgoingSegment;
   private long writtenBytes;
 
   /** Shares flow from the side that dials, so each side has large buffers for one direction. */
@@ -54,6 +59,8 @@ final class TlsChannel implements AutoCloseable {
     engine = tls.createEngine(dialing);
     int bulkBytes = RECORDS_PER_SYSTEM_CALL * MAX_RECORD_BYTES;
     outgoingPlaintext = ByteBuffer.allocateDirect(dialing ? RECORD_PLAINTEXT_BYTES : Long.BYTES);
+    outgoingSegment = MemorySegment.ofBuffer(outgoingPlaintext);
+    incomingPlaintext.flip();
     outgoingRecords = ByteBuffer.allocateDirect(dialing ? bulkBytes : MAX_RECORD_BYTES);
     incomingRecords = ByteBuffer.allocateDirect(dialing ? MAX_RECORD_BYTES : 2 * bulkBytes).flip();
   }
@@ -101,37 +108,51 @@ final class TlsChannel implements AutoCloseable {
     }
   }
 
-  void write(byte[] bytes, int offset, int length) throws IOException {
-    for (int done = 0; done < length; ) {
-      int count = Math.min(length - done, outgoingPlaintext.capacity());
-      encryptRecord(outgoingPlaintext.clear().put(bytes, offset + done, count).flip());
+  /** Appends {@code bytes}; the last of them are transmitted by {@link #flush}. */
+  void write(MemorySegment bytes) throws IOException {
+    for (long done = 0; done < bytes.byteSize(); ) {
+      int position = outgoingPlaintext.position();
+      int count = (int) Math.min(bytes.byteSize() - done, outgoingPlaintext.remaining());
+      MemorySegment.copy(bytes, done, outgoingSegment, position, count);
       done += count;
-      if (done == length || outgoingRecords.remaining() < MAX_RECORD_BYTES) {
-        flushRecords();
+      if (!outgoingPlaintext.position(position + count).hasRemaining()) {
+        encryptRecord();
+        if (outgoingRecords.remaining() < MAX_RECORD_BYTES) {
+          flushRecords();
+        }
       }
     }
-    writtenBytes += length;
+    writtenBytes += bytes.byteSize();
   }
 
+  void flush() throws IOException {
+    encryptRecord();
+    flushRecords();
+  }
+
+  /** Transmits {@code value} at once. */
   void writeLong(long value) throws IOException {
-    write(Longs.toByteArray(value), 0, Long.BYTES);
+    write(MemorySegment.ofArray(Longs.toByteArray(value)));
+    flush();
   }
 
-  /** Reads exactly {@code length} bytes. A dialed channel needs {@link #pollInput} first. */
-  void read(byte[] bytes, int offset, int length) throws IOException {
-    for (int done = 0; done < length; ) {
+  /** Fills {@code bytes}. A dialed channel needs {@link #pollInput} first. */
+  void read(MemorySegment bytes) throws IOException {
+    for (long done = 0; done < bytes.byteSize(); ) {
       if (!pollInput()) {
-        throw new EOFException("the peer sent " + done + " of " + length + " bytes");
+        throw new EOFException("the peer sent " + done + " of " + bytes.byteSize() + " bytes");
       }
-      int count = Math.min(length - done, incomingPlaintext.remaining());
-      incomingPlaintext.get(bytes, offset + done, count);
+      int position = incomingPlaintext.position();
+      int count = (int) Math.min(bytes.byteSize() - done, incomingPlaintext.remaining());
+      MemorySegment.copy(incomingSegment, position, bytes, done, count);
+      incomingPlaintext.position(position + count);
       done += count;
     }
   }
 
   long readLong() throws IOException {
     byte[] bytes = new byte[Long.BYTES];
-    read(bytes, 0, bytes.length);
+    read(MemorySegment.ofArray(bytes));
     return Longs.fromByteArray(bytes);
   }
 
@@ -183,7 +204,7 @@ final class TlsChannel implements AutoCloseable {
   private void runHandshake() throws IOException {
     engine.beginHandshake();
     while (true) {
-      SSLEngineResult result = checkOpen(engine.wrap(outgoingPlaintext.limit(0), outgoingRecords));
+      SSLEngineResult result = checkOpen(engine.wrap(ByteBuffer.allocate(0), outgoingRecords));
       flushRecords();
       switch (result.getHandshakeStatus()) {
         case NEED_WRAP -> {}
@@ -196,13 +217,15 @@ final class TlsChannel implements AutoCloseable {
     }
   }
 
-  private void encryptRecord(ByteBuffer plaintext) throws IOException {
-    while (plaintext.hasRemaining()) {
-      SSLEngineResult result = checkOpen(engine.wrap(plaintext, outgoingRecords));
+  private void encryptRecord() throws IOException {
+    outgoingPlaintext.flip();
+    while (outgoingPlaintext.hasRemaining()) {
+      SSLEngineResult result = checkOpen(engine.wrap(outgoingPlaintext, outgoingRecords));
       if (result.getStatus() == Status.BUFFER_OVERFLOW) {
         flushRecords();
       }
     }
+    outgoingPlaintext.clear();
   }
 
   private void flushRecords() throws IOException {

@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.link;
 
+import java.lang.foreign.MemorySegment;
 import java.util.List;
 import org.ruvale.mpc.party.Link;
 import org.ruvale.mpc.party.Peer;
@@ -11,13 +12,19 @@ public record TripleLink(PeerStream next, PeerStream previous) implements Link {
   }
 
   @Override
-  public void send(Peer peer, byte[] bytes, int offset, int length) {
-    getStream(peer).send(bytes, offset, length);
+  public void send(Peer peer, MemorySegment bytes) {
+    getStream(peer).send(bytes);
   }
 
   @Override
-  public void receive(Peer peer, byte[] bytes, int offset, int length) {
-    getStream(peer).receive(bytes, offset, length);
+  public void flush() {
+    next.flush();
+    previous.flush();
+  }
+
+  @Override
+  public void receive(Peer peer, MemorySegment bytes) {
+    getStream(peer).receive(bytes);
   }
 
   /** Frees the lane's connections for other lanes, before the session ends. */

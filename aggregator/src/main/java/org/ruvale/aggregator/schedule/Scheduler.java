@@ -15,7 +15,9 @@ public final class Scheduler {
   private static final int MAX_RUNNING_QUERIES = 12;
   private static final Duration FIXED_DURATION = Duration.ofMillis(20);
 
-  /** A batch of any size holds a thread, so it weighs at least this fraction of a full one. */
+  /**
+   * A batch of any size holds one thread, so it weighs from this fraction of a full one up to one.
+   */
   private static final int MIN_BATCH_WEIGHT_DIVISOR = 4;
 
   private final FairQueue queue;
@@ -60,7 +62,7 @@ public final class Scheduler {
 
   /** Waits until a batch of {@code slotCount} slots may start, or its session fails. */
   public PriorityGate.Permit awaitBatch(long priority, long slotCount, SessionLinks links) {
-    long weight = Math.max(slotCount, batchSlotCount / MIN_BATCH_WEIGHT_DIVISOR);
+    long weight = Math.clamp(slotCount, batchSlotCount / MIN_BATCH_WEIGHT_DIVISOR, batchSlotCount);
     return awaitPermit(batchGate.request(priority, weight), links);
   }
 

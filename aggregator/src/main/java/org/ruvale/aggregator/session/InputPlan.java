@@ -1,6 +1,7 @@
 package org.ruvale.aggregator.session;
 
-import com.google.common.collect.Lists;
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -30,12 +31,15 @@ record InputPlan(
     long missingBytes,
     long sentBytes) {
 
-  private static final long MIN_LANE_BYTES = 2 << 20;
+  private static final long MAX_JOINED_BYTES = 8 << 20;
   private static final int MAX_BATCHES_PER_LANE = 4;
   private static final int MIN_LANE_COUNT = 10;
 
-  /** The indexes of the columns that a chunk needs besides its cached derivations. */
-  record ChunkInputs(List<Integer> columns, Map<String, List<SharedPlane>> derived) {}
+  /**
+   * The indexes of the columns that a chunk needs besides its cached derivations, and its traffic.
+   */
+  record ChunkInputs(
+      List<Integer> columns, Map<String, List<SharedPlane>> derived, long circuitBytes) {}
 
   private record Shape(int slotCount, Set<String> derivationKeys) {}
 
@@ -44,7 +48,7 @@ record InputPlan(
     SortedMap<Integer, List<Slice>> missingSlices = new TreeMap<>();
     Map<Shape, List<Integer>> columnsByShape = new HashMap<>();
     long missingBytes = 0;
-    long sentBits = 0;
+    long circuitBytes = 0;
     for (ChunkBatch batch : task.batches()) {
       for (Chunk chunk : batch.chunks()) {
         Map<String, List<SharedPlane>> derived = findDerived(chunk, circuit, inventory);
@@ -54,11 +58,12 @@ record InputPlan(
                 shape ->
                     sortIndexes(
                         circuit.listRequiredColumns(shape.slotCount, shape.derivationKeys)));
-        sentBits +=
+        long chunkBytes =
             circuit.estimateSentBitsPerPerson(chunk.getSlotCount(), derived.keySet())
                 * chunk.liveWords().length
-                * Long.SIZE;
-        inputsByChunk.put(chunk, new ChunkInputs(columns, derived));
+                * Long.BYTES;
+        circuitBytes += chunkBytes;
+        inputsByChunk.put(chunk, new ChunkInputs(columns, derived, chunkBytes));
         for (int column : columns) {
           for (Slice slice : chunk.slices()) {
             if (!inventory.hasPlanes(column, slice)) {
@@ -72,21 +77,28 @@ record InputPlan(
     }
     // Two of the three workers send one of the two replicated shares.
     return new InputPlan(
-        inputsByChunk, missingSlices, missingBytes, sentBits / Byte.SIZE + missingBytes / 3);
+        inputsByChunk, missingSlices, missingBytes, circuitBytes + missingBytes / 3);
   }
 
   /** Joins the batches of a cheap plan, whose messages would cost more than their content. */
   List<ChunkBatch> mergeBatches(List<ChunkBatch> batches) {
-    long batchesPerLane =
-        Math.min(
-            MIN_LANE_BYTES * batches.size() / Math.max(1, sentBytes),
-            batches.size() / MIN_LANE_COUNT);
+    long maxBytes = Math.min(MAX_JOINED_BYTES, sentBytes / MIN_LANE_COUNT);
     List<ChunkBatch> merged = new ArrayList<>();
-    for (List<ChunkBatch> group :
-        Lists.partition(batches, Math.clamp(batchesPerLane, 1, MAX_BATCHES_PER_LANE))) {
-      merged.add(
-          new ChunkBatch(
-              merged.size(), group.stream().flatMap(batch -> batch.chunks().stream()).toList()));
+    int joinedCount = MAX_BATCHES_PER_LANE;
+    long joinedBytes = 0;
+    for (ChunkBatch batch : batches) {
+      long bytes =
+          batch.chunks().stream()
+              .mapToLong(chunk -> requireNonNull(inputsByChunk.get(chunk)).circuitBytes())
+              .sum();
+      if (joinedCount == MAX_BATCHES_PER_LANE || joinedBytes + bytes > maxBytes) {
+        merged.add(new ChunkBatch(merged.size(), new ArrayList<>()));
+        joinedCount = 0;
+        joinedBytes = 0;
+      }
+      merged.getLast().chunks().addAll(batch.chunks());
+      joinedCount++;
+      joinedBytes += bytes;
     }
     return merged;
   }

@@ -1,6 +1,7 @@
 package org.ruvale.aggregator.session;
 
 import com.google.protobuf.ByteString;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.ruvale.aggregator.link.PeerStream;
@@ -28,7 +29,8 @@ final class PartialSums {
     ByteBuffer bytes = ByteBuffer.allocate(sums.length * Long.BYTES);
     bytes.asLongBuffer().put(getSums());
     stream.sendMessage(task.digest().toByteArray());
-    stream.send(bytes.array(), 0, bytes.capacity());
+    stream.send(MemorySegment.ofArray(bytes.array()));
+    stream.flush();
   }
 
   /** Adds the sums of another shard of the same task. */
@@ -37,7 +39,7 @@ final class PartialSums {
       throw new SessionFailure(Kind.TRANSIENT, "Two shards derive different plans or layouts");
     }
     ByteBuffer bytes = ByteBuffer.allocate(sums.length * Long.BYTES);
-    stream.receive(bytes.array(), 0, bytes.capacity());
+    stream.receive(MemorySegment.ofArray(bytes.array()));
     long[] addends = new long[sums.length];
     bytes.asLongBuffer().get(addends);
     addSums(addends);

@@ -1,7 +1,8 @@
 package org.ruvale.mpc.party;
 
 import com.google.common.base.Throwables;
-import java.nio.ByteBuffer;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,12 +20,13 @@ import java.util.stream.Stream;
 
 /** Three parties in one process, for tests and benchmarks. */
 public final class InMemoryNetwork {
-  private record Message(ByteBuffer bytes, int round) {}
+  private record Message(MemorySegment bytes, int round) {}
 
   private static final class Pipe {
     final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
     final List<Integer> messageSizes = new ArrayList<>();
-    ByteBuffer current = ByteBuffer.allocate(0);
+    final List<byte[]> unflushed = new ArrayList<>();
+    MemorySegment unread = MemorySegment.NULL;
   }
 
   /** Indexed by 2 * sender + peer. */
@@ -83,24 +85,38 @@ public final class InMemoryNetwork {
   public Link createLink(int partyIndex) {
     return new Link() {
       @Override
-      public void send(Peer peer, byte[] bytes, int offset, int length) {
-        Pipe pipe = getPipe(partyIndex, peer);
-        pipe.messageSizes.add(length);
-        ByteBuffer copy = ByteBuffer.wrap(Arrays.copyOfRange(bytes, offset, offset + length));
-        pipe.messages.add(new Message(copy, rounds[partyIndex] + 1));
+      public void send(Peer peer, MemorySegment bytes) {
+        if (bytes.byteSize() > 0) {
+          getPipe(partyIndex, peer).unflushed.add(bytes.toArray(ValueLayout.JAVA_BYTE));
+        }
       }
 
       @Override
-      public void receive(Peer peer, byte[] bytes, int offset, int length) {
+      public void flush() {
+        for (Peer peer : Peer.values()) {
+          Pipe pipe = getPipe(partyIndex, peer);
+          if (!pipe.unflushed.isEmpty()) {
+            pipe.messageSizes.add(pipe.unflushed.stream().mapToInt(bytes -> bytes.length).sum());
+            for (byte[] bytes : pipe.unflushed) {
+              pipe.messages.add(new Message(MemorySegment.ofArray(bytes), rounds[partyIndex] + 1));
+            }
+            pipe.unflushed.clear();
+          }
+        }
+      }
+
+      @Override
+      public void receive(Peer peer, MemorySegment bytes) {
         Pipe pipe = getPipe(peer.getIndex(partyIndex), peer.getOpposite());
-        for (int done = 0; done < length; ) {
-          if (!pipe.current.hasRemaining()) {
+        for (long done = 0; done < bytes.byteSize(); ) {
+          if (pipe.unread.byteSize() == 0) {
             Message message = takeMessage(pipe);
-            pipe.current = message.bytes();
+            pipe.unread = message.bytes();
             rounds[partyIndex] = Math.max(rounds[partyIndex], message.round());
           }
-          int count = Math.min(length - done, pipe.current.remaining());
-          pipe.current.get(bytes, offset + done, count);
+          long count = Math.min(bytes.byteSize() - done, pipe.unread.byteSize());
+          MemorySegment.copy(pipe.unread, 0, bytes, done, count);
+          pipe.unread = pipe.unread.asSlice(count);
           done += count;
         }
       }

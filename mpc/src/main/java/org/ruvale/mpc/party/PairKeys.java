@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import java.lang.foreign.MemorySegment;
 import java.security.SecureRandom;
 import java.util.Arrays;
 
@@ -35,9 +36,10 @@ public final class PairKeys {
 
   /** Sends {@code ownKey} to the next party and receives the previous party's, in one round. */
   public static PairKeys exchange(Link link, byte[] ownKey) {
-    link.send(Peer.NEXT, ownKey, 0, KEY_BYTES);
+    link.send(Peer.NEXT, MemorySegment.ofArray(ownKey));
+    link.flush();
     byte[] previousKey = new byte[KEY_BYTES];
-    link.receive(Peer.PREVIOUS, previousKey, 0, KEY_BYTES);
+    link.receive(Peer.PREVIOUS, MemorySegment.ofArray(previousKey));
     return new PairKeys(ownKey, previousKey);
   }
 

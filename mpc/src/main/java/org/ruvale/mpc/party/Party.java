@@ -14,17 +14,15 @@ import java.lang.foreign.ValueLayout;
 public final class Party {
   public static final int COUNT = 3;
 
-  /** With its TLS overhead, a message fits one 64 KB TCP segment; see journal/party-links.md. */
-  private static final int MESSAGE_BYTES = 63 * 1024;
+  /** Both blocks and the link's buffer fit the first-level cache. */
+  private static final int BLOCK_WORDS = 1024;
 
   private final int index;
   private final Link link;
   private final Prg nextPrg;
   private final Prg previousPrg;
-  private final byte[][] outboxes = {new byte[MESSAGE_BYTES], new byte[MESSAGE_BYTES]};
-  private final int[] outboxSizes = new int[2];
-  private final byte[] plainBlock = new byte[Prg.BLOCK_BYTES];
-  private final byte[] maskedBlock = new byte[Prg.BLOCK_BYTES];
+  private final byte[] plainBlock = new byte[BLOCK_WORDS * Long.BYTES];
+  private final byte[] maskedBlock = new byte[BLOCK_WORDS * Long.BYTES];
 
   /**
    * Creates party {@code index} (0, 1 or 2).
@@ -58,31 +56,14 @@ public final class Party {
    * sends it to the next party.
    */
   public void sendRerandomized(long[] additive, long[] own, int length) {
-    int box = Peer.NEXT.ordinal();
-    for (int done = 0; done < length; ) {
-      if (MESSAGE_BYTES - outboxSizes[box] < Long.BYTES) {
-        flush(Peer.NEXT);
-      }
-      int offset = outboxSizes[box];
-      int words = Math.min(length - done, Math.min(plainBlock.length, MESSAGE_BYTES - offset) / 8);
-      MemorySegment.copy(
-          additive,
-          done,
-          MemorySegment.ofArray(plainBlock),
-          ValueLayout.JAVA_LONG_UNALIGNED,
-          0,
-          words);
+    MemorySegment block = MemorySegment.ofArray(plainBlock);
+    for (int done = 0; done < length; done += BLOCK_WORDS) {
+      int words = Math.min(length - done, BLOCK_WORDS);
+      MemorySegment.copy(additive, done, block, ValueLayout.JAVA_LONG_UNALIGNED, 0, words);
       nextPrg.mask(plainBlock, 0, maskedBlock, 0, 8 * words);
-      previousPrg.mask(maskedBlock, 0, outboxes[box], offset, 8 * words);
-      MemorySegment.copy(
-          MemorySegment.ofArray(outboxes[box]),
-          ValueLayout.JAVA_LONG_UNALIGNED,
-          offset,
-          own,
-          done,
-          words);
-      outboxSizes[box] += 8 * words;
-      done += words;
+      previousPrg.mask(maskedBlock, 0, plainBlock, 0, 8 * words);
+      MemorySegment.copy(block, ValueLayout.JAVA_LONG_UNALIGNED, 0, own, done, words);
+      link.send(Peer.NEXT, block.asSlice(0, 8L * words));
     }
   }
 
@@ -93,17 +74,7 @@ public final class Party {
 
   /** Sends {@code bytes}. The caller is responsible for masking them. */
   public void send(Peer peer, MemorySegment bytes) {
-    int box = peer.ordinal();
-    for (long done = 0; done < bytes.byteSize(); ) {
-      if (outboxSizes[box] == MESSAGE_BYTES) {
-        flush(peer);
-      }
-      int length = (int) Math.min(bytes.byteSize() - done, MESSAGE_BYTES - outboxSizes[box]);
-      MemorySegment.copy(
-          bytes, ValueLayout.JAVA_BYTE, done, outboxes[box], outboxSizes[box], length);
-      outboxSizes[box] += length;
-      done += length;
-    }
+    link.send(peer, bytes);
   }
 
   public void receive(Peer peer, long[] words, int length) {
@@ -111,23 +82,10 @@ public final class Party {
   }
 
   public void receive(Peer peer, MemorySegment bytes) {
-    for (long done = 0; done < bytes.byteSize(); done += plainBlock.length) {
-      int length = (int) Math.min(bytes.byteSize() - done, plainBlock.length);
-      link.receive(peer, plainBlock, 0, length);
-      MemorySegment.copy(plainBlock, 0, bytes, ValueLayout.JAVA_BYTE, done, length);
-    }
+    link.receive(peer, bytes);
   }
 
   public void flush() {
-    flush(Peer.NEXT);
-    flush(Peer.PREVIOUS);
-  }
-
-  private void flush(Peer peer) {
-    int box = peer.ordinal();
-    if (outboxSizes[box] > 0) {
-      link.send(peer, outboxes[box], 0, outboxSizes[box]);
-      outboxSizes[box] = 0;
-    }
+    link.flush();
   }
 }

@@ -15,11 +15,13 @@ import org.ruvale.mpc.party.Replicator.PairShare;
 import org.ruvale.mpc.party.SharedPlane;
 
 /**
- * Adds block sums that are shared in small rings into totals that are shared modulo 2^64.
+ * Adds block sums, whose doubles are shared in small rings, into totals that are shared modulo
+ * 2^64.
  *
- * <p>The dealer splits its share between the two others. A block sum's top bit is zero, so their
- * two shares overflow the ring exactly if either has its top bit set. Each adds its shares as
- * integers, and a Boolean circuit counts the overflows.
+ * <p>The dealer splits its share between the two others. Their two shares have equal parity, so
+ * they halve them locally, rounding in opposite directions. A block sum's top bit is zero, so the
+ * halves overflow the ring exactly if either has its top bit set. Each adds its shares as integers,
+ * and a Boolean circuit counts the overflows.
  */
 final class BlockSumLifter {
   private final Party party;
@@ -45,10 +47,10 @@ final class BlockSumLifter {
     this.ringMasks = new int[dealerPart.length];
     this.shareSums = new long[dealerPart.length];
     this.topBits = new long[Math.ceilDiv(tileCount, Long.SIZE)][dealerPart.length];
-    Arrays.setAll(ringMasks, index -> (1 << ringWidths[index / BLOCK_COUNT]) - 1);
+    Arrays.setAll(ringMasks, index -> (1 << (ringWidths[index / BLOCK_COUNT] - 1)) - 1);
   }
 
-  /** Takes this party's additive shares of one tile's block sums, in (pair, block) order. */
+  /** Takes this party's additive shares of twice a tile's block sums, in (pair, block) order. */
   void addTile(int tile, int[] blockSums) {
     if (party.getIndex() == dealer) {
       codec.fillRandom(party.getPrg(Peer.PREVIOUS), dealerPart);
@@ -58,14 +60,16 @@ final class BlockSumLifter {
       codec.send(party, Peer.NEXT, dealerPart);
       return;
     }
-    if (party.getIndex() == Peer.NEXT.getIndex(dealer)) {
+    int rounding = party.getIndex() == Peer.NEXT.getIndex(dealer) ? 1 : 0;
+    if (rounding == 1) {
       codec.receive(party, Peer.PREVIOUS, dealerPart);
     } else {
       codec.fillRandom(party.getPrg(Peer.NEXT), dealerPart);
     }
     long[] bits = topBits[tile / Long.SIZE];
     for (int index = 0; index < dealerPart.length; index++) {
-      long share = ((long) blockSums[index] + dealerPart[index]) & ringMasks[index];
+      long share =
+          (((long) blockSums[index] + dealerPart[index] + rounding) >> 1) & ringMasks[index];
       shareSums[index] += share;
       bits[index] |= (((ringMasks[index] >>> 1) - share) >>> 63) << tile;
     }
@@ -87,7 +91,7 @@ final class BlockSumLifter {
         totals,
         pair ->
             Arrays.stream(shareSums, pair * BLOCK_COUNT, (pair + 1) * BLOCK_COUNT).sum()
-                - (counts[pair][0] << ringWidths[pair]));
+                - (counts[pair][0] << (ringWidths[pair] - 1)));
     return totals;
   }
 

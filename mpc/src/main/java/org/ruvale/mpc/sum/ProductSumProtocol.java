@@ -17,35 +17,37 @@ import org.ruvale.mpc.party.Prg;
  *
  * <p>A shared bit is {@code a XOR c = c + (1 - 2c) a}. The <i>dealer</i> knows a; the
  * <i>combiner</i> (next after the dealer) and the <i>helper</i> know c. The dealer gives the helper
- * a random mask and the combiner {@code a + mask}, so that a {@link SplitColumn} is the combiner's
- * part minus the helper's. The two ring shares that the dealer holds are pseudorandom. The helper
- * sends its part, masked by one of them, and the combiner answers with the third share, which the
- * other one masks.
+ * a random mask and the combiner {@code a + mask}, so that a {@link SplitColumn} x is the
+ * combiner's part minus the helper's.
+ *
+ * <p>x then becomes the shares {@code x + r} at the combiner, {@code x - r} at the helper and r at
+ * the dealer. Since {@code (x + r)(y + q) + (x - r)(y - q) - 2rq = 2xy}, a product takes one
+ * multiplication at each party. r is s + t, where the dealer has s in common with the helper and t
+ * with the combiner. The helper sends its part minus s, and the combiner answers {@code x + s - t}.
  */
 final class ProductSumProtocol {
   private static final int SEED_BYTES = 16;
 
-  /** The current tile of a column: its own share, its previous share and their sum. */
-  private record Shares(int[] own, int[] previous, int[] sum) {}
+  /**
+   * The helper is at most two windows ahead: enough for a round trip, and still in the CPU cache.
+   */
+  private static final int WINDOW_BYTES = 256 << 10;
 
-  /** A column that is not constant. */
+  /** A column that is not constant, with this party's share of its current tile. */
   private record Column(
-      SplitColumn planes,
-      int lowWidth,
-      RingCodec codec,
-      RingCodec highCodec,
-      int[] own,
-      int[] previous) {}
+      SplitColumn planes, int lowWidth, RingCodec codec, RingCodec highCodec, int[] share) {}
 
   private final ProductSums.Pair[] pairs;
   private final Party party;
   private final int dealer;
   private final int wordCount;
   private final int tileCount;
+  private final int tilesPerWindow;
   private final List<Column> columns = new ArrayList<>();
-  private final Shares[] shares;
+  private final int[][] shares;
   private final long[] tileWords = new long[Tile.WORD_COUNT];
-  private final int[] dealt = new int[Tile.SIZE];
+  private final int[] part = new int[Tile.SIZE];
+  private final int[] operand = new int[Tile.SIZE];
   private final int[] blockSums;
   private final BlockSumLifter lifter;
 
@@ -56,15 +58,16 @@ final class ProductSumProtocol {
     this.dealer = dealer;
     this.wordCount = wordCount;
     this.tileCount = Math.ceilDiv(wordCount, Tile.WORD_COUNT);
-    this.shares = new Shares[sums.columnWidths.length];
+    this.tilesPerWindow =
+        Math.ceilDiv(
+            WINDOW_BYTES, Arrays.stream(sums.columnRingWidths).sum() * Tile.SIZE / Byte.SIZE);
+    this.shares = new int[sums.columnWidths.length][Tile.SIZE];
     this.blockSums = new int[pairs.length * Tile.BLOCK_COUNT];
     this.lifter = new BlockSumLifter(party, dealer, sums.pairRingWidths, tileCount);
     Map<Integer, RingCodec> codecs = new HashMap<>();
     for (int index = 0; index < shares.length; index++) {
-      shares[index] = new Shares(new int[Tile.SIZE], new int[Tile.SIZE], new int[Tile.SIZE]);
       if (sums.columnWidths[index] == 0) {
-        Arrays.fill(shares[index].own(), party.getIndex() == 0 ? 1 : 0);
-        Arrays.fill(shares[index].previous(), party.getIndex() == 1 ? 1 : 0);
+        Arrays.fill(shares[index], party.getIndex() == dealer ? 0 : 1);
         continue;
       }
       int lowWidth = SplitColumn.getLowWidth(sums.columnWidths[index]);
@@ -75,8 +78,7 @@ final class ProductSumProtocol {
               lowWidth,
               codecs.computeIfAbsent(ringWidth, RingCodec::createForTile),
               codecs.computeIfAbsent(ringWidth - lowWidth, RingCodec::createForTile),
-              shares[index].own(),
-              shares[index].previous()));
+              shares[index]));
     }
   }
 
@@ -94,14 +96,15 @@ final class ProductSumProtocol {
 
   private void runDealer() {
     Prg bitMasks = new Prg(drawSeed(Peer.PREVIOUS));
-    Prg helperShares = new Prg(drawSeed(Peer.PREVIOUS));
+    Prg helperMasks = new Prg(drawSeed(Peer.PREVIOUS));
     for (int tile = 0; tile < tileCount; tile++) {
       for (Column column : columns) {
-        column.highCodec().fillRandom(bitMasks, dealt);
-        Tile.addBits(dealt, loadTile(column.planes().highPlane(), tile), 1);
-        column.highCodec().send(party, Peer.NEXT, dealt);
-        column.codec().fillRandom(party.getPrg(Peer.NEXT), column.own());
-        column.codec().fillRandom(helperShares, column.previous());
+        column.highCodec().fillRandom(bitMasks, operand);
+        Tile.addBits(operand, loadTile(column.planes().highPlane(), tile), 1);
+        column.highCodec().send(party, Peer.NEXT, operand);
+        column.codec().fillRandom(party.getPrg(Peer.NEXT), column.share());
+        column.codec().fillRandom(helperMasks, operand);
+        Tile.addMultiple(column.share(), operand, 1);
       }
       multiplyTile(tile);
     }
@@ -110,65 +113,71 @@ final class ProductSumProtocol {
   private void runCombiner() {
     for (int tile = 0; tile < tileCount; tile++) {
       for (Column column : columns) {
-        Arrays.fill(column.own(), 0);
-        column.highCodec().receive(party, Peer.PREVIOUS, dealt);
-        addPart(column, tile, column.own(), true);
-        column.codec().receive(party, Peer.NEXT, dealt);
-        Tile.subtract(column.own(), dealt);
-        column.codec().fillRandom(party.getPrg(Peer.PREVIOUS), column.previous());
-        Tile.subtract(column.own(), column.previous());
-        column.codec().send(party, Peer.NEXT, column.own());
+        Arrays.fill(part, 0);
+        column.highCodec().receive(party, Peer.PREVIOUS, operand);
+        addPart(column, tile, true);
+        column.codec().receive(party, Peer.NEXT, operand);
+        column.codec().fillRandom(party.getPrg(Peer.PREVIOUS), column.share());
+        Tile.combineParts(part, operand, column.share());
+        column.codec().send(party, Peer.NEXT, part);
       }
       multiplyTile(tile);
+      if ((tile + 1) % tilesPerWindow == 0) {
+        party.flush();
+      }
     }
   }
 
-  /** Sends all tiles before it receives any, and then generates its own shares again. */
+  /** Draws each mask twice: to send a tile, and one window later to receive it. */
   private void runHelper() {
     Prg bitMasks = new Prg(drawSeed(Peer.NEXT));
-    byte[] shareSeed = drawSeed(Peer.NEXT);
-    Prg ownShares = new Prg(shareSeed);
-    int[] part = new int[Tile.SIZE];
+    byte[] maskSeed = drawSeed(Peer.NEXT);
+    Prg sentMasks = new Prg(maskSeed);
+    Prg receivedMasks = new Prg(maskSeed);
+    int sentTileCount = 0;
     for (int tile = 0; tile < tileCount; tile++) {
-      for (Column column : columns) {
-        column.codec().fillRandom(ownShares, part);
-        column.highCodec().fillRandom(bitMasks, dealt);
-        addPart(column, tile, part, false);
-        column.codec().send(party, Peer.PREVIOUS, part);
+      if (tile % tilesPerWindow == 0) {
+        for (; sentTileCount < Math.min(tileCount, tile + 2 * tilesPerWindow); sentTileCount++) {
+          sendHelperParts(sentTileCount, bitMasks, sentMasks);
+        }
+        party.flush();
       }
-    }
-    party.flush();
-    ownShares = new Prg(shareSeed);
-    for (int tile = 0; tile < tileCount; tile++) {
       for (Column column : columns) {
-        column.codec().fillRandom(ownShares, column.own());
-        column.codec().receive(party, Peer.PREVIOUS, column.previous());
+        column.codec().fillRandom(receivedMasks, operand);
+        column.codec().receive(party, Peer.PREVIOUS, column.share());
+        Tile.addMultiple(column.share(), operand, -2);
       }
       multiplyTile(tile);
     }
   }
 
-  /** Adds the combiner's or the helper's part of a column, given its share of a in dealt. */
-  private void addPart(Column column, int tile, int[] sums, boolean isCombiner) {
+  private void sendHelperParts(int tile, Prg bitMasks, Prg masks) {
+    for (Column column : columns) {
+      Arrays.fill(part, 0);
+      column.highCodec().fillRandom(bitMasks, operand);
+      addPart(column, tile, false);
+      column.codec().fillRandom(masks, operand);
+      Tile.addMultiple(part, operand, -1);
+      column.codec().send(party, Peer.PREVIOUS, part);
+    }
+  }
+
+  /** Adds the combiner's or the helper's part of a column, given its share of a in operand. */
+  private void addPart(Column column, int tile, boolean isCombiner) {
     long[] commonBits = loadTile(column.planes().highPlane(), tile);
-    Tile.addSigned(sums, dealt, commonBits, column.lowWidth(), isCombiner);
+    Tile.addSigned(part, operand, commonBits, column.lowWidth(), isCombiner);
     for (int bit = 0; bit < column.lowWidth(); bit++) {
-      Tile.addBits(sums, loadTile(column.planes().lowPlanes().get(bit), tile), 1 << bit);
+      Tile.addBits(part, loadTile(column.planes().lowPlanes().get(bit), tile), 1 << bit);
     }
   }
 
   private void multiplyTile(int tile) {
-    for (Shares column : shares) {
-      Tile.add(column.sum(), column.own(), column.previous());
-    }
+    int factor = party.getIndex() == dealer ? -2 : 1;
     for (int index = 0; index < pairs.length; index++) {
-      Shares left = shares[pairs[index].left()];
-      Shares right = shares[pairs[index].right()];
       Tile.sumProducts(
-          left.own(),
-          left.previous(),
-          right.own(),
-          right.sum(),
+          shares[pairs[index].left()],
+          shares[pairs[index].right()],
+          factor,
           blockSums,
           index * Tile.BLOCK_COUNT);
     }

@@ -12,9 +12,9 @@ import org.ruvale.mpc.party.SharedPlane;
 /**
  * Sums the products of pairs of small unsigned columns over all lanes.
  *
- * <p>Each column is converted once to replicated shares in a ring of 8 to 30 bits. Inner products
- * over blocks of 124 lanes are then local, and the ring is just wide enough for a block's sum and a
- * spare bit. Traffic therefore grows with the number of columns, and hardly with that of pairs.
+ * <p>Each column is converted once to shares in a ring of 9 to 31 bits. Inner products over blocks
+ * of 124 lanes are then local, and the ring is just wide enough for twice a block's sum and a spare
+ * bit. Traffic therefore grows with the number of columns, and hardly with that of pairs.
  */
 public final class ProductSums {
   /** The widest column whose ring elements are non-negative integers. */
@@ -106,6 +106,6 @@ public final class ProductSums {
         "a column is wider than %s bits",
         MAX_COLUMN_WIDTH);
     long maxSum = ((1L << leftWidth) - 1) * ((1L << rightWidth) - 1) * Tile.BLOCK_SIZE;
-    return Long.SIZE - Long.numberOfLeadingZeros(maxSum) + 1;
+    return Long.SIZE - Long.numberOfLeadingZeros(2 * maxSum) + 1;
   }
 }

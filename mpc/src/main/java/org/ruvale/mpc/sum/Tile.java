@@ -52,29 +52,33 @@ final class Tile {
     }
   }
 
-  static void add(int[] target, int[] left, int[] right) {
+  static void addMultiple(int[] target, int[] source, int factor) {
     for (int index = 0; index < SIZE; index++) {
-      target[index] = left[index] + right[index];
+      target[index] += factor * source[index];
     }
   }
 
-  static void subtract(int[] target, int[] subtrahend) {
+  /**
+   * With v = part - subtrahend, turns {@code part} into v - mask and {@code mask} into v + mask.
+   */
+  static void combineParts(int[] part, int[] subtrahend, int[] mask) {
     for (int index = 0; index < SIZE; index++) {
-      target[index] -= subtrahend[index];
+      int value = part[index] - subtrahend[index];
+      part[index] = value - mask[index];
+      mask[index] += value;
     }
   }
 
-  /** Writes, for each block, the sum of {@code leftOwn * rightSum + leftPrevious * rightOwn}. */
-  static void sumProducts(
-      int[] leftOwn, int[] leftPrevious, int[] rightOwn, int[] rightSum, int[] sums, int offset) {
+  /** Writes, for each block, {@code factor} times the sum of its products. */
+  static void sumProducts(int[] left, int[] right, int factor, int[] sums, int offset) {
     for (int block = 0; block < BLOCK_COUNT; block += SPECIES.length()) {
-      IntVector first = IntVector.zero(SPECIES);
-      IntVector second = IntVector.zero(SPECIES);
-      for (int index = block; index < SIZE; index += BLOCK_COUNT) {
-        first = first.add(load(leftOwn, index).mul(load(rightSum, index)));
-        second = second.add(load(leftPrevious, index).mul(load(rightOwn, index)));
+      IntVector even = IntVector.zero(SPECIES);
+      IntVector odd = IntVector.zero(SPECIES);
+      for (int index = block; index < SIZE; index += 2 * BLOCK_COUNT) {
+        even = even.add(load(left, index).mul(load(right, index)));
+        odd = odd.add(load(left, index + BLOCK_COUNT).mul(load(right, index + BLOCK_COUNT)));
       }
-      first.add(second).intoArray(sums, offset + block);
+      even.add(odd).mul(factor).intoArray(sums, offset + block);
     }
   }
 

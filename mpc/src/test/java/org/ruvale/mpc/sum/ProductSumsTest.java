@@ -16,7 +16,7 @@ class ProductSumsTest {
   private static final List<Integer> WIDTHS = List.of(1, 1, 2, 4, 7, 8, 9, 11);
 
   @ParameterizedTest
-  @CsvSource({"0,1,false", "1,31,false", "2,200,false", "0,100,true"})
+  @CsvSource({"0,1,false", "1,31,false", "2,200,false", "0,100,true", "1,2500,false"})
   void sumsEqualPlaintextForRandomAndLargestValues(int dealer, int wordCount, boolean isLargest) {
     int[] firstPlanes = new int[WIDTHS.size() + 1];
     List<ProductSums.Pair> pairs = new ArrayList<>();
