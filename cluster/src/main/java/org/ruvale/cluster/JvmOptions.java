@@ -1,5 +1,8 @@
 package org.ruvale.cluster;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.ruvale.protocol.config.Role;
@@ -43,9 +46,23 @@ final class JvmOptions {
           "-XX:CICompilerCount=2",
           "-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=1");
 
+  /**
+   * Each site gets the same calls whatever its size, so hundreds of JVMs would optimize the same
+   * RPC code at the same moment. Only the scans and the cryptography get the optimizing compiler.
+   */
+  private static final String SMALL_SITE_DIRECTIVES =
+      """
+      [{match: ["org/ruvale/mpc/circuit/PlaneKernels.*", "org/ruvale/site/columns/CodeColumn.*",
+                "com/sun/crypto/provider/CounterMode.*", "sun/security/provider/*.implCompress*"],
+        c2: {Exclude: false}},
+       {match: "*.*", c2: {Exclude: true}}]
+      """;
+
   private JvmOptions() {}
 
-  static List<String> listOptions(Role role, int siteCount) {
+  /** Returns the options, and writes the files that they name to {@code nodeDirectory}. */
+  static List<String> prepareOptions(Role role, int siteCount, Path nodeDirectory)
+      throws IOException {
     List<String> options = new ArrayList<>(COMMON);
     options.addAll(
         switch (role) {
@@ -97,6 +114,9 @@ final class JvmOptions {
         });
     if (role == Role.SITE && siteCount > MAX_LARGE_SITE_COUNT) {
       options.addAll(SMALL_SITE);
+      Path file = Files.writeString(nodeDirectory.resolve("jvm.directives"), SMALL_SITE_DIRECTIVES);
+      options.addAll(
+          List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:CompilerDirectivesFile=" + file));
     }
     return options;
   }

@@ -77,7 +77,7 @@ public final class NodeProcess {
     if (findProcess().isPresent()) {
       return;
     }
-    List<String> options = JvmOptions.listOptions(node.role(), siteCount);
+    List<String> options = JvmOptions.prepareOptions(node.role(), siteCount, directory.path());
     options.addAll(List.of("-cp", System.getProperty("java.class.path")));
     options.addAll(extraJvmOptions);
     List<String> lines =
