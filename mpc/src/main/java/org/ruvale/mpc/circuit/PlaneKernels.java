@@ -53,9 +53,9 @@ final class PlaneKernels {
       int length = runs[run + 3] * wordCount;
       int index = 0;
       for (int bound = SPECIES.loopBound(length); index < bound; index += SPECIES.length()) {
-        load(left, leftFrom + index)
-            .and(load(right, rightFrom + index))
-            .lanewise(XOR, load(target, to + index).and(keepMask))
+        LongVector.fromArray(SPECIES, left, leftFrom + index)
+            .and(LongVector.fromArray(SPECIES, right, rightFrom + index))
+            .lanewise(XOR, LongVector.fromArray(SPECIES, target, to + index).and(keepMask))
             .intoArray(target, to + index);
       }
       for (; index < length; index++) {
@@ -84,11 +84,13 @@ final class PlaneKernels {
       int length = runs[run + 3] * wordCount;
       int index = 0;
       for (int bound = SPECIES.loopBound(length); index < bound; index += SPECIES.length()) {
-        LongVector right = load(rightOwn, rightFrom + index);
-        load(leftOwn, leftFrom + index)
-            .and(right.lanewise(XOR, load(rightPrevious, rightFrom + index)))
-            .lanewise(XOR, load(leftPrevious, leftFrom + index).and(right))
-            .lanewise(XOR, load(target, to + index).and(keepMask))
+        LongVector right = LongVector.fromArray(SPECIES, rightOwn, rightFrom + index);
+        LongVector.fromArray(SPECIES, leftOwn, leftFrom + index)
+            .and(
+                right.lanewise(
+                    XOR, LongVector.fromArray(SPECIES, rightPrevious, rightFrom + index)))
+            .lanewise(XOR, LongVector.fromArray(SPECIES, leftPrevious, leftFrom + index).and(right))
+            .lanewise(XOR, LongVector.fromArray(SPECIES, target, to + index).and(keepMask))
             .intoArray(target, to + index);
       }
       for (; index < length; index++) {
@@ -104,8 +106,8 @@ final class PlaneKernels {
   private static void addRun(long[] target, int to, long[] source, int from, int length) {
     int index = 0;
     for (int bound = SPECIES.loopBound(length); index < bound; index += SPECIES.length()) {
-      load(target, to + index)
-          .lanewise(XOR, load(source, from + index))
+      LongVector.fromArray(SPECIES, target, to + index)
+          .lanewise(XOR, LongVector.fromArray(SPECIES, source, from + index))
           .intoArray(target, to + index);
     }
     for (; index < length; index++) {
@@ -117,9 +119,5 @@ final class PlaneKernels {
     if (!terms.isAssignment) {
       Arrays.fill(target, 0, terms.getRowCount() * wordCount, 0);
     }
-  }
-
-  private static LongVector load(long[] plane, int offset) {
-    return LongVector.fromArray(SPECIES, plane, offset);
   }
 }

@@ -38,12 +38,14 @@ final class CarryKernels {
     for (int step = 0; step < length; step += STEP_WORDS) {
       for (int chain = 0; chain < CHAIN_COUNT; chain += SPECIES.length()) {
         int first = from + step + chain;
-        LongVector sumOwn = load(sums, sumIndex + chain);
-        LongVector sumPrevious = load(sums, sumIndex + CHAIN_COUNT + chain);
-        LongVector leftOwn = load(own, first).lanewise(XOR, sumOwn);
-        LongVector leftPrevious = load(previous, first).lanewise(XOR, sumPrevious);
-        LongVector secondOwn = load(own, first + CHAIN_COUNT);
-        LongVector secondPrevious = load(previous, first + CHAIN_COUNT);
+        LongVector sumOwn = LongVector.fromArray(SPECIES, sums, sumIndex + chain);
+        LongVector sumPrevious =
+            LongVector.fromArray(SPECIES, sums, sumIndex + CHAIN_COUNT + chain);
+        LongVector leftOwn = LongVector.fromArray(SPECIES, own, first).lanewise(XOR, sumOwn);
+        LongVector leftPrevious =
+            LongVector.fromArray(SPECIES, previous, first).lanewise(XOR, sumPrevious);
+        LongVector secondOwn = LongVector.fromArray(SPECIES, own, first + CHAIN_COUNT);
+        LongVector secondPrevious = LongVector.fromArray(SPECIES, previous, first + CHAIN_COUNT);
         LongVector rightOwn = secondOwn.lanewise(XOR, sumOwn);
         LongVector rightSum = secondPrevious.lanewise(XOR, sumPrevious).lanewise(XOR, rightOwn);
         leftOwn.lanewise(XOR, secondOwn).intoArray(sums, sumIndex + chain);
@@ -113,13 +115,15 @@ final class CarryKernels {
 
   private static void copyBlock(long[] words, int from, int to) {
     for (int word = 0; word < STEP_WORDS; word += SPECIES.length()) {
-      load(words, from + word).intoArray(words, to + word);
+      LongVector.fromArray(SPECIES, words, from + word).intoArray(words, to + word);
     }
   }
 
   private static void addBlock(long[] words, int from, int to) {
     for (int word = 0; word < STEP_WORDS; word += SPECIES.length()) {
-      load(words, to + word).lanewise(XOR, load(words, from + word)).intoArray(words, to + word);
+      LongVector.fromArray(SPECIES, words, to + word)
+          .lanewise(XOR, LongVector.fromArray(SPECIES, words, from + word))
+          .intoArray(words, to + word);
     }
   }
 
@@ -134,9 +138,5 @@ final class CarryKernels {
       parity ^= parity << distance;
     }
     return parity;
-  }
-
-  private static LongVector load(long[] words, int index) {
-    return LongVector.fromArray(SPECIES, words, index);
   }
 }

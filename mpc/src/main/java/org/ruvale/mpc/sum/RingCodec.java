@@ -61,7 +61,8 @@ final class RingCodec {
       for (int row = 0; row < rowWidths.length; row++) {
         int width = rowWidths[row];
         int shift = position % Integer.SIZE;
-        IntVector element = Tile.load(elements, row * BLOCK_COUNT + block).and((1 << width) - 1);
+        IntVector element =
+            IntVector.fromArray(SPECIES, elements, row * BLOCK_COUNT + block).and((1 << width) - 1);
         pending = pending.or(element.lanewise(LSHL, shift));
         pending.intoArray(packed, position / Integer.SIZE * BLOCK_COUNT + block);
         int keepMask = (shift + width - Integer.SIZE) >> 31;
@@ -78,8 +79,9 @@ final class RingCodec {
       for (int row = 0; row < rowWidths.length; row++) {
         int index = (position >>> 5) * BLOCK_COUNT + block;
         int shift = position & 31;
-        IntVector upperBits = Tile.load(packed, index + BLOCK_COUNT).lanewise(LSHL, 1);
-        Tile.load(packed, index)
+        IntVector upperBits =
+            IntVector.fromArray(SPECIES, packed, index + BLOCK_COUNT).lanewise(LSHL, 1);
+        IntVector.fromArray(SPECIES, packed, index)
             .lanewise(LSHR, shift)
             .or(upperBits.lanewise(LSHL, 31 - shift))
             .intoArray(elements, row * BLOCK_COUNT + block);

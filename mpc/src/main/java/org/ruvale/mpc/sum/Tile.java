@@ -10,6 +10,9 @@ import jdk.incubator.vector.VectorSpecies;
 /**
  * Kernels on a tile: an {@code int[]} with one ring element for each of {@link #SIZE} lanes. The
  * bits of an element above its ring's width are arbitrary.
+ *
+ * <p>No kernel of this module calls a method of its own that returns a vector. Inside a large
+ * caller the JIT may not inline it, and then allocates every vector.
  */
 final class Tile {
   /** Element i belongs to block {@code i % BLOCK_COUNT}. */
@@ -31,7 +34,12 @@ final class Tile {
   /** Adds {@code weight} to each element whose bit of {@code words} is set. */
   static void addBits(int[] sums, long[] words, int weight) {
     for (int index = 0; index < SIZE; index += SPECIES.length()) {
-      expandBits(words, index).and(weight).add(load(sums, index)).intoArray(sums, index);
+      IntVector.broadcast(SPECIES, (int) (words[index >>> 6] >>> index))
+          .lanewise(LSHL, SIGN_SHIFTS)
+          .lanewise(ASHR, 31)
+          .and(weight)
+          .add(IntVector.fromArray(SPECIES, sums, index))
+          .intoArray(sums, index);
     }
   }
 
@@ -42,12 +50,15 @@ final class Tile {
   static void addSigned(int[] sums, int[] dealt, long[] words, int shift, boolean addsBit) {
     int increment = addsBit ? 2 : 1;
     for (int index = 0; index < SIZE; index += SPECIES.length()) {
-      IntVector mask = expandBits(words, index);
-      load(dealt, index)
+      IntVector mask =
+          IntVector.broadcast(SPECIES, (int) (words[index >>> 6] >>> index))
+              .lanewise(LSHL, SIGN_SHIFTS)
+              .lanewise(ASHR, 31);
+      IntVector.fromArray(SPECIES, dealt, index)
           .lanewise(XOR, mask)
           .add(mask.and(increment))
           .lanewise(LSHL, shift)
-          .add(load(sums, index))
+          .add(IntVector.fromArray(SPECIES, sums, index))
           .intoArray(sums, index);
     }
   }
@@ -75,21 +86,16 @@ final class Tile {
       IntVector even = IntVector.zero(SPECIES);
       IntVector odd = IntVector.zero(SPECIES);
       for (int index = block; index < SIZE; index += 2 * BLOCK_COUNT) {
-        even = even.add(load(left, index).mul(load(right, index)));
-        odd = odd.add(load(left, index + BLOCK_COUNT).mul(load(right, index + BLOCK_COUNT)));
+        even =
+            even.add(
+                IntVector.fromArray(SPECIES, left, index)
+                    .mul(IntVector.fromArray(SPECIES, right, index)));
+        odd =
+            odd.add(
+                IntVector.fromArray(SPECIES, left, index + BLOCK_COUNT)
+                    .mul(IntVector.fromArray(SPECIES, right, index + BLOCK_COUNT)));
       }
       even.add(odd).mul(factor).intoArray(sums, offset + block);
     }
-  }
-
-  static IntVector load(int[] elements, int index) {
-    return IntVector.fromArray(SPECIES, elements, index);
-  }
-
-  /** Returns -1 in the lanes whose bit is set, and else 0. */
-  private static IntVector expandBits(long[] words, int index) {
-    return IntVector.broadcast(SPECIES, (int) (words[index >>> 6] >>> index))
-        .lanewise(LSHL, SIGN_SHIFTS)
-        .lanewise(ASHR, 31);
   }
 }
