@@ -66,3 +66,17 @@ is (index, random id of the proposing start), because a restored log soon outgro
 
 Ratis does not sync its log directory or a received snapshot. The gate syncs the directory after a
 vote, and before an acknowledgement when its listing has changed. This was not tested under power loss.
+
+## Restoring a backup
+
+The first written procedure was never run. Running it on 18 nodes showed three faults:
+
+- Every node logged the lost history, but all reported `ready`, so the alert on `ruvale_ready` was silent.
+- It had sites restore their disks to the backup's time, which deleted the only copies of acknowledged
+  batches. Keeping the disks was no better: the scrub deletes a segment that control lacks after a day.
+- A project that had spent 2 of 2 had 1 left, and no command could take it away.
+
+A replica's `batch-order.v1` lists only committed batches, so it is now synced, and entries beyond
+control's log are committed again at start. Lost debits have no second copy: gateways and aggregators
+store none. A journal of debits at the aggregators would need a protocol to merge it, for a case beyond
+the failure model, so an administrator writes the whole budget off instead and grants a new one.

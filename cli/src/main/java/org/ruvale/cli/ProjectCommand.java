@@ -77,6 +77,15 @@ final class ProjectCommand {
     }
   }
 
+  @Command(
+      name = "exhaust",
+      description = "Mark a project's whole budget as spent, as after a restore of control.")
+  void exhaustBudget(@Mixin Target target, @Mixin OutputOption output) throws IOException {
+    try (AdminClient admin = target.profile.connectAdmin()) {
+      output.printDocument(describeProject(admin.getProjects().exhaustBudget(target.name)));
+    }
+  }
+
   @Command(name = "token", description = "Print a new bearer token for a researcher.")
   void createToken(
       @Mixin Target target,

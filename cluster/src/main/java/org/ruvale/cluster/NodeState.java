@@ -11,7 +11,7 @@ import tools.jackson.databind.JsonNode;
  * One node in the output of {@code cluster status}.
  *
  * @param state {@code ready}, {@code starting} (it answers but does not serve yet), {@code
- *     unresponsive} or {@code stopped}
+ *     unresponsive}, {@code stopped}, or the first of the {@code errors} in its health document
  */
 public record NodeState(
     String name,
@@ -38,7 +38,10 @@ public record NodeState(
         pid,
         node.host() + ":" + node.rpcPort(),
         health
-            .map(document -> document.path("ready").asBoolean() ? READY : "starting")
+            .map(document ->
+                document.path("ready").asBoolean()
+                    ? READY
+                    : document.at("/errors/0").asString("starting"))
             .orElse(pid == null ? "stopped" : UNRESPONSIVE),
         process.getDirectory().getDataDirectory().toString(),
         health.map(document -> document.get("details")).orElse(null));

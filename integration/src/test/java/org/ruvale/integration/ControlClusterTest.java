@@ -87,7 +87,8 @@ class ControlClusterTest {
             "shuffler",
             "acquire_lease publish_epoch",
             "admin",
-            "create_project raise_budget add_token revoke_tokens get_project list_projects",
+            "create_project raise_budget exhaust_budget add_token revoke_tokens get_project"
+                + " list_projects",
             "gateway",
             "authenticate admit_query debit_query refund_query store_result",
             "gateway admin",

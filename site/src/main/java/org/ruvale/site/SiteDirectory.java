@@ -1,10 +1,12 @@
 package org.ruvale.site;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +14,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.ruvale.site.input.Header;
 import org.ruvale.site.segment.Segment;
 import org.ruvale.storage.FileStore;
@@ -19,10 +22,13 @@ import org.ruvale.storage.MappedFile;
 
 /**
  * The layout of a replica's data directory. {@code segments/} has one file for each batch. {@code
- * batch-order.v1} lists their names in log order for offline readers; the node itself reads the
- * order from control.
+ * batch-order.v1} lists their names in log order, for offline readers and for a restored control;
+ * otherwise the node reads the order from control.
  */
 public record SiteDirectory(Path root) {
+  private static final Pattern SEGMENT_NAME = Pattern.compile("[0-9a-f]{64}");
+  private static final int ORDER_LINE_BYTES = 65;
+
   public Path getSegmentDirectory() {
     return root.resolve("segments");
   }
@@ -31,13 +37,34 @@ public record SiteDirectory(Path root) {
     return HexFormat.of().formatHex(batchDigest.toByteArray());
   }
 
-  /** Records the segment of the batch at {@code sequence}. All names have one length. */
+  /** Durably records the segment of the batch at {@code sequence}. */
   public void writeBatchOrder(long sequence, String segmentName) throws IOException {
     byte[] line = (segmentName + "\n").getBytes(US_ASCII);
     try (RandomAccessFile file = new RandomAccessFile(getOrderFile().toFile(), "rw")) {
-      file.seek(sequence * line.length);
+      file.seek(sequence * ORDER_LINE_BYTES);
+      byte[] stored = new byte[ORDER_LINE_BYTES];
+      if (file.read(stored) == ORDER_LINE_BYTES && Arrays.equals(stored, line)) {
+        return;
+      }
+      file.seek(sequence * ORDER_LINE_BYTES);
       file.write(line);
+      file.getFD().sync();
     }
+    if (sequence == 0) {
+      try (FileChannel directory = FileChannel.open(root)) {
+        directory.force(true);
+      }
+    }
+  }
+
+  /** Returns the recorded segment names in log order, up to the first malformed line. */
+  public List<String> readBatchOrder() throws IOException {
+    if (!Files.exists(getOrderFile())) {
+      return List.of();
+    }
+    return Files.readAllLines(getOrderFile(), ISO_8859_1).stream()
+        .takeWhile(SEGMENT_NAME.asMatchPredicate())
+        .toList();
   }
 
   /**
@@ -57,7 +84,7 @@ public record SiteDirectory(Path root) {
 
   private List<Segment> openSegments(long watermark) throws IOException {
     FileStore store = FileStore.openReadOnly(getSegmentDirectory());
-    List<String> names = watermark == 0 ? List.of() : Files.readAllLines(getOrderFile(), US_ASCII);
+    List<String> names = readBatchOrder();
     List<Segment> segments = new ArrayList<>();
     long rowCount = 0;
     while (rowCount < watermark && segments.size() < names.size()) {
@@ -65,7 +92,7 @@ public record SiteDirectory(Path root) {
       try (MappedFile file = store.map(name, Segment.FORMAT)) {
         segments.add(new Segment(store.getPath(name), file));
       }
-      rowCount += segments.getLast().getBlocks().stream().mapToLong(Segment.Frame::rowCount).sum();
+      rowCount += segments.getLast().countRows();
     }
     if (rowCount != watermark) {
       throw new IOException(
@@ -75,7 +102,7 @@ public record SiteDirectory(Path root) {
     return segments;
   }
 
-  private Path getOrderFile() {
+  public Path getOrderFile() {
     return root.resolve("batch-order.v1");
   }
 }

@@ -38,6 +38,7 @@ import org.ruvale.site.linkage.EncodingSource;
 import org.ruvale.site.linkage.LinkageKeys;
 import org.ruvale.site.linkage.NameCountStore;
 import org.ruvale.site.log.BatchLog;
+import org.ruvale.site.log.BatchRecovery;
 import org.ruvale.site.log.LogFollower;
 import org.ruvale.site.share.ColumnShareSource;
 import org.ruvale.site.standby.StandbyChunkService;
@@ -81,7 +82,8 @@ public final class SiteNode implements RoleServer {
     store = new ReplicatedStore(openSegmentStore(directory), context.self().name(), this::getPeers);
     control = ControlClient.create(context);
     log = new BatchLog(directory, store, secrets);
-    follower = new LogFollower(site, context::network, control, log);
+    var recovery = new BatchRecovery(site, secrets, directory, store, control);
+    follower = new LogFollower(site, context::network, control, log, recovery);
     keys = new LinkageKeys(site, context.keys(), context::network, control);
     standby =
         new StandbyPublisher(

@@ -48,6 +48,8 @@ record Operations(Transaction transaction) {
           response.addProjects(projects.createProject(request.getCreateProject(), entry, logIndex));
       case RAISE_BUDGET ->
           response.addProjects(projects.raiseBudget(request.getRaiseBudget(), entry, logIndex));
+      case EXHAUST_BUDGET ->
+          response.addProjects(projects.exhaustBudget(request.getExhaustBudget()));
       case ADD_TOKEN -> response.addProjects(projects.addToken(request.getAddToken(), time));
       case REVOKE_TOKENS -> response.addProjects(projects.revokeTokens(request.getRevokeTokens()));
       case ADMIT_QUERY ->

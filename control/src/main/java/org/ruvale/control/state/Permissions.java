@@ -45,7 +45,13 @@ public final class Permissions {
       case WRITE_REGISTERS ->
           mayWriteRegisters(caller, request.getWriteRegisters().getWritesList());
       case GET_REGISTER -> mayReadRegister(caller, request.getGetRegister());
-      case CREATE_PROJECT, RAISE_BUDGET, ADD_TOKEN, REVOKE_TOKENS, GET_PROJECT, LIST_PROJECTS ->
+      case CREATE_PROJECT,
+          RAISE_BUDGET,
+          EXHAUST_BUDGET,
+          ADD_TOKEN,
+          REVOKE_TOKENS,
+          GET_PROJECT,
+          LIST_PROJECTS ->
           role == Role.ADMIN;
       case AUTHENTICATE, ADMIT_QUERY, DEBIT_QUERY, REFUND_QUERY, STORE_RESULT ->
           role == Role.GATEWAY;

@@ -49,6 +49,17 @@ record Projects(Transaction transaction) {
     return putProject(project.toBuilder().setTotal(total.toMessage()));
   }
 
+  /** Refused during a reservation, whose refund would leave a part of the budget unspent. */
+  ControlProject exhaustBudget(String name) {
+    ControlProject project = getProject(name);
+    Checks.checkState(
+        Budget.fromMessage(project.getReserved()).equals(Budget.ZERO),
+        ControlException.CONFLICT,
+        "Running queries of project %s reserve budget; retry after their deadlines",
+        name);
+    return putProject(project.toBuilder().setSpent(project.getTotal()));
+  }
+
   ControlProject addToken(ControlAddToken request, long timeMillis) {
     ControlCredential credential = request.getCredential();
     ControlProject project = getProject(credential.getProject());

@@ -70,6 +70,17 @@ class LedgerTest {
   }
 
   @Test
+  void exhaustingWaitsForReservationsWhoseRefundWouldReturnBudget() {
+    ControlQuery running = admitQuery("running", 0, "0.25");
+    assertRefused(
+        ControlException.CONFLICT,
+        () -> driver.executeRequest(createRequest().setExhaustBudget("p")));
+    refundQuery(running);
+    driver.executeRequest(createRequest().setExhaustBudget("p"));
+    assertRefused(ControlException.BUDGET_EXCEEDED, () -> admitQuery("running", 0, "0.25"));
+  }
+
+  @Test
   void deltaIsLimitedIndependently() {
     for (int plan = 0; plan < 1000; plan++) {
       admitQuery("plan-" + plan, 0, "1e-6");

@@ -79,8 +79,13 @@ public final class ControlClient implements AutoCloseable {
 
   /** Creates the client of a node, which stores its log position in the data directory. */
   public static ControlClient create(NodeContext context) {
-    return create(
-        context::network, context.channels(), context.dataDirectory().resolve("control-position"));
+    ControlClient client =
+        create(
+            context::network,
+            context.channels(),
+            context.dataDirectory().resolve("control-position"));
+    context.addHealthCheck(ControlException.HISTORY_LOST, client.connection::isHistoryLost);
+    return client;
   }
 
   /** Creates a client of the control nodes of {@code network}. */

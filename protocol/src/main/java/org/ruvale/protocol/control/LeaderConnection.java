@@ -48,6 +48,7 @@ final class LeaderConnection {
   private final Function<String, ? extends Channel> channels;
   private final PositionStore positions;
   private volatile @Nullable String leader;
+  private volatile boolean historyLost;
 
   LeaderConnection(
       Supplier<List<String>> members,
@@ -63,6 +64,11 @@ final class LeaderConnection {
     return leader;
   }
 
+  /** Returns whether the last response refused the position that this client has seen. */
+  boolean isHistoryLost() {
+    return historyLost;
+  }
+
   ControlServiceGrpc.ControlServiceStub createStub(String member) {
     return ControlServiceGrpc.newStub(channels.apply(member))
         .withMaxInboundMessageSize(MAX_MESSAGE_BYTES);
@@ -76,6 +82,7 @@ final class LeaderConnection {
     try (Context.CancellableContext context = Context.ROOT.withCancellation()) {
       ControlResponse response = awaitResponse(request.build(), timeout, context);
       positions.advancePosition(response.getPosition());
+      historyLost = response.getError().getCode().equals(ControlException.HISTORY_LOST);
       if (response.hasError()) {
         throw new ControlException(response.getError());
       }

@@ -34,6 +34,11 @@ public record ProjectClient(ControlClient control) {
     return executeRequest(ControlRequest.newBuilder().setRaiseBudget(setBudget(project, total)));
   }
 
+  /** Marks the whole budget as spent; fails with {@code CONFLICT} while a query reserves some. */
+  public ControlProject exhaustBudget(String project) {
+    return executeRequest(ControlRequest.newBuilder().setExhaustBudget(project));
+  }
+
   /** Returns a new bearer token for {@code member}. Control receives only its hash. */
   public String createToken(String project, String member) {
     byte[] secret = new byte[32];

@@ -10,6 +10,7 @@ import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import java.io.IOException;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -21,11 +22,12 @@ final class MonitoringServer implements AutoCloseable {
   private final HttpServer server;
   private final JvmGcMetrics gcMetrics = new JvmGcMetrics();
 
-  MonitoringServer(NodeContext context, RoleServer role) throws IOException {
+  MonitoringServer(NodeContext context, RoleServer role, BooleanSupplier isReady)
+      throws IOException {
     gcMetrics.bindTo(context.metrics());
     new JvmMemoryMetrics().bindTo(context.metrics());
     new ProcessorMetrics().bindTo(context.metrics());
-    Gauge.builder("ruvale.ready", () -> role.isReady() ? 1 : 0).register(context.metrics());
+    Gauge.builder("ruvale.ready", () -> isReady.getAsBoolean() ? 1 : 0).register(context.metrics());
     Gauge.builder("ruvale.network.version", () -> context.network().version())
         .register(context.metrics());
     Gauge.builder(
@@ -37,13 +39,19 @@ final class MonitoringServer implements AutoCloseable {
     server.createContext(
         "/health",
         exchange -> {
-          boolean ready = role.isReady();
+          boolean ready = isReady.getAsBoolean();
           Map<String, Object> health =
               Map.of(
-                  "name", context.self().name(),
-                  "pid", ProcessHandle.current().pid(),
-                  "ready", ready,
-                  "details", role.getStatusDetails());
+                  "name",
+                  context.self().name(),
+                  "pid",
+                  ProcessHandle.current().pid(),
+                  "ready",
+                  ready,
+                  "errors",
+                  context.listFailingChecks(),
+                  "details",
+                  role.getStatusDetails());
           sendResponse(
               exchange, ready ? 200 : 503, "application/json", JSON.writeValueAsString(health));
         });

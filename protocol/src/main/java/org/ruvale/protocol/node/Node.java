@@ -38,11 +38,11 @@ public final class Node implements AutoCloseable {
     context
         .rpcServer()
         .register(
-            new StatusService(role),
+            new StatusService(),
             new AccessPolicy().allow(NodeServiceGrpc.getGetStatusMethod(), Role.values()));
     role.start();
     context.rpcServer().start();
-    monitoring = new MonitoringServer(context, role);
+    monitoring = new MonitoringServer(context, role, this::isReady);
     var _ = reloader.scheduleWithFixedDelay(context::reloadNetwork, 1, 1, TimeUnit.SECONDS);
   }
 
@@ -51,7 +51,7 @@ public final class Node implements AutoCloseable {
   }
 
   public boolean isReady() {
-    return role.isReady();
+    return role.isReady() && context.listFailingChecks().isEmpty();
   }
 
   private static FileChannel lockDirectory(Path directory) throws IOException {
@@ -76,16 +76,10 @@ public final class Node implements AutoCloseable {
     lockFile.close();
   }
 
-  private static final class StatusService extends NodeServiceGrpc.NodeServiceImplBase {
-    private final RoleServer role;
-
-    StatusService(RoleServer role) {
-      this.role = role;
-    }
-
+  private final class StatusService extends NodeServiceGrpc.NodeServiceImplBase {
     @Override
     public void getStatus(NodeStatusRequest request, StreamObserver<NodeStatus> response) {
-      response.onNext(NodeStatus.newBuilder().setReady(role.isReady()).build());
+      response.onNext(NodeStatus.newBuilder().setReady(isReady()).build());
       response.onCompleted();
     }
   }

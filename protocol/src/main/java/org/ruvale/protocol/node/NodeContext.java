@@ -10,6 +10,10 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.ruvale.protocol.config.ConfigException;
 import org.ruvale.protocol.config.ConfigFiles;
@@ -32,6 +36,7 @@ public final class NodeContext {
   private final OrganizationKeys keys;
   private final RpcServer rpcServer;
   private final RpcChannels channels;
+  private final Map<String, BooleanSupplier> healthChecks = new ConcurrentHashMap<>();
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
 
@@ -126,6 +131,18 @@ public final class NodeContext {
   /** Creates, without starting it, a server on the node's HTTPS port. */
   public Javalin createHttpsServer(Consumer<JavalinConfig> configureRoutes) {
     return HttpsServers.create(getListenAddress(self.httpsPort()), tls, configureRoutes);
+  }
+
+  /** Makes the node report {@code code}, and that it is not ready, while {@code isFailing}. */
+  public void addHealthCheck(String code, BooleanSupplier isFailing) {
+    healthChecks.put(code, isFailing);
+  }
+
+  List<String> listFailingChecks() {
+    return healthChecks.entrySet().stream()
+        .filter(check -> check.getValue().getAsBoolean())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   InetSocketAddress getMonitoringAddress() {

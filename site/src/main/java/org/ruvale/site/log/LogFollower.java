@@ -25,16 +25,22 @@ public final class LogFollower {
   private final Supplier<NetworkConfig> network;
   private final ControlClient control;
   private final BatchLog log;
+  private final BatchRecovery recovery;
   private final Monitor progress = new Monitor();
   private @Nullable ColumnStore store;
   private volatile ColumnStore.@Nullable Snapshot columns;
 
   public LogFollower(
-      String site, Supplier<NetworkConfig> network, ControlClient control, BatchLog log) {
+      String site,
+      Supplier<NetworkConfig> network,
+      ControlClient control,
+      BatchLog log,
+      BatchRecovery recovery) {
     this.site = site;
     this.network = network;
     this.control = control;
     this.log = log;
+    this.recovery = recovery;
   }
 
   public boolean isReady() {
@@ -43,6 +49,9 @@ public final class LogFollower {
 
   /** Waits briefly for new batches and applies them. One thread calls this in a loop. */
   public void applyNextBatches() throws IOException {
+    if (!isReady()) {
+      recovery.commitLostBatches();
+    }
     if (!isReady() || awaitNewBatch()) {
       for (ControlBatch entry : control.listBatches(site, log.getBatchCount())) {
         log.appendBatch(entry);

@@ -79,6 +79,10 @@ public final class Segment {
     return blocks;
   }
 
+  public long countRows() {
+    return footer.firstRow();
+  }
+
   public List<Column> getClinicalColumns() {
     return schema.clinicalColumns();
   }

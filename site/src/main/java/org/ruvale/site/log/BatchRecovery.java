@@ -1,0 +1,72 @@
+package org.ruvale.site.log;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.wire.ControlBatch;
+import org.ruvale.site.SiteDirectory;
+import org.ruvale.site.SiteSecrets;
+import org.ruvale.site.segment.Segment;
+import org.ruvale.storage.MappedFile;
+import org.ruvale.storage.ReplicatedStore;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Commits the batches that control lost in a restore from a backup. A replica's batch order lists
+ * only committed batches, so an entry beyond control's log is a lost one.
+ */
+public record BatchRecovery(
+    String site,
+    SiteSecrets secrets,
+    SiteDirectory directory,
+    ReplicatedStore store,
+    ControlClient control) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BatchRecovery.class);
+
+  /**
+   * Commits the lost batches in their order. Replicas may do so concurrently.
+   *
+   * @throws IOException if control has another batch at the sequence number of a lost one
+   */
+  void commitLostBatches() throws IOException {
+    List<String> names = directory.readBatchOrder();
+    List<ControlBatch> committed = control.listBatches(site, 0);
+    for (int sequence = 0; sequence < names.size(); sequence++) {
+      String name = names.get(sequence);
+      if (sequence >= committed.size()) {
+        commitBatch(sequence, name);
+      } else if (!name.equals(SiteDirectory.getSegmentName(committed.get(sequence).getDigest()))
+          // A name without a file is a corrupt line, which the log overwrites.
+          && store.getLocalStore().contains(name)) {
+        throw new IOException(
+            ("Control lost the batches from sequence %d on, and has another batch there. Delete %s,"
+                    + " and upload their files again")
+                .formatted(sequence, directory.getOrderFile()));
+      }
+    }
+  }
+
+  private void commitBatch(long sequence, String name) throws IOException {
+    ByteString digest = ByteString.copyFrom(HexFormat.of().parseHex(name));
+    long rowCount;
+    try (MappedFile file =
+        store.map(
+            name,
+            fileDigest -> secrets.computeBatchDigest(fileDigest).equals(digest),
+            Segment.FORMAT)) {
+      rowCount = new Segment(store.getLocalStore().getPath(name), file).countRows();
+    }
+    control.commitBatch(
+        ControlBatch.newBuilder()
+            .setSite(site)
+            .setSequence(sequence)
+            .setIdempotencyKey(secrets.computeBatchId("recovered " + sequence + " " + name))
+            .setDigest(digest)
+            .setRowCount(rowCount)
+            .build());
+    LOGGER.warn("Committed batch {} again, because control's log lacked it", sequence);
+  }
+}
