@@ -3,6 +3,7 @@ package org.ruvale.cli;
 import java.nio.file.Path;
 import org.ruvale.protocol.security.OrganizationKeys;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(description = "Manage the secret key that an organization's nodes share.")
@@ -14,7 +15,14 @@ final class OrganizationCommand {
   }
 
   @Command(name = "ingest-token", description = "Print the bearer token of a site's staff.")
-  void printIngestToken(@Parameters(paramLabel = "FILE") Path keyFile) {
-    System.out.println(OrganizationKeys.read(keyFile).getIngestToken());
+  void printIngestToken(
+      @Parameters(paramLabel = "FILE") Path keyFile,
+      @Option(
+              names = "--token-version",
+              defaultValue = "1",
+              paramLabel = "N",
+              description = "The replicas' ingest_token_version (default: 1).")
+          int version) {
+    System.out.println(OrganizationKeys.read(keyFile).getIngestToken(version));
   }
 }

@@ -66,7 +66,7 @@ final class ClusterInitializer {
       profile.saveSiteToken(
           site,
           OrganizationKeys.read(LocalCluster.getOrganizationKeyFile(directory, site))
-              .getIngestToken());
+              .getIngestToken(1));
     }
     MembershipRequest adminRequest =
         MembershipRequest.createForAdmin(

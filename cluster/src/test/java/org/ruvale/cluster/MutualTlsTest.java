@@ -1,14 +1,19 @@
 package org.ruvale.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,6 +28,9 @@ import org.ruvale.protocol.rpc.AccessPolicy;
 import org.ruvale.protocol.rpc.RpcChannels;
 import org.ruvale.protocol.rpc.RpcServer;
 import org.ruvale.protocol.security.TlsIdentity;
+import org.ruvale.protocol.wire.ControlServiceGrpc;
+import org.ruvale.protocol.wire.ControlUpdate;
+import org.ruvale.protocol.wire.ControlWatchRequest;
 import org.ruvale.protocol.wire.NodeServiceGrpc;
 import org.ruvale.protocol.wire.NodeStatus;
 import org.ruvale.protocol.wire.NodeStatusRequest;
@@ -34,6 +42,7 @@ class MutualTlsTest {
   private volatile NetworkConfig network;
   private NodeDescriptor site;
   private RpcServer server;
+  private final AtomicInteger requestCount = new AtomicInteger();
 
   @BeforeEach
   void startServer() throws Exception {
@@ -47,6 +56,7 @@ class MutualTlsTest {
         new NodeServiceGrpc.NodeServiceImplBase() {
           @Override
           public void getStatus(NodeStatusRequest request, StreamObserver<NodeStatus> response) {
+            requestCount.incrementAndGet();
             response.onNext(NodeStatus.getDefaultInstance());
             response.onCompleted();
           }
@@ -91,6 +101,49 @@ class MutualTlsTest {
     assertThat(callOnce(cluster, "shuffler-2", site)).isEqualTo(Status.Code.OK);
     editNetwork(editor -> editor.removeNode("shuffler-2"));
     assertThat(callOnce(cluster, "shuffler-2", site)).isEqualTo(Status.Code.UNAVAILABLE);
+  }
+
+  @Test
+  void endsAnOpenStreamOfARevokedCaller() throws Exception {
+    var streams = new CompletableFuture<ServerCallStreamObserver<ControlUpdate>>();
+    server.register(
+        new ControlServiceGrpc.ControlServiceImplBase() {
+          @Override
+          public void watch(ControlWatchRequest request, StreamObserver<ControlUpdate> stream) {
+            streams.complete((ServerCallStreamObserver<ControlUpdate>) stream);
+          }
+        },
+        new AccessPolicy().allow(ControlServiceGrpc.getWatchMethod(), Role.SHUFFLER));
+    TlsIdentity identity = loadIdentity(cluster, "shuffler-1");
+    try (RpcChannels channels = new RpcChannels(identity)) {
+      Iterator<ControlUpdate> updates =
+          ControlServiceGrpc.newBlockingStub(channels.getChannel(site))
+              .withDeadlineAfter(30, TimeUnit.SECONDS)
+              .watch(ControlWatchRequest.getDefaultInstance());
+      var stream = streams.get(30, TimeUnit.SECONDS);
+      stream.onNext(ControlUpdate.getDefaultInstance());
+      assertThat(updates.next()).isEqualTo(ControlUpdate.getDefaultInstance());
+
+      editNetwork(editor -> editor.revokeCertificate(identity.getCertificate()));
+      stream.onNext(ControlUpdate.getDefaultInstance());
+
+      assertThatThrownBy(updates::next).hasMessageContaining("UNAUTHENTICATED");
+      assertThat(stream.isCancelled()).isTrue();
+      stream.onCompleted();
+    }
+  }
+
+  @Test
+  void sendsNoRequestToARevokedServerOnAnOpenConnection() {
+    try (RpcChannels channels = new RpcChannels(loadIdentity(cluster, "shuffler-1"))) {
+      assertThat(callServer(channels, site)).isEqualTo(Status.Code.OK);
+      editNetwork(
+          editor -> editor.revokeCertificate(loadIdentity(cluster, "a-1").getCertificate()));
+      for (int attempt = 0; attempt < 3; attempt++) {
+        assertThat(callServer(channels, site)).isEqualTo(Status.Code.UNAVAILABLE);
+      }
+      assertThat(requestCount).hasValue(1);
+    }
   }
 
   private void editNetwork(Consumer<NetworkEditor> change) {

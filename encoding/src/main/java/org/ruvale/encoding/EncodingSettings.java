@@ -1,7 +1,9 @@
 package org.ruvale.encoding;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.Hashing;
 import java.util.List;
 import org.ruvale.linkage.EncodingLayout;
 
@@ -30,6 +32,20 @@ public record EncodingSettings(
   public EncodingSettings withNetworkRowCount(long rowCount) {
     return new EncodingSettings(
         expectedPeople, extraIdentifiers, nameTable, EncodingLayout.isSmallNetwork(rowCount));
+  }
+
+  /**
+   * Returns the encoding version and a digest of these settings. Only encodings with equal ids are
+   * comparable. {@code smallNetwork} only appends entries, so it is not part of the id.
+   *
+   * @param identifierColumns the column of each extra identifier
+   */
+  public String computeEncoderId(List<String> identifierColumns) {
+    String text =
+        expectedPeople + " " + identifierColumns + extraIdentifiers + nameTable.getDigest();
+    return EncodingLayout.VERSION
+        + "-"
+        + Hashing.sha256().hashString(text, UTF_8).toString().substring(0, 16);
   }
 
   public int getSlotCount() {

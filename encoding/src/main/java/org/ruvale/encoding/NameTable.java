@@ -1,6 +1,9 @@
 package org.ruvale.encoding;
 
 import com.google.common.base.Suppliers;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -18,6 +21,7 @@ public final class NameTable {
 
   private final Long2DoubleOpenHashMap frequencies = new Long2DoubleOpenHashMap();
   private final SpellingCorrector corrector;
+  private final HashCode digest;
 
   private record Row(boolean given, String name, double frequency) {}
 
@@ -25,7 +29,13 @@ public final class NameTable {
     double givenTotal = sumFrequencies(rows, true);
     double familyTotal = sumFrequencies(rows, false);
     var spellings = new HashMap<String, Double>();
+    Hasher hasher = Hashing.sha256().newHasher();
     for (Row row : rows) {
+      hasher
+          .putBoolean(row.given())
+          .putInt(row.name().length())
+          .putUnencodedChars(row.name())
+          .putDouble(row.frequency());
       Name name = Name.parse(row.name());
       double frequency = row.frequency() / (row.given() ? givenTotal : familyTotal);
       frequencies.addTo(Feature.NAME.toKey(name.root()), frequency);
@@ -37,6 +47,7 @@ public final class NameTable {
       }
     }
     corrector = new SpellingCorrector(spellings);
+    digest = hasher.hash();
   }
 
   /** Returns rough frequencies of a few hundred names that are common in many countries. */
@@ -66,6 +77,11 @@ public final class NameTable {
 
   double getFrequency(Feature feature, long value) {
     return feature.isLocal() ? 0 : frequencies.get(feature.toKey(value));
+  }
+
+  /** Returns a digest of the parsed rows, which line endings and quoting do not change. */
+  HashCode getDigest() {
+    return digest;
   }
 
   SpellingCorrector getCorrector() {

@@ -9,6 +9,9 @@ import static org.ruvale.encoding.TestIdentities.parseIdentity;
 import static org.ruvale.linkage.EncodingLayout.ENTRY_BYTES;
 import static org.ruvale.linkage.EncodingLayout.ENTRY_WORDS;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import java.io.StringReader;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +19,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.ruvale.linkage.EncodingLayout;
 import org.ruvale.linkage.Encodings;
 import org.ruvale.linkage.EntryComparison;
 import org.ruvale.linkage.Evidence;
@@ -23,6 +27,42 @@ import org.ruvale.linkage.SketchField;
 
 class EncoderTest {
   private static final String LINE = "Ada|Okafor|1980-02-03|F|12 Oak Street|Leeds|LS1 4AB";
+
+  /** If this fails, raise {@link EncodingLayout#VERSION}: stored encodings no longer match. */
+  @Test
+  void encodingsChangeOnlyWithTheVersion() {
+    var settings =
+        new EncodingSettings(1000, List.of(IdentifierKind.PERSONAL), NameTable.getBuiltIn(), true);
+    Hasher hasher = Hashing.sha256().newHasher();
+    for (String line :
+        List.of(
+            LINE + "|p1|943 476 5919",
+            "Dr Bill|van der Berg|1955-01-01|M|Flat 2, 7 High St.|York||p2|",
+            "Zoë-Marie|Müller Philips|2001-13|other||Köln|50667||A-17",
+            "Jonh|Smith|1900-01-01||unknown||||")) {
+      hasher.putBytes(encodeLine(settings, "r", line));
+    }
+    assertThat(settings.computeEncoderId(List.of("health_number")) + " " + hasher.hash())
+        .isEqualTo(
+            "2-e62269dcd68b5654 29d5b2b0a6b9cacbe656ea8e75d8999f725f298dc3570910e1c381325e15e557");
+  }
+
+  @Test
+  void encoderIdDependsOnEachSettingButNotOnTheNetworkSize() {
+    List<IdentifierKind> personal = List.of(IdentifierKind.PERSONAL);
+    NameTable table = NameTable.parse(new StringReader("given,Ada,0.1\n"));
+    NameTable otherTable = NameTable.parse(new StringReader("given,Ada,0.2\n"));
+    NameTable sameTable = NameTable.parse(new StringReader("given,\"Ada\",0.10\r\n"));
+    List<String> columns = List.of("a");
+    assertThat(new EncodingSettings(1000, personal, table).computeEncoderId(columns))
+        .isEqualTo(new EncodingSettings(1000, personal, sameTable, true).computeEncoderId(columns))
+        .isNotIn(
+            new EncodingSettings(1001, personal, table).computeEncoderId(columns),
+            new EncodingSettings(1000, personal, otherTable).computeEncoderId(columns),
+            new EncodingSettings(1000, personal, table).computeEncoderId(List.of("b")),
+            new EncodingSettings(1000, List.of(IdentifierKind.HOUSEHOLD), table)
+                .computeEncoderId(columns));
+  }
 
   @Test
   void sharesNoTokenAcrossKeys() {

@@ -26,19 +26,24 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.NodeState;
+import org.ruvale.cluster.provision.NetworkEditor;
+import org.ruvale.protocol.config.ConfigFiles;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.node.Failpoints;
+import org.ruvale.protocol.security.PemFiles;
 import org.ruvale.protocol.wire.ControlPeerServiceGrpc;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ControlRequest;
 import org.ruvale.protocol.wire.ControlServiceGrpc;
 import org.ruvale.protocol.wire.ControlSurveyRequest;
 import org.ruvale.protocol.wire.ControlWatchRequest;
+import tools.jackson.databind.JsonNode;
 
 /** Control as five real processes, under role checks, failover and lost disks. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -236,6 +241,31 @@ class ControlClusterTest {
             ControlException.class,
             refusal -> assertThat(refusal.getCode()).isEqualTo(ControlException.HISTORY_LOST));
     assertThat(cluster.connectAs(SITE + "-2").readRegister("sites/history").getVersion()).isZero();
+  }
+
+  @Test
+  @Order(Order.DEFAULT + 2) // The member stays revoked.
+  void revokedMemberReceivesNoFurtherEntryOnItsOpenLinks() throws Exception {
+    NodeProcess revoked =
+        NodeMonitor.findLeader(cluster.local.getNodes(Role.CONTROL)).orElseThrow();
+    NetworkEditor editor = new NetworkEditor(cluster.local.getNetwork());
+    editor.revokeCertificate(PemFiles.readCertificate(revoked.getDirectory().getCertificateFile()));
+    ConfigFiles.write(cluster.local.getDirectory().resolve("network.yaml"), editor.build());
+
+    TestCluster.waitUntil(
+        "the revoked member loses its quorum", TIMEOUT, () -> !NodeState.fetch(revoked).isReady());
+    List<NodeProcess> others =
+        cluster.local.getNodes(Role.CONTROL).stream()
+            .filter(node -> !node.getDescriptor().equals(revoked.getDescriptor()))
+            .toList();
+    cluster.local.waitUntilReady(others, Duration.ofMinutes(1), _ -> {});
+    JsonNode lastEntry = NodeState.fetch(revoked).details().get("last_entry");
+    ControlClient site = cluster.connectAs(SITE + "-2");
+    long version = 0;
+    for (int round = 0; round < 50; round++) {
+      version = site.writeRegister("sites/revocation", version, VALUE).getVersion();
+    }
+    assertThat(NodeState.fetch(revoked).details().get("last_entry")).isEqualTo(lastEntry);
   }
 
   private static void waitForWrites(ControlClient watcher, AtomicLong version) {

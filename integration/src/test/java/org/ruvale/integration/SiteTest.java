@@ -38,8 +38,10 @@ import org.ruvale.client.HttpsClients;
 import org.ruvale.client.IngestOptions;
 import org.ruvale.client.RefusalException;
 import org.ruvale.client.SiteClient;
+import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.NodeState;
+import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.security.OrganizationKeys;
 import org.ruvale.protocol.wire.SiteKeyRing;
@@ -267,6 +269,82 @@ class SiteTest {
     String linker = cluster.local.getNodes(Role.LINKER).getFirst().getDescriptor().organization();
     assertThatThrownBy(() -> unwrapLinkageKey(ring, 2, SITE, linker))
         .hasRootCauseInstanceOf(GeneralSecurityException.class);
+  }
+
+  @Test
+  void replacedTokenIsRefusedAndItsSuccessorAccepted() throws Exception {
+    SiteClient formerClient = cluster.createSiteClient(OTHER_SITE);
+    for (NodeDescriptor node : cluster.local.getNetwork().getNodes(Role.SITE, OTHER_SITE)) {
+      NodeProcess replica = cluster.local.getNode(node.name());
+      replaceText(
+          replica.getDirectory().getConfigFile(),
+          "\nsettings:\n",
+          "\nsettings:\n  ingest_token_version: 2\n");
+      replica.kill();
+      cluster.startNodes(node.name());
+    }
+    assertThatExceptionOfType(RefusalException.class)
+        .isThrownBy(formerClient::fetchPolicy)
+        .satisfies(refusal -> assertThat(refusal.getHttpStatus()).isEqualTo(401));
+
+    Path keyFile = cluster.local.getOrganizationKeyFile(OTHER_SITE);
+    String token =
+        runSuccessfully("organization", "ingest-token", keyFile, "--token-version", 2).output();
+    CommandResult.runWithInput(
+        token, "profile", "token", "--profile", cluster.local.getDirectory(), "--site", OTHER_SITE);
+
+    assertThat(runIngest(OTHER_SITE, writeFile("token.csv", "record_id\ntoken\n", UTF_8)).output())
+        .contains("acknowledged");
+  }
+
+  @Test
+  @Order(Order.DEFAULT + 1) // It adds a key version.
+  void changedEncoderEncodesNothingUntilAKeyRotationReplacesAllEncodings() throws Exception {
+    ingestText(formatTwelvePersons("EA"));
+    replaceText(
+        cluster.local.getDirectory().resolve("network.yaml"),
+        "expected_people: 100000",
+        "expected_people: 5000");
+    cluster.local.stop(cluster.local.getNodes(Role.SITE));
+    cluster.local.start();
+
+    assertThat(
+            runIngest(SITE, writeFile("encoder.csv", formatTwelvePersons("EB"), UTF_8), "--no-wait")
+                .output())
+        .contains("committed");
+    NodeProcess shuffler =
+        NodeMonitor.findLeader(cluster.local.getNodes(Role.SHUFFLER)).orElseThrow();
+    TestCluster.waitUntil(
+        "the site refuses the shuffler",
+        TIMEOUT,
+        () -> Files.readString(shuffler.getLogFile()).contains("has the encoder"));
+    assertThat(NodeState.fetch(getReplica(0)).details().get("failures").toString())
+        .contains("linkage settings", "rotate-key");
+    assertThat(countPersons("has_code(procedures, 'EB')")).isZero();
+
+    runSuccessfully(
+        "site", "rotate-key", "--cluster", cluster.local.getDirectory(), "--site", SITE);
+
+    cluster.admin.waitUntilPublished(TIMEOUT);
+    assertThat(countPersons("has_code(procedures, 'EB')")).isEqualTo(12);
+    assertThat(countPersons("has_code(procedures, 'EA', 'EB')")).isEqualTo(12);
+  }
+
+  private static String formatTwelvePersons(String procedure) {
+    StringBuilder csv =
+        new StringBuilder("record_id,given_name,family_name,birth_date,procedures\n");
+    for (int day = 1; day <= 12; day++) {
+      csv.append(
+          "%1$s%2$d,Ilka%3$s,Varga%3$s,19%4$d-07-%2$02d,%1$s\n"
+              .formatted(procedure, day, "bdfghjklmprt".substring(day - 1), 41 + 3 * day));
+    }
+    return csv.toString();
+  }
+
+  private static void replaceText(Path file, String expected, String replacement)
+      throws IOException {
+    assertThat(file).content().contains(expected);
+    Files.writeString(file, Files.readString(file).replace(expected, replacement));
   }
 
   private static ByteString readKeyRing() {

@@ -64,6 +64,7 @@ public final class SiteNode implements RoleServer {
   private final ControlClient control;
   private final BatchLog log;
   private final LogFollower follower;
+  private final EncodingSettings encodingSettings;
   private final LinkageKeys keys;
   private final StandbyPublisher standby;
   private final Javalin httpsServer;
@@ -84,11 +85,14 @@ public final class SiteNode implements RoleServer {
     log = new BatchLog(directory, store, secrets);
     var recovery = new BatchRecovery(site, secrets, directory, store, control);
     follower = new LogFollower(site, context::network, control, log, recovery);
-    keys = new LinkageKeys(site, context.keys(), context::network, control);
+    LinkageSettings linkage = context.network().linkage();
+    encodingSettings = createEncodingSettings(linkage);
+    String encoderId = encodingSettings.computeEncoderId(linkage.extraIdentifiers());
+    keys = new LinkageKeys(site, encoderId, context.keys(), context::network, control);
     standby =
         new StandbyPublisher(
             context, parseSettings(settings::toStandbySettings), control, follower);
-    String token = context.keys().getIngestToken();
+    String token = context.keys().getIngestToken(settings.ingestTokenVersion());
     var api = new SiteApi(site, token, format, this::isReady, createIngester(), keys, control);
     httpsServer = context.createHttpsServer(api::configureRoutes);
   }
@@ -181,18 +185,20 @@ public final class SiteNode implements RoleServer {
     return new Ingester(environment, control, log, committer);
   }
 
+  private EncodingSettings createEncodingSettings(LinkageSettings linkage) {
+    return new EncodingSettings(
+        linkage.expectedPeople(),
+        linkage.extraIdentifiers().stream()
+            .map(name ->
+                linkage.householdIdentifiers().contains(name)
+                    ? IdentifierKind.HOUSEHOLD
+                    : IdentifierKind.PERSONAL)
+            .toList(),
+        readNameTable(linkage));
+  }
+
   private EncodingSource createEncodingSource() throws IOException {
     LinkageSettings linkage = context.network().linkage();
-    var encodingSettings =
-        new EncodingSettings(
-            linkage.expectedPeople(),
-            linkage.extraIdentifiers().stream()
-                .map(name ->
-                    linkage.householdIdentifiers().contains(name)
-                        ? IdentifierKind.HOUSEHOLD
-                        : IdentifierKind.PERSONAL)
-                .toList(),
-            readNameTable(linkage));
     return new EncodingSource(
         new EncodingSource.Parameters(
             site, secrets, encodingSettings, linkage.extraIdentifiers(), settings.threadCount()),
@@ -201,12 +207,14 @@ public final class SiteNode implements RoleServer {
         new NameCountStore(FileStore.open(context.dataDirectory().resolve("name-counts"))));
   }
 
-  private NameTable readNameTable(LinkageSettings linkage) throws IOException {
+  private NameTable readNameTable(LinkageSettings linkage) {
     if (linkage.nameTable() == null) {
       return NameTable.getBuiltIn();
     }
     try (Reader reader = Files.newBufferedReader(context.resolveNetworkPath(linkage.nameTable()))) {
       return NameTable.parse(reader);
+    } catch (IOException e) {
+      throw new ConfigException("cannot read linkage.name_table " + linkage.nameTable(), e);
     }
   }
 

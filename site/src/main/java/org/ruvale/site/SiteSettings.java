@@ -17,6 +17,7 @@ import org.ruvale.site.standby.StandbySettings;
  *     receives no queries and an outage adds no timeout. Off by default, as the aggregators then
  *     send more for every query. Turn it on if the site's link is slow or mostly down; see
  *     journal/standby-shares.md.
+ * @param ingestTokenVersion selects the only bearer token that the replica accepts
  * @param threadCount the parallelism of one upload, and of one pull of encodings
  */
 public record SiteSettings(
@@ -29,6 +30,7 @@ public record SiteSettings(
     boolean standbyAlways,
     Map<String, Integer> standbyCodeSlots,
     int standbyCodeLength,
+    int ingestTokenVersion,
     int threadCount) {
   public static final SiteSettings DEFAULT =
       new SiteSettings(
@@ -41,6 +43,7 @@ public record SiteSettings(
           false,
           Map.of(),
           7,
+          1,
           Math.min(8, Runtime.getRuntime().availableProcessors()));
 
   public StandbySettings toStandbySettings() {

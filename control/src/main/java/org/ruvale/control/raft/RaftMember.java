@@ -139,6 +139,7 @@ public final class RaftMember implements AutoCloseable {
 
   private void superviseInstances() {
     do {
+      options.acceptedPeers().clearCertificates();
       try (state;
           RaftInstance current = startInstance()) {
         instance = current;
@@ -148,6 +149,10 @@ public final class RaftMember implements AutoCloseable {
           current.checkLogWritable();
           recovery.advanceRecovery();
           restartIfStalled(current, recovery);
+          if (options.acceptedPeers().hasRevokedCertificate() && recovery.canRejoin()) {
+            LOG.warn("Restarting the Raft server to close the links of a revoked certificate");
+            break;
+          }
           reconcileMembers(current);
         }
       } catch (IOException | RuntimeException e) {

@@ -31,6 +31,7 @@ import org.ruvale.protocol.node.NodeContext;
  *
  * @param members the current members according to the network description, this one included
  * @param tls the mutual TLS of Ratis's links; null only for tests on loopback
+ * @param acceptedPeers the certificates that {@code tls} has accepted
  */
 public record RaftOptions(
     String name,
@@ -38,6 +39,7 @@ public record RaftOptions(
     InetSocketAddress listenAddress,
     Path directory,
     @Nullable GrpcTlsConfig tls,
+    AcceptedPeers acceptedPeers,
     ControlSettings settings) {
   /** The largest serialized command. Ratis's leader steps down on one above its own limit. */
   public static final int MAX_ENTRY_BYTES = 15 << 20;
@@ -47,6 +49,7 @@ public record RaftOptions(
 
   /** Returns the options of the control node of {@code context}. */
   public static RaftOptions fromContext(NodeContext context, ControlSettings settings) {
+    var acceptedPeers = new AcceptedPeers(context.tls()::isRevoked);
     return new RaftOptions(
         context.self().name(),
         () -> context.network().getNodes(Role.CONTROL).stream().map(RaftOptions::toPeer).toList(),
@@ -54,11 +57,13 @@ public record RaftOptions(
         context.dataDirectory(),
         GrpcTlsConfig.newBuilder()
             .setKeyManager(context.tls().getKeyManager())
-            .setTrustManager(context.tls().getTrustManager(Role.CONTROL))
+            .setTrustManager(
+                context.tls().getTrustManager(Role.CONTROL, acceptedPeers::addCertificate))
             .setMutualTls(true)
             .setSslProvider(SslProvider.JDK)
             .setProtocols("TLSv1.3")
             .build(),
+        acceptedPeers,
         settings);
   }
 

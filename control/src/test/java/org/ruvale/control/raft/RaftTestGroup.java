@@ -79,6 +79,7 @@ final class RaftTestGroup implements AutoCloseable {
                   InetAddress.getLoopbackAddress(), HostAndPort.fromString(address).getPort()),
               getDisk(name),
               null,
+              new AcceptedPeers(_ -> false),
               settings);
       ControlState state = new ControlState(getDisk(name).resolve("working"), () -> {});
       RaftMember member =

@@ -12,13 +12,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.ruvale.linkage.EncodingLayout;
 
 /** The file of one shard: a format version, and then one {@link Frame} for each mix. */
 public final class FrameFile implements Closeable {
   public static final int FIRST_FRAME_OFFSET = Long.BYTES;
 
-  /** "ruvlnk" and version 1. */
-  private static final long FORMAT = 0x7275766c6e6b_0001L;
+  /** "ruvlnk", a byte for the encoding version minus 2, and one for the file version 1. */
+  private static final long FORMAT = 0x7275766c6e6b_0001L | ((EncodingLayout.VERSION - 2L) << 8);
 
   private static final int MAX_FRAME_BYTES = 128 << 20;
 

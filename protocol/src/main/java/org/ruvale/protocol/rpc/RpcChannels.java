@@ -1,14 +1,23 @@
 package org.ruvale.protocol.rpc;
 
+import static java.util.Objects.requireNonNull;
+
+import io.grpc.CallCredentials;
+import io.grpc.CompositeChannelCredentials;
 import io.grpc.ConnectivityState;
+import io.grpc.Grpc;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
+import io.grpc.Status;
 import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.security.TlsIdentity;
 
@@ -43,10 +52,12 @@ public final class RpcChannels implements AutoCloseable {
     return NettyChannelBuilder.forAddress(
             node.host(),
             node.rpcPort(),
-            TlsChannelCredentials.newBuilder()
-                .keyManager(identity.getKeyManager())
-                .trustManager(identity.getTrustManager(node))
-                .build())
+            CompositeChannelCredentials.create(
+                TlsChannelCredentials.newBuilder()
+                    .keyManager(identity.getKeyManager())
+                    .trustManager(identity.getTrustManager(node))
+                    .build(),
+                new ServerCheck(node)))
         .proxyDetector(_ -> null)
         .disableServiceConfigLookUp()
         .disableRetry()
@@ -70,5 +81,28 @@ public final class RpcChannels implements AutoCloseable {
   public void close() {
     reconnector.shutdownNow();
     channels.values().forEach(ManagedChannel::shutdownNow);
+  }
+
+  /** Fails a call before it sends anything to a server that was revoked after the handshake. */
+  private final class ServerCheck extends CallCredentials {
+    private final NodeDescriptor node;
+
+    ServerCheck(NodeDescriptor node) {
+      this.node = node;
+    }
+
+    @Override
+    public void applyRequestMetadata(
+        RequestInfo request, Executor executor, MetadataApplier applier) {
+      try {
+        identity.authenticatePeer(
+            requireNonNull(request.getTransportAttrs().get(Grpc.TRANSPORT_ATTR_SSL_SESSION)));
+        applier.apply(new Metadata());
+      } catch (SSLPeerUnverifiedException e) {
+        // The next call opens another connection, on which the node may have a new certificate.
+        getChannel(node).enterIdle();
+        applier.fail(Status.UNAVAILABLE.withDescription(e.getMessage()));
+      }
+    }
   }
 }

@@ -84,7 +84,10 @@ public final class RpcServer implements AutoCloseable {
                 requireNonNull(call.getAttributes().get(Grpc.TRANSPORT_ATTR_SSL_SESSION)));
         if (policy.isAllowed(call.getMethodDescriptor(), caller)) {
           return Contexts.interceptCall(
-              Context.current().withValue(Caller.KEY, caller), call, headers, next);
+              Context.current().withValue(Caller.KEY, caller),
+              new MemberServerCall<>(call, identity),
+              headers,
+              next);
         }
         refusal =
             Status.PERMISSION_DENIED.withDescription(

@@ -89,9 +89,14 @@ public final class OrganizationKeys {
     }
   }
 
-  /** Returns the bearer token with which a site's staff call its HTTPS API. */
-  public String getIngestToken() {
-    return HexFormat.of().formatHex(deriveKey("ingest token"));
+  /** Returns the bearer token with which a site's staff call its HTTPS API. Versions start at 1. */
+  public String getIngestToken(int version) {
+    if (version < 1) {
+      throw new ConfigException(
+          "the ingest token's version is " + version + ", expected at least 1");
+    }
+    return HexFormat.of()
+        .formatHex(deriveKey("ingest token" + (version == 1 ? "" : " " + version)));
   }
 
   /** Returns the value of {@link Organization#publicKey}. */

@@ -12,6 +12,7 @@ import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
@@ -86,10 +87,20 @@ public final class TlsIdentity {
     return new MemberTrustManager(chainValidator, this::isMember);
   }
 
-  /** Returns a trust manager that accepts only current members with {@code role}. */
-  public TrustManager getTrustManager(Role role) {
+  /**
+   * Returns a trust manager that accepts only current members with {@code role}, and passes their
+   * certificates to {@code onAccepted}.
+   */
+  public TrustManager getTrustManager(Role role, Consumer<X509Certificate> onAccepted) {
     return new MemberTrustManager(
-        chainValidator, peer -> isMember(peer) && Principal.fromCertificate(peer).role() == role);
+        chainValidator,
+        peer -> {
+          boolean accepted = isMember(peer) && Principal.fromCertificate(peer).role() == role;
+          if (accepted) {
+            onAccepted.accept(peer);
+          }
+          return accepted;
+        });
   }
 
   /** Returns a trust manager that accepts only {@code node}. */
@@ -131,12 +142,16 @@ public final class TlsIdentity {
     }
   }
 
+  public boolean isRevoked(X509Certificate peer) {
+    return network.get().revokedCertificates().contains(peer.getSerialNumber().toString(16));
+  }
+
   private boolean isMember(X509Certificate peer) {
-    NetworkConfig current = network.get();
     Principal principal = Principal.fromCertificate(peer);
-    return !current.revokedCertificates().contains(peer.getSerialNumber().toString(16))
+    return !isRevoked(peer)
         && (principal.role() == Role.ADMIN
-            || current
+            || network
+                .get()
                 .findNode(principal.name())
                 .map(Principal::fromNode)
                 .filter(principal::equals)

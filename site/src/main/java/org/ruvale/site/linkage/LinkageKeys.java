@@ -2,6 +2,8 @@ package org.ruvale.site.linkage;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
@@ -17,20 +19,26 @@ import org.ruvale.protocol.site.TransportCipher;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.SiteKeyRing;
 import org.ruvale.protocol.wire.SiteKeyVersion;
+import org.ruvale.protocol.wire.SiteKeyVersionOrBuilder;
 
 /**
  * The network's linkage and transport keys. Whichever site comes first generates a version, and
  * control stores it only wrapped to public keys: the linkage key to sites, the transport key to
  * sites and linker operators. Any site that holds a version wraps it for organizations added later.
+ *
+ * <p>Each version records the id of its encoder. A site with another encoder refuses to use that
+ * version, so linkers never compare incompatible encodings.
  */
 public final class LinkageKeys {
   private static final String REGISTER = "sites/keys";
 
   // A version stays in use until the relink under its successor is published.
   private static final int RETAINED_VERSION_COUNT = 4;
+  private static final String UNRECORDED_ENCODER_PREFIX = "2-";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final String site;
+  private final String encoderId;
   private final OrganizationKeys organizationKeys;
   private final Supplier<NetworkConfig> network;
   private final ControlClient control;
@@ -40,16 +48,22 @@ public final class LinkageKeys {
 
   public LinkageKeys(
       String site,
+      String encoderId,
       OrganizationKeys organizationKeys,
       Supplier<NetworkConfig> network,
       ControlClient control) {
     this.site = site;
+    this.encoderId = encoderId;
     this.organizationKeys = organizationKeys;
     this.network = network;
     this.control = control;
   }
 
-  /** Generates the first version if there is none, and wraps each version for new members. */
+  /**
+   * Generates the first version if there is none, and wraps each version for new members.
+   *
+   * @throws StatusRuntimeException afterwards, if the newest version has another encoder
+   */
   public void distributeKeys() {
     ControlRegister register =
         control.getState().findRegister(REGISTER).orElse(ControlRegister.getDefaultInstance());
@@ -59,6 +73,9 @@ public final class LinkageKeys {
     }
     for (int version = 1; version <= ring.getVersionsCount(); version++) {
       SiteKeyVersion.Builder wrapped = ring.getVersionsBuilder(version - 1);
+      if (wrapped.containsWrappedLinkageKeys(site) && hasSameEncoder(wrapped)) {
+        wrapped.setEncoderId(encoderId);
+      }
       if (!listTransportRecipients().stream().allMatch(wrapped::containsWrappedTransportKeys)) {
         Optional<Keys> keys = unwrapKeys(wrapped.build(), version);
         if (keys.isPresent()) {
@@ -69,6 +86,7 @@ public final class LinkageKeys {
     if (!ring.build().equals(parseRing(register))) {
       writeRing(register, ring);
     }
+    checkEncoder(ring.getVersions(ring.getVersionsCount() - 1), ring.getVersionsCount());
   }
 
   /** Adds a version, under which the shuffler relinks all records. Returns its number. */
@@ -95,21 +113,47 @@ public final class LinkageKeys {
         .orElse(0);
   }
 
-  /** Returns a version's keys, unless it is unknown, retired or not yet wrapped for this site. */
+  /**
+   * Returns a version's keys, unless it is unknown, retired or not yet wrapped for this site.
+   *
+   * @throws StatusRuntimeException if the version has another encoder
+   */
   Optional<Keys> findKeys(int version) {
     return control
         .getState()
         .findRegister(REGISTER)
         .map(LinkageKeys::parseRing)
         .filter(ring -> version >= 1 && version <= ring.getVersionsCount())
-        .flatMap(ring -> unwrapKeys(ring.getVersions(version - 1), version));
+        .map(ring -> ring.getVersions(version - 1))
+        .flatMap(wrapped -> {
+          checkEncoder(wrapped, version);
+          return unwrapKeys(wrapped, version);
+        });
+  }
+
+  private boolean hasSameEncoder(SiteKeyVersionOrBuilder wrapped) {
+    return wrapped.getEncoderId().isEmpty()
+        ? encoderId.startsWith(UNRECORDED_ENCODER_PREFIX)
+        : encoderId.equals(wrapped.getEncoderId());
+  }
+
+  private void checkEncoder(SiteKeyVersion wrapped, int version) {
+    if (!hasSameEncoder(wrapped)) {
+      throw Status.FAILED_PRECONDITION
+          .withDescription(
+              ("Key version %d has the encoder '%s', but this replica has '%s': its release, linkage"
+                      + " settings or name table differ. Undo that change, or make it at all sites"
+                      + " and run 'ruvale site rotate-key'")
+                  .formatted(version, wrapped.getEncoderId(), encoderId))
+          .asRuntimeException();
+    }
   }
 
   private void addVersion(SiteKeyRing.Builder ring) {
     Keys keys = new Keys(new byte[TransportCipher.KEY_BYTES], new byte[TransportCipher.KEY_BYTES]);
     RANDOM.nextBytes(keys.linkageKey());
     RANDOM.nextBytes(keys.transportKey());
-    SiteKeyVersion.Builder wrapped = ring.addVersionsBuilder();
+    SiteKeyVersion.Builder wrapped = ring.addVersionsBuilder().setEncoderId(encoderId);
     wrapKeys(keys, ring.getVersionsCount(), wrapped);
   }
 
