@@ -5,20 +5,31 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.HttpsClients;
+import org.ruvale.client.IngestOptions;
 import org.ruvale.client.Profile;
 import org.ruvale.client.RefusalException;
+import org.ruvale.cluster.NodeMonitor;
+import org.ruvale.cluster.NodeProcess;
 import org.ruvale.protocol.config.Role;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Members, budgets, the audit log and site policies, administered with the command. */
+/**
+ * Members, budgets, the audit log, site policies and the linkage alarm, administered with the
+ * command.
+ */
 class GovernanceTest {
   private static TestCluster cluster;
 
@@ -109,6 +120,74 @@ class GovernanceTest {
     runSuccessfully("site policy --site south --deny");
 
     assertThat(countPersons(declined, createQuery("0.6"))).isPositive();
+  }
+
+  @Test
+  void linkageAlarmFiresOnSharedPatientNumbersAndClearsAfterTheirWithdrawal() throws Exception {
+    List<String> givenNames =
+        List.of("Ada", "Boris", "Chloe", "Dmitri", "Esther", "Farouk", "Gwen", "Hugo");
+    StringBuilder csv =
+        new StringBuilder("record_id,patient_id,given_name,family_name,birth_date,street\n");
+    for (int row = 0; row < 40 * givenNames.size(); row++) {
+      int patient = row / givenNames.size();
+      csv.append(
+          "shared%d,P%d,%s,%c%calmor,%d-04-17,%2$d Mill Lane\n"
+              .formatted(
+                  row,
+                  patient,
+                  givenNames.get(row % givenNames.size()),
+                  'B' + patient / 5,
+                  "lmnrt".charAt(patient % 5),
+                  1940 + patient));
+    }
+    // These rows also add the 25% of growth after which the shuffler samples the clusters.
+    for (int row = 0; row < 2100; row++) {
+      csv.append("oversized%d,P,Ilka,Varga,1971-07-09,3 Elm Road\n".formatted(row));
+    }
+    assertThat(fetchLinkageStatus().path("linkage_alarm").asInt()).isZero();
+
+    ingestText(csv.toString());
+
+    JsonNode status =
+        waitForLinkageStatus(
+            linkage -> linkage.path("implausible_cluster_share").asDouble(0) > 0.005);
+    assertThat(status.path("oversized_persons").asInt()).isEqualTo(1);
+    withdrawRecords("oversized", 100);
+    status = waitForLinkageStatus(linkage -> linkage.path("oversized_persons").asInt(1) == 0);
+    assertThat(status.path("linkage_alarm").asInt()).isEqualTo(1);
+    NodeProcess shuffler =
+        NodeMonitor.findLeader(cluster.local.getNodes(Role.SHUFFLER)).orElseThrow();
+    assertThat(NodeMonitor.fetchMetrics(shuffler.getDescriptor()))
+        .contains("ruvale_shuffler_linkage_alarm 1.0");
+
+    withdrawRecords("shared", 40 * givenNames.size());
+
+    waitForLinkageStatus(linkage -> linkage.path("linkage_alarm").asInt(1) == 0);
+  }
+
+  private static void ingestText(String csv) throws Exception {
+    cluster
+        .createSiteClient("south")
+        .ingestBatch(BodyPublishers.ofString(csv), IngestOptions.DEFAULT);
+  }
+
+  private static void withdrawRecords(String idPrefix, int rowCount) throws Exception {
+    ingestText(
+        IntStream.range(0, rowCount)
+            .mapToObj(row -> idPrefix + row + ",true\n")
+            .collect(Collectors.joining("", "record_id,deleted\n", "")));
+  }
+
+  private static JsonNode fetchLinkageStatus() throws Exception {
+    return runSuccessfully("cluster status --json").parseOutput().path("linkage");
+  }
+
+  private static JsonNode waitForLinkageStatus(Predicate<JsonNode> condition) throws Exception {
+    TestCluster.waitUntil(
+        "the expected linkage status",
+        Duration.ofMinutes(1),
+        () -> condition.test(fetchLinkageStatus()));
+    return fetchLinkageStatus();
   }
 
   private static String createQuery(String epsilon) {

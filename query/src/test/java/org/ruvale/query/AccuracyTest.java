@@ -207,6 +207,42 @@ class AccuracyTest {
   }
 
   @Test
+  void suppressedLinearRegressionGivesTheSameAdviceWhicheverCovariateIsRare() {
+    CompiledQuery query =
+        compileMeasure(
+            """
+            {type: linear_regression, outcome: {value: pressure, min: 80, max: 200}, covariates: {
+              male: male, age: {value: age, min: 20, max: 89}, old: age >= 65}}\
+            """,
+            1);
+    List<JsonNode> cells = new ArrayList<>();
+    // The first cohort has 3 old persons, and the second 3 men. Sex 1 is male.
+    for (boolean isOldRare : List.of(true, false)) {
+      long[] totals = PlanSimulator.computeTotals(query.plan(), List.of());
+      for (long person = 0; person < 20_000; person++) {
+        boolean rare = person < 3;
+        boolean common = person % 2 == 0;
+        Map<String, Long> record =
+            Map.of(
+                "sex",
+                (isOldRare ? common : rare) ? 1L : 0L,
+                "age",
+                (isOldRare ? rare : common) ? 70L : 40L,
+                "systolic_bp",
+                120L);
+        long[] contribution = PlanSimulator.computeTotals(query.plan(), List.of(record));
+        Arrays.setAll(totals, index -> totals[index] + contribution[index]);
+      }
+      assertThat(totals).isNotEqualTo(new long[totals.length]);
+      cells.add(releaseCells(query, totals, new SplittableRandom(1)).get(0));
+    }
+
+    assertThat(cells.getFirst()).isEqualTo(cells.getLast());
+    assertThat(cells.getFirst().propertyNames()).containsExactly("group", "suppressed", "warning");
+    assertThat(cells.getFirst().get("warning").asString()).contains("[male, old]", "drop or merge");
+  }
+
+  @Test
   void survivalWithSuppressedEventsHasAnIntervalButNoEstimate() {
     var experiment = Experiment.create("survival", "", "");
     long[] totals = experiment.sumTotals(person -> person < 150 ? 1 : 0);

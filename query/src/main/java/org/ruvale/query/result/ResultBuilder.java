@@ -10,9 +10,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.measure.Dimension;
 import org.ruvale.query.measure.Measure;
+import org.ruvale.query.measure.RegressionTerm;
 import org.ruvale.query.plan.CostModel;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Release;
@@ -61,6 +63,9 @@ public final class ResultBuilder {
       cell.put("suppressed", !released);
       if (released) {
         estimator.accept(releases, cell);
+      } else if (query.measure() instanceof Measure.LinearRegression regression) {
+        cell.put(
+            "warning", describeSuppression(regression, query.mechanism().likelyReleasedCount()));
       }
     }
     return result.toString().getBytes(UTF_8);
@@ -97,6 +102,22 @@ public final class ResultBuilder {
       case Measure.LogisticRegression _ ->
           "the events and the non-events of each covariate pattern, separately";
     };
+  }
+
+  /** Depends on the query alone: which gate failed never leaves the circuit. */
+  private static String describeSuppression(Measure.LinearRegression regression, long likelyCount) {
+    List<String> names =
+        Stream.concat(regression.covariates().stream(), Stream.of(regression.outcome()))
+            .filter(RegressionTerm::isDiscrete)
+            .map(RegressionTerm::name)
+            .toList();
+    return names.isEmpty()
+        ? "a regression needs about " + likelyCount + " persons; use a larger cohort or epsilon"
+        : "each level, and each pair of levels, of the discrete terms "
+            + names
+            + " needs about "
+            + likelyCount
+            + " persons, and which has fewer is not disclosed; drop or merge rare levels, or use a larger cohort or epsilon";
   }
 
   private static void writeScope(CompiledQuery query, ObjectNode document) {

@@ -37,6 +37,7 @@ final class BackgroundLinkage implements AutoCloseable {
   private final TaskGroup tasks = new TaskGroup();
   private @Nullable Future<Optional<Draft>> task;
   private Set<Long> unpublishedGenerations = Set.of();
+  private long surveyedEpoch;
   private long nextStartNanos = System.nanoTime();
 
   BackgroundLinkage(ShufflerContext context, EpochBuilder builder, SiteClient sites) {
@@ -82,7 +83,7 @@ final class BackgroundLinkage implements AutoCloseable {
       startRelink(published, builder, "the network is no longer small");
     } else if (generation.state().getRemovalCount()
         > Math.max(MIN_PURGED_RECORD_COUNT, recordCount / 4)) {
-      startRelink(published, builder, "a  fifth of the stored encodings are removed");
+      startRelink(published, builder, "a fifth of the stored encodings are removed");
     }
     if (task != null || !usable) {
       return;
@@ -90,7 +91,8 @@ final class BackgroundLinkage implements AutoCloseable {
     if (modelRevision > generation.state().getModelRevision()) {
       LOGGER.info("Refitting the model for model_revision {}", modelRevision);
       startLinkage(builder.prepareRefit(generation, modelRevision));
-    } else if (ModelSelector.hasGrown(recordCount, context.status().getCount("surveyed_records"))) {
+    } else if (isSurveyDue(published)) {
+      surveyedEpoch = published.epoch().getNumber();
       generation.rollBackLedger();
       View view = View.createComplete(generation);
       task =
@@ -99,6 +101,14 @@ final class BackgroundLinkage implements AutoCloseable {
             return Optional.empty();
           });
     }
+  }
+
+  /** During an alarm each epoch is surveyed, because the correction need not add records. */
+  private boolean isSurveyDue(PublishedState published) {
+    LinkageStatus status = context.status();
+    return ModelSelector.hasGrown(
+            published.generation().countLiveRecords(), status.getCount("surveyed_records"))
+        || (status.hasImplausibleClusters() && published.epoch().getNumber() > surveyedEpoch);
   }
 
   /** Starts a relink, if all sites that have rows are available. */

@@ -72,7 +72,7 @@ public final class LinkageStatus {
     updateAlarm();
   }
 
-  private boolean hasImplausibleClusters() {
+  boolean hasImplausibleClusters() {
     return values.getOrDefault(IMPLAUSIBLE_CLUSTER_SHARE, 0).doubleValue()
         > MAX_IMPLAUSIBLE_CLUSTER_SHARE;
   }
