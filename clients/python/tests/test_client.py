@@ -1,10 +1,13 @@
 """Runs against the loaded local cluster in RUVALE_PROFILE; ResearcherClientsTest starts one."""
 
+import datetime
 import json
 import os
 import socket
 import unittest
 from pathlib import Path
+
+import pandas as pd
 
 import ruvale
 
@@ -42,7 +45,22 @@ class ClientTest(unittest.TestCase):
         self.assertFalse(frame.empty)
         self.assertTrue(frame["rate"].between(frame["lower_95"], frame["upper_95"]).all())
 
+    def test_accepts_a_file_name_and_bins_of_python_values(self):
+        path = EXAMPLES / "readmission.yaml"
+        self.assertEqual(self.client.estimate_query(str(path)), self.client.estimate_query(path))
+        variables = {**QUERY["variables"], "day": {"aggregate": "index", "value": "start_date"}}
+        for value, bins in [
+            ("age", range(0, 91, 45)),
+            ("age", pd.Series([0, 45, 90]).to_numpy()),
+            ("day", [datetime.date(year, 1, 1) for year in (2023, 2024, 2025)]),
+        ]:
+            groups = {"band": {"value": value, "bins": bins}}
+            query = {**QUERY, "variables": variables, "group_by": groups}
+            self.assertEqual(self.client.estimate_query(query)["group_count"], 3)
+
     def test_raises_typed_errors(self):
+        with self.assertRaisesRegex(ruvale.RuvaleError, "profile token --project unknown"):
+            ruvale.Client.from_profile("unknown")
         with self.assertRaisesRegex(ruvale.InvalidQueryError, "family_name"):
             self.client.run_query({**QUERY, "index": {"select": "first", "where": "family_name"}})
         with self.assertRaises(ruvale.BudgetExceededError):

@@ -1,7 +1,9 @@
 """A researcher's client for one project."""
 
+import datetime
 import json
 import os
+import re
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
@@ -11,6 +13,7 @@ from urllib.parse import quote, urlencode
 
 import pandas as pd
 
+from ruvale.errors import RuvaleError
 from ruvale.transport import Transport
 
 Query = str | os.PathLike[str] | Mapping[str, Any]
@@ -50,12 +53,15 @@ class Client:
         """Read a profile or a local cluster's directory (default: as the command line does)."""
         default = os.environ.get("RUVALE_PROFILE", "~/.config/ruvale")
         directory = Path(profile or default).expanduser()
-        return cls(
-            project,
-            gateways=json.loads((directory / "profile.json").read_text())["gateways"],
-            token=(directory / "tokens" / "projects" / project).read_text().strip(),
-            ca_certificate=directory / "ca.pem",
-        )
+        try:
+            gateways = json.loads((directory / "profile.json").read_text())["gateways"]
+            token = (directory / "tokens" / "projects" / project).read_text().strip()
+        except FileNotFoundError as error:
+            raise RuvaleError(
+                f"{error.filename} does not exist; run 'ruvale profile init'"
+                f" and 'ruvale profile token --project {project}'"
+            ) from error
+        return cls(project, gateways=gateways, token=token, ca_certificate=directory / "ca.pem")
 
     def run_query(self, query: Query, *, epoch: int | None = None, timeout: int = 60) -> Result:
         """Return the stored result of `query`, or run it on `epoch` (default: the newest).
@@ -92,8 +98,20 @@ class Client:
 
 
 def _format_query(query: Query) -> str:
-    if isinstance(query, str):
+    # A query has at least two fields, so a single line that ends like this is a file name.
+    if isinstance(query, str) and not re.fullmatch(r".*\.(ya?ml|json)", query):
         return query
     if isinstance(query, Mapping):
-        return json.dumps(query, ensure_ascii=False)
+        return json.dumps(query, ensure_ascii=False, default=_convert_value)
     return Path(query).read_text(encoding="utf-8-sig")
+
+
+def _convert_value(value: object) -> object:
+    """Return the JSON form of a date, a range, or a NumPy or pandas array or number."""
+    if isinstance(value, datetime.date):
+        return value.strftime("%Y-%m-%d")
+    if isinstance(value, range):
+        return list(value)
+    if hasattr(value, "tolist"):
+        return value.tolist()
+    raise TypeError(f"a query cannot contain a value of type {type(value).__name__}")

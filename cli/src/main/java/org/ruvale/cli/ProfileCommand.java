@@ -1,7 +1,5 @@
 package org.ruvale.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -39,7 +37,7 @@ final class ProfileCommand {
   @Command(name = "token", description = "Save the bearer token on standard input.")
   void saveToken(@Mixin ProfileOption profile, @ArgGroup(multiplicity = "1") TokenScope scope)
       throws IOException {
-    String token = new String(System.in.readAllBytes(), UTF_8).strip();
+    String token = TextInput.readText(System.in).strip();
     if (!token.matches("[\\w-]+")) {
       throw new IllegalArgumentException("standard input must hold exactly one token");
     }

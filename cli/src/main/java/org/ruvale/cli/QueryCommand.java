@@ -1,7 +1,5 @@
 package org.ruvale.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,9 +54,7 @@ final class QueryCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     String query =
-        new String(
-            file.toString().equals("-") ? System.in.readAllBytes() : Files.readAllBytes(file),
-            UTF_8);
+        TextInput.readText(file.toString().equals("-") ? System.in : Files.newInputStream(file));
     Profile profile = profileOption.readProfile();
     GatewayClient client = GatewayClient.create(profile, project);
     QueryOptions options = new QueryOptions(null, dryRun, Duration.ofSeconds(timeoutSeconds));

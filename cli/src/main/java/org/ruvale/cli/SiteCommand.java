@@ -1,7 +1,11 @@
 package org.ruvale.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.client.SiteClient;
 import picocli.CommandLine.Command;
@@ -33,10 +37,15 @@ final class SiteCommand {
       @Option(
               names = "--deny",
               split = ",",
-              arity = "0..1",
               paramLabel = "PROJECT",
-              description = "Set the denied projects; without a value, none.")
+              description = "Add to the denied projects.")
           @Nullable List<String> deniedProjects,
+      @Option(
+              names = "--undeny",
+              split = ",",
+              paramLabel = "PROJECT",
+              description = "Remove from the denied projects.")
+          @Nullable List<String> undeniedProjects,
       @Option(
               names = "--allow-only",
               split = ",",
@@ -54,12 +63,11 @@ final class SiteCommand {
     SiteClient client = site.createClient();
     JsonNode current = client.fetchPolicy();
     ObjectNode policy = current.deepCopy().asObject();
-    if (deniedProjects != null) {
-      policy.set(
-          "denied_projects",
-          OutputOption.convertToTree(
-              deniedProjects.stream().filter(name -> !name.isEmpty()).toList()));
-    }
+    Set<String> denied = new LinkedHashSet<>();
+    current.path("denied_projects").forEach(name -> denied.add(name.asString()));
+    denied.addAll(requireNonNullElse(deniedProjects, List.of()));
+    denied.removeAll(requireNonNullElse(undeniedProjects, List.<String>of()));
+    policy.set("denied_projects", OutputOption.convertToTree(denied));
     if (allowedProjects != null) {
       policy.set("allowed_projects", OutputOption.convertToTree(allowedProjects));
     } else if (allowAll) {

@@ -19,13 +19,16 @@ import tools.jackson.databind.json.JsonMapper;
 public record Profile(Path directory, List<URI> gateways, Map<String, List<URI>> sites) {
   private static final int FORMAT_VERSION = 1;
   private static final String FILE_NAME = "profile.json";
-  private static final Pattern TOKEN_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
+  private static final Pattern TOKEN_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,127}");
 
   public static Profile read(Path directory) throws IOException {
     Path file = directory.resolve(FILE_NAME);
     if (Files.notExists(file)) {
       throw new IOException(
-          directory + " is neither a cluster nor a profile: it has no " + FILE_NAME);
+          directory
+              + " is neither a cluster nor a profile: it has no "
+              + FILE_NAME
+              + ". Run 'ruvale profile init', or give --cluster DIR");
     }
     JsonNode document = JsonMapper.shared().readTree(file);
     if (document.path("format_version").asInt(0) != FORMAT_VERSION) {
@@ -81,7 +84,12 @@ public record Profile(Path directory, List<URI> gateways, Map<String, List<URI>>
   private String readToken(String kind, String name) throws IOException {
     Path file = getTokenFile(kind, name);
     if (Files.notExists(file)) {
-      throw new IOException("no token for '" + name + "': " + file + " does not exist");
+      throw new IOException(
+          "no token for '"
+              + name
+              + "': "
+              + file
+              + " does not exist. Save one with 'ruvale profile token'");
     }
     return Files.readString(file).strip();
   }

@@ -1,5 +1,6 @@
 package org.ruvale.integration;
 
+import static java.nio.charset.StandardCharsets.UTF_16LE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.integration.CommandResult.runCommand;
 import static org.ruvale.integration.CommandResult.runSuccessfully;
@@ -114,6 +115,28 @@ class CommandLineTest {
     assertThat(
             runWithInput(query, "query", "--cluster", cluster, "--project", "labels", "-").output())
         .contains("\n=1+1 ");
+  }
+
+  @Test
+  void readsAQueryAndATokenWithByteOrderMarks() throws Exception {
+    String project = "study@windows";
+    runSuccessfully("project", "create", "--cluster", cluster, project, "--epsilon", "1");
+    String token = runSuccessfully("project", "token", "--cluster", cluster, project).output();
+    Path query =
+        Files.writeString(
+            directory.resolve("utf-16.yaml"),
+            "\uFEFFmeasure: {type: count}\r\nepsilon: 1\r\n",
+            UTF_16LE);
+
+    CommandResult saved =
+        runWithInput(
+            "\uFEFF" + token, "profile", "token", "--cluster", cluster, "--project", project);
+
+    assertThat(saved.exitStatus()).isZero();
+    assertThat(
+            runSuccessfully("query", "--cluster", cluster, "--project", project, "--dry-run", query)
+                .output())
+        .contains("status: valid");
   }
 
   @Test

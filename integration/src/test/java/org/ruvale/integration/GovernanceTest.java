@@ -109,6 +109,9 @@ class GovernanceTest {
     declined.runQuery(createQuery("0.5"));
 
     runSuccessfully("site policy --site south --deny declined");
+    runSuccessfully("site policy --site south --deny later");
+    assertThat(runCommand("site policy --site south --deny a;b").errorOutput())
+        .contains("'a;b' is not a valid project name");
 
     JsonNode problem = assertRefusal(declined, createQuery("0.6"), "site_declined");
     assertThat(problem.path("site").asString()).isEqualTo("south");
@@ -117,7 +120,7 @@ class GovernanceTest {
     assertThat(countPersons(declined, createQuery("0.6") + "sites: [north]")).isPositive();
     assertThat(countPersons(addMember("other", "ben"), createQuery("0.6"))).isPositive();
 
-    runSuccessfully("site policy --site south --deny");
+    runSuccessfully("site policy --site south --undeny declined");
 
     assertThat(countPersons(declined, createQuery("0.6"))).isPositive();
   }

@@ -49,7 +49,7 @@ class ResearcherClientsTest {
     assertThat(
             runProgram(
                 "python3", "-B", "-m", "unittest", "discover", "-s", CLIENTS + "/python/tests"))
-        .contains("Ran 4 tests")
+        .contains("Ran 5 tests")
         .endsWith("OK\n");
   }
 

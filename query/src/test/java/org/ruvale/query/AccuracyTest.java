@@ -215,31 +215,26 @@ class AccuracyTest {
               male: male, age: {value: age, min: 20, max: 89}, old: age >= 65}}\
             """,
             1);
-    List<JsonNode> cells = new ArrayList<>();
-    // The first cohort has 3 old persons, and the second 3 men. Sex 1 is male.
-    for (boolean isOldRare : List.of(true, false)) {
-      long[] totals = PlanSimulator.computeTotals(query.plan(), List.of());
-      for (long person = 0; person < 20_000; person++) {
-        boolean rare = person < 3;
-        boolean common = person % 2 == 0;
-        Map<String, Long> record =
-            Map.of(
-                "sex",
-                (isOldRare ? common : rare) ? 1L : 0L,
-                "age",
-                (isOldRare ? rare : common) ? 70L : 40L,
-                "systolic_bp",
-                120L);
-        long[] contribution = PlanSimulator.computeTotals(query.plan(), List.of(record));
-        Arrays.setAll(totals, index -> totals[index] + contribution[index]);
-      }
-      assertThat(totals).isNotEqualTo(new long[totals.length]);
-      cells.add(releaseCells(query, totals, new SplittableRandom(1)).get(0));
-    }
 
-    assertThat(cells.getFirst()).isEqualTo(cells.getLast());
-    assertThat(cells.getFirst().propertyNames()).containsExactly("group", "suppressed", "warning");
-    assertThat(cells.getFirst().get("warning").asString()).contains("[male, old]", "drop or merge");
+    JsonNode fewMen = releaseCohort(query, 3, 10_000);
+
+    assertThat(releaseCohort(query, 10_000, 10_000).get("suppressed").asBoolean()).isFalse();
+    assertThat(releaseCohort(query, 10_000, 3)).isEqualTo(fewMen);
+    assertThat(fewMen.propertyNames()).containsExactly("group", "suppressed", "warning");
+    assertThat(fewMen.get("warning").asString()).contains("[male, old]", "drop or merge");
+  }
+
+  /** Returns the cell of 20,000 persons; the men are even ones, and the old ones come first. */
+  private static JsonNode releaseCohort(CompiledQuery query, int maleCount, int oldCount) {
+    long[] totals = PlanSimulator.computeTotals(query.plan(), List.of());
+    for (int person = 0; person < 20_000; person++) {
+      long sex = person % 2 == 0 && person < 2 * maleCount ? 1 : 0;
+      Map<String, Long> record =
+          Map.of("sex", sex, "age", person < oldCount ? 70L : 40L, "systolic_bp", 120L);
+      long[] contribution = PlanSimulator.computeTotals(query.plan(), List.of(record));
+      Arrays.setAll(totals, index -> totals[index] + contribution[index]);
+    }
+    return releaseCells(query, totals, new SplittableRandom(1)).get(0);
   }
 
   @Test

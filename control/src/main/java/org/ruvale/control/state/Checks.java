@@ -3,14 +3,13 @@ package org.ruvale.control.state;
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
 import java.util.Locale;
-import java.util.regex.Pattern;
 import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.control.ProjectClient;
 import org.ruvale.protocol.wire.ControlBudget;
 
 /** Refusals that leave the state unchanged. */
 final class Checks {
-  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,127}");
 
   private Checks() {}
 
@@ -29,7 +28,7 @@ final class Checks {
 
   static void checkName(String field, String name) {
     checkRequest(
-        NAME.matcher(name).matches(),
+        ProjectClient.NAME.matcher(name).matches(),
         "The %s must have 1 to 128 letters, digits or . _ @ -, and start with a letter or digit",
         field);
   }

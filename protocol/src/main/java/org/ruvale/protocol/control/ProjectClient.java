@@ -3,6 +3,7 @@ package org.ruvale.protocol.control;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.ruvale.protocol.wire.ControlAddToken;
 import org.ruvale.protocol.wire.ControlCredential;
 import org.ruvale.protocol.wire.ControlEmpty;
@@ -15,6 +16,9 @@ import org.ruvale.protocol.wire.ControlSetBudget;
 
 /** Operations on projects. Changes require an administrator's certificate. */
 public record ProjectClient(ControlClient control) {
+  /** The names of projects and members. */
+  public static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,127}");
+
   private static final SecureRandom RANDOM = new SecureRandom();
 
   public static ControlCredential createCredential(String project, String bearerToken) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.protocol.control.ProjectClient;
 import org.ruvale.protocol.wire.SitePolicy;
 
 /**
@@ -47,7 +48,12 @@ record PolicyDocument(
 
   private static List<String> checkNames(@Nullable List<String> projects) {
     List<String> names = requireNonNullElse(projects, List.of());
-    checkArgument(names.stream().allMatch(name -> name != null), "a project name is null");
+    for (String name : names) {
+      checkArgument(
+          name != null && ProjectClient.NAME.matcher(name).matches(),
+          "'%s' is not a valid project name",
+          name);
+    }
     return names;
   }
 }
