@@ -122,6 +122,26 @@ class RestoreTest {
     assertThat(countPersons(cluster.createProject("restored-site"), "C", 1000)).isEqualTo(40);
   }
 
+  @Test
+  void replicaWhoseBatchesDivergeFromControlWaitsForItsOperator() throws Exception {
+    ingestRecords("D", 200, 201);
+    ingestRecords("D", 201, 202);
+    NodeProcess replica = cluster.local.getNode("north-1");
+    Path orderFile = new SiteDirectory(getDataDirectory(replica)).getOrderFile();
+    replica.kill();
+    Files.write(orderFile, Files.readAllLines(orderFile).reversed());
+    replica.start();
+    TestCluster.waitUntil(
+        "the replica reports the divergence",
+        TIMEOUT,
+        () -> String.valueOf(NodeState.fetch(replica).details()).contains("from sequence 0 on"));
+    assertThat(NodeState.fetch(replica).isReady()).isFalse();
+
+    Files.delete(orderFile);
+
+    cluster.local.waitUntilReady(List.of(replica), TIMEOUT, _ -> {});
+  }
+
   private static void resetOtherNodes() throws Exception {
     List<NodeProcess> nodes =
         cluster.local.getNodes().stream()
