@@ -207,6 +207,37 @@ class AccuracyTest {
   }
 
   @Test
+  void suppressedLinearRegressionGivesTheSameAdviceWhicheverCovariateIsRare() {
+    CompiledQuery query =
+        compileMeasure(
+            """
+            {type: linear_regression, outcome: {value: pressure, min: 80, max: 200}, covariates: {
+              male: male, age: {value: age, min: 20, max: 89}, old: age >= 65}}\
+            """,
+            1);
+
+    JsonNode fewMen = releaseCohort(query, 3, 10_000);
+
+    assertThat(releaseCohort(query, 10_000, 10_000).get("suppressed").asBoolean()).isFalse();
+    assertThat(releaseCohort(query, 10_000, 3)).isEqualTo(fewMen);
+    assertThat(fewMen.propertyNames()).containsExactly("group", "suppressed", "warning");
+    assertThat(fewMen.get("warning").asString()).contains("[male, old]", "drop or merge");
+  }
+
+  /** Returns the cell of 20,000 persons; the men are even ones, and the old ones come first. */
+  private static JsonNode releaseCohort(CompiledQuery query, int maleCount, int oldCount) {
+    long[] totals = PlanSimulator.computeTotals(query.plan(), List.of());
+    for (int person = 0; person < 20_000; person++) {
+      long sex = person % 2 == 0 && person < 2 * maleCount ? 1 : 0;
+      Map<String, Long> record =
+          Map.of("sex", sex, "age", person < oldCount ? 70L : 40L, "systolic_bp", 120L);
+      long[] contribution = PlanSimulator.computeTotals(query.plan(), List.of(record));
+      Arrays.setAll(totals, index -> totals[index] + contribution[index]);
+    }
+    return releaseCells(query, totals, new SplittableRandom(1)).get(0);
+  }
+
+  @Test
   void survivalWithSuppressedEventsHasAnIntervalButNoEstimate() {
     var experiment = Experiment.create("survival", "", "");
     long[] totals = experiment.sumTotals(person -> person < 150 ? 1 : 0);

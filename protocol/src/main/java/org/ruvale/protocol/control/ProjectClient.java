@@ -3,6 +3,7 @@ package org.ruvale.protocol.control;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.ruvale.protocol.wire.ControlAddToken;
 import org.ruvale.protocol.wire.ControlCredential;
 import org.ruvale.protocol.wire.ControlEmpty;
@@ -15,6 +16,9 @@ import org.ruvale.protocol.wire.ControlSetBudget;
 
 /** Operations on projects. Changes require an administrator's certificate. */
 public record ProjectClient(ControlClient control) {
+  /** The names of projects and members. */
+  public static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,127}");
+
   private static final SecureRandom RANDOM = new SecureRandom();
 
   public static ControlCredential createCredential(String project, String bearerToken) {
@@ -32,6 +36,11 @@ public record ProjectClient(ControlClient control) {
   /** Sets a new {@code total}, which must be at least the current one. */
   public ControlProject raiseBudget(String project, Budget total) {
     return executeRequest(ControlRequest.newBuilder().setRaiseBudget(setBudget(project, total)));
+  }
+
+  /** Marks the whole budget as spent; fails with {@code CONFLICT} while a query reserves some. */
+  public ControlProject exhaustBudget(String project) {
+    return executeRequest(ControlRequest.newBuilder().setExhaustBudget(project));
   }
 
   /** Returns a new bearer token for {@code member}. Control receives only its hash. */
