@@ -3,7 +3,6 @@ package org.ruvale.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.base.Suppliers;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -14,7 +13,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,7 +34,9 @@ import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.link.SessionLinks;
 import org.ruvale.cluster.ClusterOptions;
 import org.ruvale.cluster.LocalCluster;
+import org.ruvale.cluster.provision.NetworkEditor;
 import org.ruvale.cluster.provision.NodeDirectory;
+import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.security.TlsIdentity;
 import org.ruvale.protocol.wire.AggregatorFailure.Kind;
@@ -41,6 +48,7 @@ class PartyLinkTest {
 
   @TempDir Path directory;
   private final Random random = new Random(1);
+  private final Map<NodeDescriptor, NetworkConfig> revocations = new ConcurrentHashMap<>();
   private LocalCluster cluster;
   private NodeDescriptor left;
   private NodeDescriptor right;
@@ -110,6 +118,25 @@ class PartyLinkTest {
     exchangeBytes(100);
   }
 
+  @Test
+  void exchangesNothingWithARevokedPeerOnOpenConnections() {
+    exchangeBytes(100);
+    NetworkEditor editor = new NetworkEditor(cluster.getNetwork());
+    editor.revokeCertificate(loadIdentity(right).getCertificate());
+    revocations.put(left, editor.build());
+    try (SessionLinks member = leftNetwork.openSession(1, List.of(right))) {
+      assertThatThrownBy(() -> member.openStream(right, 0).sendMessage(new byte[1]))
+          .hasMessageStartingWith(right.name());
+    }
+    try (SessionLinks member = leftNetwork.openSession(2, List.of(right));
+        SessionLinks revoked = rightNetwork.openSession(2, List.of(left))) {
+      revoked.openStream(left, 0).sendMessage(new byte[1]);
+      var received = CompletableFuture.supplyAsync(member.openStream(right, 0)::receiveMessage);
+      assertThatThrownBy(() -> received.get(1, TimeUnit.SECONDS))
+          .isInstanceOfAny(TimeoutException.class, ExecutionException.class);
+    }
+  }
+
   /** Only a probe reveals that the peer of a pooled connection has lost power. */
   @Test
   @EnabledOnOs(OS.LINUX)
@@ -153,16 +180,18 @@ class PartyLinkTest {
     }
   }
 
-  private LinkNetwork startNetwork(NodeDescriptor worker) throws IOException {
+  private TlsIdentity loadIdentity(NodeDescriptor worker) {
     NodeDirectory node = cluster.getNode(worker.name()).getDirectory();
-    var identity =
-        new TlsIdentity(
-            node.getCertificateFile(),
-            node.path().resolve(NodeDirectory.PRIVATE_KEY_FILE),
-            Suppliers.ofInstance(cluster.getNetwork()));
+    return new TlsIdentity(
+        node.getCertificateFile(),
+        node.path().resolve(NodeDirectory.PRIVATE_KEY_FILE),
+        () -> revocations.getOrDefault(worker, cluster.getNetwork()));
+  }
+
+  private LinkNetwork startNetwork(NodeDescriptor worker) throws IOException {
     return new LinkNetwork(
         new InetSocketAddress(worker.host(), worker.dataPort()),
-        identity,
+        loadIdentity(worker),
         SILENCE_TIMEOUT,
         new SimpleMeterRegistry());
   }

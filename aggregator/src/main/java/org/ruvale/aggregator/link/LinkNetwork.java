@@ -138,6 +138,7 @@ public final class LinkNetwork implements AutoCloseable {
         }
         byte[] bytes = new byte[(int) length];
         channel.read(MemorySegment.ofArray(bytes));
+        channel.checkMembership();
         handleSignal(peer, AggregatorSignal.parseFrom(bytes));
       }
     } finally {

@@ -108,6 +108,13 @@ final class TlsChannel implements AutoCloseable {
     }
   }
 
+  /**
+   * Throws if the peer's certificate has been revoked, or its node removed, since the handshake.
+   */
+  void checkMembership() throws SSLPeerUnverifiedException {
+    tls.authenticatePeer(engine.getSession());
+  }
+
   /** Appends {@code bytes}; the last of them are transmitted by {@link #flush}. */
   void write(MemorySegment bytes) throws IOException {
     for (long done = 0; done < bytes.byteSize(); ) {

@@ -1,5 +1,7 @@
 package org.ruvale.protocol.security;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.security.cert.X509Certificate;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
@@ -12,6 +14,10 @@ import org.ruvale.protocol.config.Role;
  * The identity that a certificate's subject states: CN is the name, OU the role, O the operator.
  */
 public record Principal(String name, Role role, String organization) {
+  /** Every call and every streamed message looks up its peer. */
+  private static final Cache<X500Principal, Principal> PRINCIPALS =
+      CacheBuilder.newBuilder().maximumSize(4096).build();
+
   public Principal {
     NetworkValidator.validateName(name);
     NetworkValidator.validateName(organization);
@@ -22,7 +28,9 @@ public record Principal(String name, Role role, String organization) {
   }
 
   public static Principal fromCertificate(X509Certificate certificate) {
-    return fromSubject(certificate.getSubjectX500Principal());
+    return PRINCIPALS
+        .asMap()
+        .computeIfAbsent(certificate.getSubjectX500Principal(), Principal::fromSubject);
   }
 
   public static Principal fromSubject(X500Principal subject) {
