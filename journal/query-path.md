@@ -89,8 +89,22 @@ At the sites, 41% was still the JIT and 14% gRPC. The next steps, by expected ga
 regressions, which are 10% of the queries and about half of the bytes; a smaller slice cache through seeds, which
 would end the marking cycles; and sites whose code is compiled ahead of time.
 
-100 sites were not measured. Each query makes two calls to every site, and at 4.2M records, where fixed costs
-dominate, 17 sites took 0.58 core-s a query. So expect about 3 core-s more, and a miss. Their 200 JVMs would also need about 100 GB.
+[Worker stalls](worker-stalls.md) has what came of that. The cause was not only CPU.
+
+## 100 sites on one machine
+
+With the options of 17 sites, the 200 replicas took 112 GB for 4.2M records, and the machine ran out of
+memory. A replica's live data was 50 MB; the rest was a young generation of 256 MB, 100 MB that the
+compilers had freed, and classes. One run each, at 5 queries/s:
+
+| options of a replica | memory of all nodes | p99 of queries 101 to 400 | core-s a query at the sites |
+|---|---|---|---|
+| young generation of 32 MB, two processors, trimmed C heap | 79 GB | 3.8 s | 2.8 |
+| and the optimizing compiler only for scans and cryptography | 70 GB | 1.0 s | 1.9 |
+
+Every site gets the same calls, so all 200 JVMs reached their compilation thresholds in the same
+second. What remains is about 7 ms for each of a query's 200 calls, in processes whose CPU caches are
+always cold. Sites on their own machines share none of this.
 
 ## What did not work, and wrong guesses
 

@@ -49,6 +49,13 @@ that nobody has asked for, and they are at rest, so two stolen disks suffice.
 decision. On timeout costs one delay of under a second at the start of an outage, where always costs
 bytes between operators on every query, and hides the queries from the site.
 
+## At 42M records
+
+With the largest site (6.8M rows) paused at 1 query/s, nothing was refused. Commit `908d489` had a p99
+of 4.3 s over 60 queries, all right; the slowest were two simultaneous regressions, each of which
+matched six uncached code sets. After the changes of [worker stalls](worker-stalls.md), which are not
+specific to standby shares, 90 unchecked queries had a p99 of 2.6 s.
+
 ## Code matching
 
 A diagnosis list has 1.9 codes on average and is padded to 24 slots, so `has_code` is most of the
