@@ -27,6 +27,8 @@ import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Release;
 import org.ruvale.query.schema.ColumnEncoding;
 import org.ruvale.query.schema.DataDictionary;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 class DisclosureControlTest {
   private static final String BOOLEAN_REGRESSION =
@@ -146,8 +148,15 @@ class DisclosureControlTest {
             .isNotEmpty()
             .allMatch(x -> sumTerms(query.plan(), x.personCount(), totals, 0) < x.minPersonCount());
       }
-      assertThat(releaseCells(query, totals, random).toString())
-          .isEqualTo("[{\"group\":{},\"suppressed\":true}]");
+      JsonNode cells = releaseCells(query, totals, random);
+      assertThat(cells)
+          .as("cells of nine persons and of an empty cohort")
+          .isEqualTo(releaseCells(query, new long[totals.length], random));
+      if (measure.contains("linear_regression")) {
+        assertThat(((ObjectNode) cells.get(0)).remove("warning").asString())
+            .contains("needs about");
+      }
+      assertThat(cells.toString()).isEqualTo("[{\"group\":{},\"suppressed\":true}]");
     }
   }
 
