@@ -152,7 +152,7 @@ class DisclosureControlTest {
       assertThat(cells)
           .as("cells of nine persons and of an empty cohort")
           .isEqualTo(releaseCells(query, new long[totals.length], random));
-      if (measure.contains("linear_regression")) {
+      if (measure.contains("linear")) {
         assertThat(((ObjectNode) cells.get(0)).remove("warning").asString())
             .contains("needs about");
       }
