@@ -11,6 +11,7 @@ import org.ruvale.aggregator.column.SliceShareCache;
 import org.ruvale.aggregator.layout.LayoutCache;
 import org.ruvale.aggregator.link.LinkNetwork;
 import org.ruvale.aggregator.schedule.Scheduler;
+import org.ruvale.aggregator.schedule.ThroughputMeter;
 import org.ruvale.aggregator.session.CachePolicy;
 import org.ruvale.aggregator.session.LiveContributions;
 import org.ruvale.aggregator.session.OutputShares;
@@ -85,6 +86,7 @@ public final class AggregatorNode implements RoleServer {
             network,
             new TaskLoader(context, control, layouts),
             new Scheduler(settings, batchSlotCount),
+            new ThroughputMeter(System::nanoTime),
             new StandbyContributions(
                 context, new LiveContributions(rowShares), standby, computeThreads),
             new SliceShareCache(AggregatorSettings.computeHeapBytes(settings.sliceCachePercent())),

@@ -87,10 +87,7 @@ record InputPlan(
     int joinedCount = MAX_BATCHES_PER_LANE;
     long joinedBytes = 0;
     for (ChunkBatch batch : batches) {
-      long bytes =
-          batch.chunks().stream()
-              .mapToLong(chunk -> requireNonNull(inputsByChunk.get(chunk)).circuitBytes())
-              .sum();
+      long bytes = countCircuitBytes(batch);
       if (joinedCount == MAX_BATCHES_PER_LANE || joinedBytes + bytes > maxBytes) {
         merged.add(new ChunkBatch(merged.size(), new ArrayList<>()));
         joinedCount = 0;
@@ -101,6 +98,18 @@ record InputPlan(
       joinedBytes += bytes;
     }
     return merged;
+  }
+
+  /** Returns the part of {@code sentBytes} that {@code batch} sends. */
+  long estimateSentBytes(ChunkBatch batch) {
+    long totalBytes = inputsByChunk.values().stream().mapToLong(ChunkInputs::circuitBytes).sum();
+    return (long) ((double) sentBytes * countCircuitBytes(batch) / Math.max(1, totalBytes));
+  }
+
+  private long countCircuitBytes(ChunkBatch batch) {
+    return batch.chunks().stream()
+        .mapToLong(chunk -> requireNonNull(inputsByChunk.get(chunk)).circuitBytes())
+        .sum();
   }
 
   private static Map<String, List<SharedPlane>> findDerived(

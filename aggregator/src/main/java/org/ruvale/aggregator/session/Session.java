@@ -180,11 +180,16 @@ final class Session {
     List<CompletableFuture<Void>> runs = new ArrayList<>();
     for (ChunkBatch batch : inputs.plan().mergeBatches(task.batches())) {
       PriorityGate.Permit permit = awaitBatchStart(batch, admission);
+      long sentBytes = inputs.plan().estimateSentBytes(batch);
       runs.add(
           startLane(party -> {
+            Runnable evaluation =
+                () ->
+                    sums.addSums(
+                        circuit.evaluate(
+                            party, inputs.assembleInputs(party, batch), batch.index()));
             try (permit) {
-              sums.addSums(
-                  circuit.evaluate(party, inputs.assembleInputs(party, batch), batch.index()));
+              worker.throughputMeter().measureBatch(sentBytes, evaluation);
             }
           }));
     }

@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import org.ruvale.aggregator.column.SliceShareCache;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.link.SessionLinks;
+import org.ruvale.aggregator.schedule.ThroughputMeter;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.rpc.AccessPolicy;
@@ -52,6 +53,12 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
             "ruvale.aggregator.cached.bytes",
             worker.sliceCache(),
             SliceShareCache::countCachedBytes);
+    context
+        .metrics()
+        .gauge(
+            "ruvale.aggregator.throughput",
+            worker.throughputMeter(),
+            ThroughputMeter::getBytesPerSecond);
   }
 
   public static AccessPolicy createAccessPolicy() {
@@ -122,6 +129,7 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
         .setWeight(weight.sum())
         .setSlotCount(worker.taskLoader().layouts().countLatestSlots())
         .setCold(isCold())
+        .setBytesPerSecond(worker.throughputMeter().getBytesPerSecond())
         .build();
   }
 

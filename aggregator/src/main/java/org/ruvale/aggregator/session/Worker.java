@@ -5,6 +5,7 @@ import java.util.concurrent.Executor;
 import org.ruvale.aggregator.column.SliceShareCache;
 import org.ruvale.aggregator.link.LinkNetwork;
 import org.ruvale.aggregator.schedule.Scheduler;
+import org.ruvale.aggregator.schedule.ThroughputMeter;
 
 /**
  * What the sessions of one worker have in common.
@@ -17,6 +18,7 @@ public record Worker(
     LinkNetwork network,
     TaskLoader taskLoader,
     Scheduler scheduler,
+    ThroughputMeter throughputMeter,
     ContributionSource contributions,
     SliceShareCache sliceCache,
     CachePolicy cachePolicy,

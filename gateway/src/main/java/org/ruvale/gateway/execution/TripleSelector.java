@@ -1,6 +1,7 @@
 package org.ruvale.gateway.execution;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,13 +48,13 @@ final class TripleSelector {
     }
     List<Triple> untried = new ArrayList<>(triples);
     untried.removeAll(failedTriples);
-    List<List<Triple>> groups = new ArrayList<>(Triple.groupTriples(untried, countShards(triples)));
+    TripleLoads loads = getLoads(triples);
+    List<List<Triple>> groups =
+        new ArrayList<>(Triple.groupTriples(untried, countShards(triples, loads)));
     Collections.rotate(groups, rotation++);
     List<Triple> selected =
         groups.stream()
-            .min(
-                Comparator.comparingLong(
-                    group -> group.stream().mapToLong(this::getWeight).max().orElseThrow()))
+            .min(Comparator.comparingDouble(group -> loads.estimateFinishTime(group, weight)))
             .orElseGet(() ->
                 List.of(
                     findUntriedCombination(failedTriples).orElseGet(() -> pickRandomly(triples))));
@@ -154,15 +155,34 @@ final class TripleSelector {
    * Each shard repeats the fetch, so shards pay only on machines of their own: while those are
    * idle, or always if the layout is too large for one of them.
    */
-  private int countShards(List<Triple> triples) {
-    List<NodeDescriptor> leaders =
-        triples.stream().map(triple -> triple.workers().getFirst()).toList();
-    if (leaders.stream().map(NodeDescriptor::host).distinct().count() < triples.size()) {
+  private int countShards(List<Triple> triples, TripleLoads loads) {
+    if (hasSharedHosts(triples)) {
       return 1;
     }
-    boolean idle = triples.stream().allMatch(triple -> getWeight(triple) == 0);
-    long neededCount = Math.ceilDiv(monitor.getSlotCount(leaders.getFirst()), MAX_SHARD_SLOT_COUNT);
-    return neededCount > 1 ? (int) neededCount : idle ? IDLE_SHARD_COUNT : 1;
+    long slotCount = monitor.getSlotCount(triples.getFirst().workers().getFirst());
+    long neededCount = Math.ceilDiv(slotCount, MAX_SHARD_SLOT_COUNT);
+    if (neededCount > 1) {
+      return (int) neededCount;
+    }
+    return loads.isIdle() && loads.isShardingFaster() ? IDLE_SHARD_COUNT : 1;
+  }
+
+  /**
+   * Triples on the same hosts are equally fast, and their measurements include each other's load.
+   */
+  private TripleLoads getLoads(List<Triple> triples) {
+    boolean comparable = !hasSharedHosts(triples);
+    return new TripleLoads(
+        Maps.toMap(
+            triples,
+            triple ->
+                new TripleLoads.Load(
+                    getWeight(triple), comparable ? getBytesPerSecond(triple) : 0)));
+  }
+
+  private static boolean hasSharedHosts(List<Triple> triples) {
+    return triples.stream().map(triple -> triple.workers().getFirst().host()).distinct().count()
+        < triples.size();
   }
 
   private void addWeight(List<Triple> triples, long change) {
@@ -179,6 +199,10 @@ final class TripleSelector {
 
   private long getWeight(Triple triple) {
     return triple.workers().stream().mapToLong(monitor::getWeight).max().orElseThrow();
+  }
+
+  private long getBytesPerSecond(Triple triple) {
+    return triple.workers().stream().mapToLong(monitor::getBytesPerSecond).min().orElseThrow();
   }
 
   private boolean isAtLeast(NodeDescriptor worker, Health level) {

@@ -49,6 +49,7 @@ final class WorkerMonitor implements AutoCloseable {
     final AtomicLong localWeight = new AtomicLong();
     volatile long otherWeight;
     volatile long slotCount;
+    volatile long bytesPerSecond;
     volatile boolean connected = true;
     volatile boolean ready;
     volatile boolean cold;
@@ -105,6 +106,11 @@ final class WorkerMonitor implements AutoCloseable {
     return getState(worker).slotCount;
   }
 
+  /** Returns the worker's measured throughput, or 0 if it is unknown. */
+  long getBytesPerSecond(NodeDescriptor worker) {
+    return getState(worker).bytesPerSecond;
+  }
+
   void suspectWorker(NodeDescriptor worker) {
     getState(worker).suspectedUntilNanos = System.nanoTime() + SUSPICION_DURATION.toNanos();
   }
@@ -146,6 +152,7 @@ final class WorkerMonitor implements AutoCloseable {
       state.ready = load.getReady();
       state.cold = load.getCold();
       state.slotCount = load.getSlotCount();
+      state.bytesPerSecond = load.getBytesPerSecond();
       state.heardAtNanos = System.nanoTime();
       state.connected = true;
     }
