@@ -1,5 +1,6 @@
 package org.ruvale.cluster;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -50,12 +51,8 @@ public final class NodeProcess {
   public Optional<ProcessHandle> findProcess() {
     try {
       return ProcessHandle.of(Long.parseLong(Files.readString(getPidFile())))
-          .filter(process ->
-              process
-                  .info()
-                  .commandLine()
-                  .orElse("")
-                  .endsWith(directory.getConfigFile().toString()));
+          .filter(
+              process -> readCommandLine(process).endsWith(directory.getConfigFile().toString()));
     } catch (NoSuchFileException | NumberFormatException e) {
       return Optional.empty();
     } catch (IOException e) {
@@ -140,6 +137,19 @@ public final class NodeProcess {
       }
       Thread.sleep(POLL_INTERVAL);
     }
+  }
+
+  /** During {@code exec}, a process has an executable but no command line yet. */
+  private static String readCommandLine(ProcessHandle process) {
+    long deadline = System.nanoTime() + GRACE_PERIOD.toNanos();
+    ProcessHandle.Info info = process.info();
+    while (info.commandLine().isEmpty()
+        && info.command().isPresent()
+        && System.nanoTime() < deadline) {
+      Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
+      info = process.info();
+    }
+    return info.commandLine().orElse("");
   }
 
   /** A zombie counts as alive, but once it has one thread left it holds no port or file lock. */
