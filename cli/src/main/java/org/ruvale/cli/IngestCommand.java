@@ -75,7 +75,7 @@ final class IngestCommand implements Callable<Integer> {
             file + (Files.exists(file) ? " is not a regular file" : " does not exist"));
       }
     }
-    SiteClient client = SiteClient.create(profileOption.readProfile(), site);
+    SiteClient client = profileOption.connectSite(site);
     Duration timeout = Duration.ofSeconds(timeoutSeconds);
     List<JsonNode> batches = new ArrayList<>();
     for (Path file : files) {

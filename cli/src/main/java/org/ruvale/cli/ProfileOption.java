@@ -1,8 +1,12 @@
 package org.ruvale.cli;
 
 import java.io.IOException;
+import java.net.http.HttpClient;
 import java.nio.file.Path;
+import org.ruvale.client.GatewayClient;
+import org.ruvale.client.HttpsClients;
 import org.ruvale.client.Profile;
+import org.ruvale.client.SiteClient;
 import org.ruvale.cluster.AdminClient;
 import picocli.CommandLine.Option;
 
@@ -20,7 +24,26 @@ final class ProfileOption {
     return Profile.read(directory);
   }
 
+  GatewayClient connectGateway(String project) throws IOException {
+    Profile profile = readProfile();
+    return new GatewayClient(
+        createHttpClient(profile), profile.gateways(), project, profile.readProjectToken(project));
+  }
+
+  SiteClient connectSite(String site) throws IOException {
+    Profile profile = readProfile();
+    return new SiteClient(
+        createHttpClient(profile), profile.getSiteReplicas(site), profile.readSiteToken(site));
+  }
+
   AdminClient connectAdmin() throws IOException {
     return new AdminClient(readProfile());
+  }
+
+  /** An exiting JVM waits 0.3 s for a thread in native code, such as the client's selector. */
+  private static HttpClient createHttpClient(Profile profile) throws IOException {
+    HttpClient http = HttpsClients.create(profile);
+    Runtime.getRuntime().addShutdownHook(new Thread(http::shutdownNow));
+    return http;
   }
 }

@@ -7,7 +7,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.client.GatewayClient;
 import org.ruvale.client.Profile;
 import org.ruvale.cluster.AdminClient;
 import org.ruvale.protocol.control.AuditEntries;
@@ -121,7 +120,7 @@ final class ProjectCommand {
       throws IOException, InterruptedException {
     Profile profile = target.profile.readProfile();
     if (profile.hasProjectToken(target.name)) {
-      output.printDocument(GatewayClient.create(profile, target.name).fetchProject());
+      output.printDocument(target.profile.connectGateway(target.name).fetchProject());
       return;
     }
     try (AdminClient admin = new AdminClient(profile)) {
@@ -132,7 +131,7 @@ final class ProjectCommand {
   @Command(name = "history", description = "Show a project's most recent queries.")
   void showHistory(@Mixin Target target, @Mixin OutputOption output)
       throws IOException, InterruptedException {
-    var history = GatewayClient.create(target.profile.readProfile(), target.name).fetchHistory();
+    var history = target.profile.connectGateway(target.name).fetchHistory();
     if (!output.json) {
       history.path("queries").forEach(query -> query.asObject().remove(List.of("query", "sites")));
     }

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.ruvale.client.EpochRefresher;
 import org.ruvale.client.GatewayClient;
-import org.ruvale.client.Profile;
 import org.ruvale.client.QueryOptions;
 import org.ruvale.client.QueryResponse;
 import org.ruvale.query.result.ResultTable;
@@ -55,12 +54,11 @@ final class QueryCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     String query =
         TextInput.readText(file.toString().equals("-") ? System.in : Files.newInputStream(file));
-    Profile profile = profileOption.readProfile();
-    GatewayClient client = GatewayClient.create(profile, project);
+    GatewayClient client = profileOption.connectGateway(project);
     QueryOptions options = new QueryOptions(null, dryRun, Duration.ofSeconds(timeoutSeconds));
     QueryResponse response =
         refresh && !dryRun
-            ? new EpochRefresher(profile, project, client)
+            ? new EpochRefresher(profileOption.readProfile(), project, client)
                 .runQuery(query, options, QueryCommand::reportProgress)
             : client.runQuery(query, options, QueryCommand::reportProgress);
     if (json) {

@@ -24,7 +24,7 @@ final class SiteCommand {
     String name;
 
     SiteClient createClient() throws IOException {
-      return SiteClient.create(profile.readProfile(), name);
+      return profile.connectSite(name);
     }
   }
 

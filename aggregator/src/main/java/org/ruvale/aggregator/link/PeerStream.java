@@ -156,7 +156,7 @@ public final class PeerStream {
     } catch (ExecutionException | TimeoutException e) {
       // After a power loss, the peer's other connections are dead too, and nothing has closed them.
       links.getPool().closeConnections();
-      return SessionFailure.forWorker(peer, "the connection failed: " + error.getMessage());
+      return SessionFailure.forWorker(peer, "the connection failed: " + error);
     }
   }
 }
