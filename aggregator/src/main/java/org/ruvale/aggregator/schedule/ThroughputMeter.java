@@ -28,15 +28,17 @@ public final class ThroughputMeter {
     updatedAtNanos = nanoClock.getAsLong();
   }
 
-  /** Runs {@code batch}, which sends {@code sentBytes}. A batch that throws adds only its time. */
+  /**
+   * Runs {@code batch}, which sends {@code sentBytes}. If it throws, the time since the last
+   * completion is discarded, because waiting for a failed worker is no measurement of speed.
+   */
   public void measureBatch(long sentBytes, Runnable batch) {
-    recordChange(1, 0);
-    long completed = 0;
+    startBatch();
     try {
       batch.run();
-      completed = sentBytes;
+      recordCompletion(sentBytes);
     } finally {
-      recordChange(-1, completed);
+      endBatch();
     }
   }
 
@@ -45,14 +47,27 @@ public final class ThroughputMeter {
     return isExpired() || completedBytes < MIN_BYTES ? 0 : (long) (completedBytes / busySeconds);
   }
 
-  private synchronized void recordChange(int batchCountChange, long bytes) {
+  private synchronized void startBatch() {
+    if (isExpired()) {
+      busySeconds = 0;
+      completedBytes = 0;
+    }
+    if (runningBatchCount++ == 0) {
+      updatedAtNanos = nanoClock.getAsLong();
+    }
+  }
+
+  private synchronized void recordCompletion(long bytes) {
     long now = nanoClock.getAsLong();
-    double retainedFraction = isExpired() ? 0 : Math.exp(-bytes / WINDOW_BYTES);
-    double addedSeconds = runningBatchCount > 0 ? (now - updatedAtNanos) / 1e9 : 0;
-    busySeconds = busySeconds * retainedFraction + addedSeconds;
+    double retainedFraction = Math.exp(-bytes / WINDOW_BYTES);
+    busySeconds = busySeconds * retainedFraction + (now - updatedAtNanos) / 1e9;
     completedBytes = completedBytes * retainedFraction + bytes;
-    runningBatchCount += batchCountChange;
     updatedAtNanos = now;
+  }
+
+  private synchronized void endBatch() {
+    runningBatchCount--;
+    updatedAtNanos = nanoClock.getAsLong();
   }
 
   private boolean isExpired() {

@@ -45,16 +45,18 @@ class ThroughputMeterTest {
   }
 
   @Test
-  void failedBatchEndsTheBusyTimeAndAddsNoBytes() {
+  void failedBatchAddsNeitherTimeNorBytes() {
+    runBatches(15, 10, 100);
     assertThatThrownBy(() ->
             meter.measureBatch(
                 500 * MEGABYTE,
                 () -> {
+                  advanceClock(6000);
                   throw new IllegalStateException();
                 }))
         .isInstanceOf(IllegalStateException.class);
     advanceClock(5000);
-    runBatches(15, 10, 100);
+    runBatches(1, 10, 100);
 
     assertThat(meter.getBytesPerSecond()).isCloseTo(100 * MEGABYTE, withinPercentage(1));
   }
