@@ -63,6 +63,11 @@ is (index, random id of the proposing start), because a restored log soon outgro
   otherwise a short outage of three survivors would become a permanent one.
 - A wiped member reported `ready` up to one poll before it wrote its marker. Killing all members in
   that gap, and starting four, left two witnesses and no leader. `ready` now includes the marker.
+- In history run 58213, a restarted member's log writer failed with `lastWrittenIndex == 312` at entry
+  341. By Ratis 3.3.0's source, this follows when a follower installs a snapshot that is older than the
+  end of its log: `syncWithSnapshot` moves the writer back, and the log keeps its later entries. The
+  restarted appender was sending a snapshot then. The check fails before any write, the member restarts
+  Ratis, and it had joined again 3 s later. It was not reproduced, and was left alone.
 
 Ratis does not sync its log directory or a received snapshot. The gate syncs the directory after a
 vote, and before an acknowledgement when its listing has changed. This was not tested under power loss.

@@ -81,3 +81,7 @@ The profile is flat: table look-ups, name parsing, word splitting and AES take a
 Looking frequencies up only when a pass needs them, shuffling only the columns in use, and two plain
 loops in place of library calls gave the same bytes at 94,000, 82,000 and 84,000 records a core-second,
 against 72,000, 75,000 and 72,000, in paired runs on an overloaded machine. They were not timed apart.
+
+A later profile, at 78,000 records a core-second, was as flat: AES with its input 18%, the rest of an
+entry 17%, block selection 23% and parsing 26%; within those, fingerprints and name counts are 10% each.
+The encoder is about an eighth of the CPU of a load that meets its goal, so it was left at that.

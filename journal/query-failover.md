@@ -40,6 +40,34 @@ with their sessions, workers have 8 gRPC event loops instead of 2, and 10 batche
 queries at 3 and 5 queries/s no attempt failed, and p99 with the defaults was 3.9 s. The price is that a worker that really
 pauses at peak load is detected later, up to 10 s. The starved machine and the faults above were not tried again.
 
+## A slow triple
+
+On separate machines, four triples once answered 0.8 queries/s where one answered 0.6: one triple had
+lost much of its CPU to its host. The gateways kept the triples' unfinished work equal, so the slow one
+ended each burst, and while all were idle it got a shard of every query.
+
+| option | result |
+|---|---|
+| hedge a late query on an idle triple | not built: "late" needs an expected time, and on shared links a hedge slows the original |
+| queue at the gateway, and assign a query when a triple is free | not built: the fair order is the workers', across gateways |
+| the gateway times its own attempts | not built: a sharded attempt and a slow site say nothing about one triple |
+| **workers report bytes for each second in which a batch runs** | below |
+
+42M records, four triples, one worker limited to 100 Mbit/s, 30 readmission queries at 1 a second. The
+two gateway builds took turns against the same workers.
+
+| gateway | longest wait |
+|---|---|
+| equal unfinished work | one refused at its deadline, 21.8 s, 15.2 s |
+| weighted by throughput | 3.6, 9.0, 3.8 s |
+
+In that build the time of a failed batch counted, so one peer timeout could make a healthy triple
+look 2.5 times slower. It is now discarded.
+
+The gain with four healthy triples was not measured by itself: the 3.3 times from one triple to four
+came from other machines than the run that showed the problem. On those, the first 75 queries after
+the load, at 1.5 a second, still waited 20 s at the median, while four triples compiled code and filled caches.
+
 ## Scheduling that was left alone
 
 Earliest virtual finish time lets counts pass regressions, although the regressions are the p99.

@@ -54,7 +54,10 @@ bytes between operators on every query, and hides the queries from the site.
 With the largest site (6.8M rows) paused at 1 query/s, nothing was refused. Commit `908d489` had a p99
 of 4.3 s over 60 queries, all right; the slowest were two simultaneous regressions, each of which
 matched six uncached code sets. After the changes of [worker stalls](worker-stalls.md), which are not
-specific to standby shares, 90 unchecked queries had a p99 of 2.6 s.
+specific to standby shares, 90 unchecked queries had a p99 of 2.6 s. That was lucky: in a checked run of
+`7b9386f`, a regression arrived 1.4 s into the first outage and took 6.6 s, of which the standby circuit
+was 5.1 s. Two later outages had 1.9 and 1.4 s. Compilation, the page cache and the cache of code matches
+were not told apart. Warming them would mean evaluating stored shares while the site is online.
 
 ## Code matching
 

@@ -23,6 +23,13 @@ a temporary name and renames it, because `-XX:+AutoCreateSharedArchive` rewrites
 while other commands may have it mapped. picocli's classes stay outside either archive, since their
 class file version is too old. For that reason `Main` builds only the subcommand that was named.
 
+On an idle machine a query still took 1.44 s, and its last class was loaded 0.3 s before the process
+ended. An exiting JVM waits that long for threads in native code, and the HTTP client's selector is
+one. A shutdown hook that closes the client, and two compiler threads instead of a dozen, gave 1.0 s
+(0.95 to 1.16 against 1.44 to 1.51, three alternating runs). The thread count alone gave about 0.03 s,
+within the noise, and an AOT cache with it another 0.15 s. What is left is spread over picocli (0.25 s),
+Jackson (0.1 s) and TLS (0.4 s).
+
 ## Nodes
 
 The guess was that class loading dominates here too. It does not: a static archive of the 18,000
