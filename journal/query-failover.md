@@ -62,7 +62,8 @@ two gateway builds took turns against the same workers.
 | weighted by throughput | 3.6, 9.0, 3.8 s |
 
 In that build the time of a failed batch counted, so one peer timeout could make a healthy triple
-look 2.5 times slower. It is now discarded.
+look 2.5 times slower. It is now discarded. A triple that still gets some queries never reaches the
+expiry, and recovers slowly: 77 s after a limit was lifted, one reported 16 MB/s against 80.
 
 The gain with four healthy triples was not measured by itself: the 3.3 times from one triple to four
 came from other machines than the run that showed the problem. On those, the first 75 queries after
