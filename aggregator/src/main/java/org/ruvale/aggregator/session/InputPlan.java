@@ -23,13 +23,13 @@ import org.ruvale.mpc.party.SharedPlane;
  *
  * @param missingSlicesByColumn for each column that must be fetched, the slices that lack it
  * @param missingBytes the size of the replicated shares of those slices
- * @param sentBytes about how much one worker sends, which is the query's cost
+ * @param circuitBytes about how much one worker sends in the circuits of all chunks
  */
 record InputPlan(
     Map<Chunk, ChunkInputs> inputsByChunk,
     SortedMap<Integer, List<Slice>> missingSlicesByColumn,
     long missingBytes,
-    long sentBytes) {
+    long circuitBytes) {
 
   private static final long MAX_JOINED_BYTES = 8 << 20;
   private static final int MAX_BATCHES_PER_LANE = 4;
@@ -75,14 +75,18 @@ record InputPlan(
         }
       }
     }
+    return new InputPlan(inputsByChunk, missingSlices, missingBytes, circuitBytes);
+  }
+
+  /** Returns about how much one worker sends, which is the query's cost. */
+  long estimateSentBytes() {
     // Two of the three workers send one of the two replicated shares.
-    return new InputPlan(
-        inputsByChunk, missingSlices, missingBytes, circuitBytes + missingBytes / 3);
+    return circuitBytes + missingBytes / 3;
   }
 
   /** Joins the batches of a cheap plan, whose messages would cost more than their content. */
   List<ChunkBatch> mergeBatches(List<ChunkBatch> batches) {
-    long maxBytes = Math.min(MAX_JOINED_BYTES, sentBytes / MIN_LANE_COUNT);
+    long maxBytes = Math.min(MAX_JOINED_BYTES, estimateSentBytes() / MIN_LANE_COUNT);
     List<ChunkBatch> merged = new ArrayList<>();
     int joinedCount = MAX_BATCHES_PER_LANE;
     long joinedBytes = 0;
@@ -100,10 +104,10 @@ record InputPlan(
     return merged;
   }
 
-  /** Returns the part of {@code sentBytes} that {@code batch} sends. */
+  /** Returns the part of {@link #estimateSentBytes()} that {@code batch} sends. */
   long estimateSentBytes(ChunkBatch batch) {
-    long totalBytes = inputsByChunk.values().stream().mapToLong(ChunkInputs::circuitBytes).sum();
-    return (long) ((double) sentBytes * countCircuitBytes(batch) / Math.max(1, totalBytes));
+    return (long)
+        ((double) estimateSentBytes() * countCircuitBytes(batch) / Math.max(1, circuitBytes));
   }
 
   private long countCircuitBytes(ChunkBatch batch) {

@@ -35,7 +35,7 @@ final class PhaseTimer {
           "query {} was slow: {} ms, {} MB to send, {} MB of shares not cached",
           task.request().getQueryId(),
           millisByPhase,
-          plan.sentBytes() >> 20,
+          plan.estimateSentBytes() >> 20,
           plan.missingBytes() >> 20);
     }
   }

@@ -95,7 +95,7 @@ final class Session {
   private Agreement leadHandshake(InputPlan estimate) {
 
     FairQueue.Ticket ticket =
-        worker.scheduler().enqueueQuery(task.request().getProject(), estimate.sentBytes());
+        worker.scheduler().enqueueQuery(task.request().getProject(), estimate.estimateSentBytes());
     links.addEndListener(_ -> ticket.close());
     // Row-order shares and staging buffers together are at most as large as the replicated shares,
     // which enter the cache or live for one batch only.
