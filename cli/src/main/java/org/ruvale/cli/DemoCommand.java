@@ -115,8 +115,7 @@ final class DemoCommand implements Callable<Integer> {
             Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
       List<Future<JsonNode>> uploads = new ArrayList<>();
       for (String site : profile.sites().keySet()) {
-        SiteClient client =
-            new SiteClient(http, profile.getSiteReplicas(site), profile.readSiteToken(site));
+        SiteClient client = SiteClient.create(http, profile, site);
         uploads.add(
             executor.submit(
                 () -> client.ingestBatch(BodyPublishers.ofFile(files.getSiteFile(site)), options)));

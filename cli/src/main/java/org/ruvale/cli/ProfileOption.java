@@ -3,6 +3,7 @@ package org.ruvale.cli;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.HttpsClients;
 import org.ruvale.client.Profile;
@@ -20,20 +21,21 @@ final class ProfileOption {
           "A local cluster's directory or a user's profile (default: RUVALE_PROFILE, else ~/.config/ruvale).")
   Path directory;
 
+  private @Nullable Profile profile;
+
   Profile readProfile() throws IOException {
-    return Profile.read(directory);
+    if (profile == null) {
+      profile = Profile.read(directory);
+    }
+    return profile;
   }
 
   GatewayClient connectGateway(String project) throws IOException {
-    Profile profile = readProfile();
-    return new GatewayClient(
-        createHttpClient(profile), profile.gateways(), project, profile.readProjectToken(project));
+    return GatewayClient.create(createHttpClient(), readProfile(), project);
   }
 
   SiteClient connectSite(String site) throws IOException {
-    Profile profile = readProfile();
-    return new SiteClient(
-        createHttpClient(profile), profile.getSiteReplicas(site), profile.readSiteToken(site));
+    return SiteClient.create(createHttpClient(), readProfile(), site);
   }
 
   AdminClient connectAdmin() throws IOException {
@@ -41,8 +43,8 @@ final class ProfileOption {
   }
 
   /** An exiting JVM waits 0.3 s for a thread in native code, such as the client's selector. */
-  private static HttpClient createHttpClient(Profile profile) throws IOException {
-    HttpClient http = HttpsClients.create(profile);
+  private HttpClient createHttpClient() throws IOException {
+    HttpClient http = HttpsClients.create(readProfile());
     Runtime.getRuntime().addShutdownHook(new Thread(http::shutdownNow));
     return http;
   }

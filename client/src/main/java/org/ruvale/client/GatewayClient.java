@@ -36,11 +36,12 @@ public final class GatewayClient {
   }
 
   public static GatewayClient create(Profile profile, String project) throws IOException {
-    return new GatewayClient(
-        HttpsClients.create(profile),
-        profile.gateways(),
-        project,
-        profile.readProjectToken(project));
+    return create(HttpsClients.create(profile), profile, project);
+  }
+
+  public static GatewayClient create(HttpClient http, Profile profile, String project)
+      throws IOException {
+    return new GatewayClient(http, profile.gateways(), project, profile.readProjectToken(project));
   }
 
   /** Submits a YAML or JSON query with default options and waits for its result. */

@@ -34,8 +34,12 @@ public final class SiteClient {
   }
 
   public static SiteClient create(Profile profile, String site) throws IOException {
-    return new SiteClient(
-        HttpsClients.create(profile), profile.getSiteReplicas(site), profile.readSiteToken(site));
+    return create(HttpsClients.create(profile), profile, site);
+  }
+
+  public static SiteClient create(HttpClient http, Profile profile, String site)
+      throws IOException {
+    return new SiteClient(http, profile.getSiteReplicas(site), profile.readSiteToken(site));
   }
 
   /** Ingests {@code file} and returns the batch's status once it is acknowledged. */

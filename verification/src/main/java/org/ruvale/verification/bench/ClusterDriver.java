@@ -38,8 +38,7 @@ final class ClusterDriver {
       throws IOException, InterruptedException {
     HttpClient http = HttpsClients.create(profile);
     for (String site : profile.sites().keySet()) {
-      sites.put(
-          site, new SiteClient(http, profile.getSiteReplicas(site), profile.readSiteToken(site)));
+      sites.put(site, SiteClient.create(http, profile, site));
     }
     String prefix =
         "bench-" + Long.toString(Instant.now().toEpochMilli(), Character.MAX_RADIX) + "-";

@@ -12,11 +12,11 @@ import org.ruvale.cluster.AdminClient;
 record Clients(
     Profile profile, HttpClient http, AdminClient admin, HistoryWriter history, ClientTasks tasks) {
   SiteClient connectSite(String site) throws IOException {
-    return new SiteClient(http, profile.getSiteReplicas(site), profile.readSiteToken(site));
+    return SiteClient.create(http, profile, site);
   }
 
   GatewayClient connectGateway(String project) throws IOException {
-    return new GatewayClient(http, profile.gateways(), project, profile.readProjectToken(project));
+    return GatewayClient.create(http, profile, project);
   }
 
   static String getOutcome(IOException failure) {
