@@ -48,3 +48,10 @@ Lost leading zeros cannot be detected, and are documented instead.
 `SiteTest` checks the rest on real processes, and found no fault: idempotency across replicas; a
 missing, a bit-flipped and a truncated segment; an empty disk; a replica that cannot write; key
 wrapping; and queries and ingest during a rotation.
+
+## One command rotated the key twice
+
+On a busy machine, one `site rotate-key` gave version 3 instead of 2. Clients repeat a request on the other
+replica when a probe takes 0.6 s, and a replica repeats its write after a conflict; both assumed that a
+repeat is harmless. Each extra version costs a relink of all records. Not retrying would leave the caller
+unsure whether the key had changed, so a version now records the idempotency key of its rotation.

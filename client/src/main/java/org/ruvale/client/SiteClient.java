@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -103,7 +104,10 @@ public final class SiteClient {
   /** Starts a rotation of the network's linkage key. */
   public JsonNode rotateLinkageKey() throws IOException, InterruptedException {
     return sendRequest(
-        "/v1/keys/rotate", createRequest().POST(HttpRequest.BodyPublishers.noBody()));
+        "/v1/keys/rotate",
+        createRequest()
+            .header("Idempotency-Key", UUID.randomUUID().toString())
+            .POST(HttpRequest.BodyPublishers.noBody()));
   }
 
   private JsonNode sendRequest(String path, HttpRequest.Builder request)

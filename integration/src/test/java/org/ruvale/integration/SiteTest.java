@@ -36,6 +36,7 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.HttpsClients;
 import org.ruvale.client.IngestOptions;
+import org.ruvale.client.Profile;
 import org.ruvale.client.RefusalException;
 import org.ruvale.client.SiteClient;
 import org.ruvale.cluster.NodeMonitor;
@@ -269,6 +270,26 @@ class SiteTest {
     String linker = cluster.local.getNodes(Role.LINKER).getFirst().getDescriptor().organization();
     assertThatThrownBy(() -> unwrapLinkageKey(ring, 2, SITE, linker))
         .hasRootCauseInstanceOf(GeneralSecurityException.class);
+
+    assertRepeatedRotationAddsOnlyVersion(3);
+  }
+
+  /** Sends one request to each replica, as a client does that fails over. */
+  private static void assertRepeatedRotationAddsOnlyVersion(int version) throws Exception {
+    Profile profile = cluster.local.getProfile();
+    for (URI replica : profile.getSiteReplicas(OTHER_SITE)) {
+      HttpRequest request =
+          HttpRequest.newBuilder(replica.resolve("/v1/keys/rotate"))
+              .header("Authorization", "Bearer " + profile.readSiteToken(OTHER_SITE))
+              .header("Idempotency-Key", "repeated")
+              .POST(HttpRequest.BodyPublishers.noBody())
+              .build();
+      assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).body())
+          .isEqualTo("{\"key_version\":" + version + "}");
+    }
+    assertThat(SiteKeyRing.parseFrom(readKeyRing()).getVersionsCount()).isEqualTo(version);
+    TestCluster.waitUntil(
+        "an epoch under key version " + version, TIMEOUT, () -> isPublishedWithKeyVersion(version));
   }
 
   @Test

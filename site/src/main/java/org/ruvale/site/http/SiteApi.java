@@ -19,9 +19,11 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.site.SitePolicies;
 import org.ruvale.protocol.wire.SitePolicy;
@@ -70,8 +72,7 @@ public record SiteApi(
     config.routes.get("/v1/batches/{id}", this::getBatch);
     config.routes.get("/v1/policy", this::getPolicy);
     config.routes.put("/v1/policy", this::putPolicy);
-    config.routes.post(
-        "/v1/keys/rotate", request -> sendJson(request, Map.of("key_version", keys.rotateKeys())));
+    config.routes.post("/v1/keys/rotate", this::postRotation);
     config.routes.exception(Exception.class, SiteApi::sendProblem);
   }
 
@@ -90,9 +91,8 @@ public record SiteApi(
   private void postBatch(Context request) throws IOException, InterruptedException {
     InputFormat format = parseFormat(request);
     String dryRun = requireNonNullElse(request.queryParam("dry_run"), "false");
-    String idempotencyKey = request.header("Idempotency-Key");
     checkRequest(dryRun.matches("true|false"), "dry_run must be true or false");
-    checkRequest(idempotencyKey == null || !idempotencyKey.isBlank(), "Idempotency-Key is empty");
+    String idempotencyKey = parseIdempotencyKey(request);
     InputStream body = request.bodyInputStream();
     sendReceipt(
         request,
@@ -103,6 +103,18 @@ public record SiteApi(
 
   private void getBatch(Context request) {
     sendReceipt(request, ingester.getReceipt(request.pathParam("id"), parseWait(request)));
+  }
+
+  private void postRotation(Context request) {
+    String idempotencyKey =
+        requireNonNullElse(parseIdempotencyKey(request), UUID.randomUUID().toString());
+    sendJson(request, Map.of("key_version", keys.rotateKeys(idempotencyKey)));
+  }
+
+  private static @Nullable String parseIdempotencyKey(Context request) {
+    String idempotencyKey = request.header("Idempotency-Key");
+    checkRequest(idempotencyKey == null || !idempotencyKey.isBlank(), "Idempotency-Key is empty");
+    return idempotencyKey;
   }
 
   private void getPolicy(Context request) {

@@ -1,5 +1,9 @@
 package org.ruvale.site.linkage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.collect.Iterables;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Status;
@@ -89,12 +93,25 @@ public final class LinkageKeys {
     checkEncoder(ring.getVersions(ring.getVersionsCount() - 1), ring.getVersionsCount());
   }
 
-  /** Adds a version, under which the shuffler relinks all records. Returns its number. */
-  public int rotateKeys() {
+  /**
+   * Adds a version, under which the shuffler relinks all records, unless this site has added a
+   * retained one with {@code idempotencyKey}. Returns its number.
+   */
+  public int rotateKeys(String idempotencyKey) {
+    ByteString rotationId =
+        ByteString.copyFrom(
+            Hashing.sha256().hashString(site + " " + idempotencyKey, UTF_8).asBytes());
     while (true) {
       ControlRegister register = control.readRegister(REGISTER);
       SiteKeyRing.Builder ring = parseRing(register).toBuilder();
+      int addedIndex =
+          Iterables.indexOf(
+              ring.getVersionsList(), version -> version.getRotationId().equals(rotationId));
+      if (addedIndex >= 0) {
+        return addedIndex + 1;
+      }
       addVersion(ring);
+      ring.getVersionsBuilder(ring.getVersionsCount() - 1).setRotationId(rotationId);
       for (int index = 0; index < ring.getVersionsCount() - RETAINED_VERSION_COUNT; index++) {
         ring.getVersionsBuilder(index).clear();
       }
