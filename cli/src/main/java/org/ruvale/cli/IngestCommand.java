@@ -61,8 +61,8 @@ final class IngestCommand implements Callable<Integer> {
   @Option(
       names = "--timeout",
       paramLabel = "S",
-      description = "Seconds to wait for each batch (default: 3600).")
-  long timeoutSeconds = IngestOptions.DEFAULT.timeout().toSeconds();
+      description = "Seconds to wait for each batch (default: 3600 beyond its mix delay).")
+  @Nullable Long timeoutSeconds;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -76,7 +76,10 @@ final class IngestCommand implements Callable<Integer> {
       }
     }
     SiteClient client = profileOption.connectSite(site);
-    Duration timeout = Duration.ofSeconds(timeoutSeconds);
+    Duration timeout =
+        timeoutSeconds == null
+            ? IngestOptions.DEFAULT.timeout()
+            : Duration.ofSeconds(timeoutSeconds);
     List<JsonNode> batches = new ArrayList<>();
     for (Path file : files) {
       try {
@@ -95,10 +98,16 @@ final class IngestCommand implements Callable<Integer> {
       }
     }
     for (int index = 0; index < files.size(); index++) {
-      JsonNode batch =
-          noWait
-              ? batches.get(index)
-              : client.waitUntilAcknowledged(batches.get(index), Instant.now().plus(timeout));
+      if (!noWait && batches.get(index).has("detail")) {
+        System.err.println(files.get(index) + ": " + batches.get(index).path("detail").asString());
+      }
+    }
+    for (int index = 0; index < files.size(); index++) {
+      JsonNode batch = batches.get(index);
+      if (!noWait) {
+        Instant start = timeoutSeconds == null ? SiteClient.getMixEnd(batch) : Instant.now();
+        batch = client.waitUntilAcknowledged(batch, start.plus(timeout));
+      }
       ObjectNode report = batch.asObject().objectNode().put("file", files.get(index).toString());
       output.printDocument(report.setAll(batch.asObject()));
     }

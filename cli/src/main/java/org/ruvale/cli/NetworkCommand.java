@@ -13,6 +13,7 @@ import org.ruvale.cluster.provision.MembershipRequest;
 import org.ruvale.cluster.provision.NetworkAuthority;
 import org.ruvale.protocol.config.ConfigFiles;
 import org.ruvale.protocol.config.NetworkConfig;
+import org.ruvale.protocol.config.PrivacyLimits;
 import org.ruvale.protocol.security.PemFiles;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,7 +41,7 @@ final class NetworkCommand {
       description = "Create the certificate authority and a description without members.")
   void initializeNetwork(@Mixin AuthorityOption authority, @Mixin NetworkOptions networkOptions)
       throws IOException {
-    ClusterOptions options = new ClusterOptions();
+    ClusterOptions options = new ClusterOptions().setMixDelay(PrivacyLimits.DEFAULT_MIX_DELAY);
     networkOptions.applyTo(options);
     ConfigFiles.write(
         authority.open().getNetworkFile(),

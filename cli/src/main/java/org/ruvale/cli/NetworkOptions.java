@@ -2,6 +2,7 @@ package org.ruvale.cli;
 
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,13 @@ final class NetworkOptions {
       paramLabel = "N",
       description = "The fewest persons in a released cell (default and minimum: 10).")
   int minCellSize = PrivacyLimits.DEFAULT.minCellSize();
+
+  @Option(
+      names = "--mix-delay",
+      paramLabel = "S",
+      description =
+          "Seconds that a site's rows may wait for other sites' rows, unless it sets its own (default: 86400; 0 in a local cluster).")
+  @Nullable Long mixDelaySeconds;
 
   @Option(
       names = "--expected-people",
@@ -81,6 +89,9 @@ final class NetworkOptions {
         .setExpectedPeople(expectedPeople)
         .setNameTable(nameTable)
         .setExtraIdentifiers(extraIdentifiers, householdIdentifiers);
+    if (mixDelaySeconds != null) {
+      options.setMixDelay(Duration.ofSeconds(mixDelaySeconds));
+    }
     if (dictionaryFile != null) {
       DataDictionary added = ConfigFiles.read(dictionaryFile, DataDictionary.class);
       options.setDictionary(

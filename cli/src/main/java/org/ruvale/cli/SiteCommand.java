@@ -57,9 +57,14 @@ final class SiteCommand {
       @Option(
               names = "--mix-delay",
               paramLabel = "S",
-              description = "Seconds that rows wait for other sites' rows.")
-          @Nullable Integer mixDelaySeconds)
+              description = "Seconds that rows may wait for other sites' rows.")
+          @Nullable Integer mixDelaySeconds,
+      @Option(names = "--network-mix-delay", description = "Use the network's mix delay again.")
+          boolean useNetworkMixDelay)
       throws IOException, InterruptedException {
+    if (mixDelaySeconds != null && useNetworkMixDelay) {
+      throw new IllegalArgumentException("give either --mix-delay or --network-mix-delay");
+    }
     SiteClient client = site.createClient();
     JsonNode current = client.fetchPolicy();
     ObjectNode policy = current.deepCopy().asObject();
@@ -75,6 +80,8 @@ final class SiteCommand {
     }
     if (mixDelaySeconds != null) {
       policy.put("mix_delay_seconds", mixDelaySeconds);
+    } else if (useNetworkMixDelay) {
+      policy.putNull("mix_delay_seconds");
     }
     output.printDocument(policy.equals(current) ? current : client.replacePolicy(policy));
   }

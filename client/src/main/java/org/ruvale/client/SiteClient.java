@@ -11,6 +11,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -25,6 +26,8 @@ import tools.jackson.databind.node.ObjectNode;
 public final class SiteClient {
   private static final int WAIT_SECONDS = 10;
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
+  private static final List<String> PROGRESS_FIELDS =
+      List.of("status", "epoch", "mix_deadline", "detail");
 
   private final FailoverTransport transport;
   private final String token;
@@ -64,7 +67,17 @@ public final class SiteClient {
           .append(URLEncoder.encode(parameter.getValue(), UTF_8));
     }
     JsonNode batch = parseBody(transport.send(path.toString(), request, deadline));
-    return options.waitForEpoch() ? waitUntilAcknowledged(batch, deadline) : batch;
+    return options.waitForEpoch()
+        ? waitUntilAcknowledged(batch, getMixEnd(batch).plus(options.timeout()))
+        : batch;
+  }
+
+  /** Returns the time from which {@code batch} no longer waits for rows of other sites. */
+  public static Instant getMixEnd(JsonNode batch) {
+    Instant now = Instant.now();
+    return batch.has("mix_deadline")
+        ? Collections.max(List.of(now, Instant.parse(batch.path("mix_deadline").asString())))
+        : now;
   }
 
   /**
@@ -77,14 +90,17 @@ public final class SiteClient {
     while (status.path("status").asString("").equals("committed")) {
       if (Instant.now().isAfter(deadline)) {
         throw new IOException(
-            "timeout: batch " + batchId + " is committed, but no published epoch contains it yet");
+            "timeout: batch "
+                + batchId
+                + " is committed, but no published epoch contains it yet"
+                + (status.has("detail") ? ". " + status.path("detail").asString() : ""));
       }
       HttpRequest.Builder request =
           createRequest().header("Prefer", "wait=" + WAIT_SECONDS).timeout(RESPONSE_TIMEOUT);
       JsonNode update =
           parseBody(
               transport.send("/v1/batches/" + batchId, request, deadline.plus(RESPONSE_TIMEOUT)));
-      status.setAll(update.asObject().retain("status", "epoch"));
+      status.remove(PROGRESS_FIELDS).setAll(update.asObject().retain(PROGRESS_FIELDS));
     }
     return status;
   }

@@ -5,6 +5,9 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.TreeMap;
 import org.ruvale.client.Profile;
 import org.ruvale.cluster.provision.NodeDirectory;
 import org.ruvale.cluster.provision.Profiles;
@@ -16,6 +19,7 @@ import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.control.ProjectClient;
 import org.ruvale.protocol.rpc.RpcChannels;
 import org.ruvale.protocol.security.TlsIdentity;
+import org.ruvale.protocol.site.MixDelays;
 
 /**
  * A connection to the network with the administrator's certificate of a profile or local cluster.
@@ -68,6 +72,20 @@ public final class AdminClient implements AutoCloseable {
       throws IOException {
     getProjects().createProject(project, new Budget(epsilon, delta));
     profile.saveProjectToken(project, getProjects().createToken(project, "admin"));
+  }
+
+  /** Returns the mix deadline of the newest batch of each site that may still wait for others. */
+  public Map<String, Instant> listMixDeadlines() {
+    NetworkState state = control.readState();
+    Map<String, Instant> deadlines = new TreeMap<>();
+    state
+        .heads()
+        .forEach((site, head) ->
+            MixDelays.findDeadline(network, state, site, head.getCommittedAtMillis())
+                .filter(deadline ->
+                    state.countUnpublishedBatches(site) > 0 && deadline.isAfter(Instant.now()))
+                .ifPresent(deadline -> deadlines.put(site, deadline)));
+    return deadlines;
   }
 
   /** Waits until an epoch contains every batch committed so far, and returns its number. */

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -51,6 +52,10 @@ public final class ClusterOptions {
   BigDecimal maxQueryEpsilon = PrivacyLimits.DEFAULT.maxQueryEpsilon();
   int minCellSize = PrivacyLimits.DEFAULT.minCellSize();
   @Nullable BigDecimal periodEpsilonCap;
+
+  // One user holds every role's keys and files in a local cluster, so waiting protects nothing.
+  Duration mixDelay = Duration.ZERO;
+
   long expectedPeople = LinkageSettings.DEFAULT.expectedPeople();
   @Nullable Path nameTable;
   List<String> extraIdentifiers = List.of();
@@ -85,6 +90,13 @@ public final class ClusterOptions {
 
   public ClusterOptions setPeriodEpsilonCap(@Nullable BigDecimal periodEpsilonCap) {
     this.periodEpsilonCap = periodEpsilonCap;
+    return this;
+  }
+
+  /** Sets the mix delay of the sites that set none of their own. */
+  public ClusterOptions setMixDelay(Duration mixDelay) {
+    PrivacyLimits.checkMixDelay(mixDelay.toSeconds());
+    this.mixDelay = mixDelay;
     return this;
   }
 
@@ -169,7 +181,8 @@ public final class ClusterOptions {
             PrivacyLimits.DEFAULT.queryDelta(),
             minCellSize,
             periodEpsilonCap,
-            PrivacyLimits.DEFAULT.periodDays()),
+            PrivacyLimits.DEFAULT.periodDays(),
+            mixDelay.toSeconds()),
         new LinkageSettings(
             expectedPeople,
             nameTable == null ? null : NAME_TABLE_FILE,

@@ -3,6 +3,7 @@ package org.ruvale.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -39,6 +40,24 @@ class ClusterInitializerTest {
         .hasMessageContainingAll(
             "min_cell_size is 9", "site a needs two replicas", "period_epsilon_cap is required");
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void descriptionWithoutMixDelayHasADayUnlessItIsOnLoopback() throws Exception {
+    LocalCluster.initialize(directory, createOptions().setPeriodEpsilonCap(BigDecimal.TEN));
+    Path file = directory.resolve("network.yaml");
+    String field = "  mix_delay_seconds: 0\n";
+    String local = Files.readString(file);
+    String remote = local.replace("127.0.0.1", "node.example");
+
+    assertThat(NetworkConfig.read(Files.writeString(file, remote)).getMixDelay()).isZero();
+    assertThat(NetworkConfig.read(Files.writeString(file, remote.replace(field, ""))).getMixDelay())
+        .hasHours(24);
+    assertThat(NetworkConfig.read(Files.writeString(file, local.replace(field, ""))).getMixDelay())
+        .isZero();
+    Files.writeString(file, local.replace(field, "  mix_delay_seconds: -1\n"));
+    assertThatThrownBy(() -> NetworkConfig.read(file))
+        .hasMessageContaining("privacy.mix_delay_seconds is -1");
   }
 
   @Test

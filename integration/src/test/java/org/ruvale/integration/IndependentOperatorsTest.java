@@ -86,6 +86,7 @@ class IndependentOperatorsTest {
             runCommand("project", "create", "--profile", researcher, "own", "--epsilon", "1")
                 .exitStatus())
         .isOne();
+    // The only site of a network does not wait for others.
     ingestPatients("clinic", 0, 30);
     assertThat(countPersons(researcher)).isEqualTo(30);
 
@@ -93,6 +94,8 @@ class IndependentOperatorsTest {
     addNodes("north", "aggregator", 1);
     admitAddedNodes();
     distributeNetworkAndStartNodes();
+    disableMixDelay("clinic");
+    disableMixDelay("registry");
     ingestPatients("registry", 20, 45);
     assertThat(countPersons(researcher)).isEqualTo(45);
 
@@ -247,12 +250,31 @@ class IndependentOperatorsTest {
   /**
    * Ingests one record for each person number in {@code [first, end)}; all persons differ clearly.
    */
-  private void ingestPatients(String site, int first, int end) throws Exception {
+  private void disableMixDelay(String site) throws Exception {
+    CommandResult policy =
+        runSuccessfully(
+            "site",
+            "policy",
+            "--profile",
+            createStaffProfile(site),
+            "--site",
+            site,
+            "--mix-delay",
+            "0",
+            "--json");
+    assertThat(policy.parseOutput().path("network_mix_delay_seconds").asInt()).isEqualTo(86_400);
+  }
+
+  private Path createStaffProfile(String site) throws Exception {
     String token =
         runSuccessfully(
                 "organization", "ingest-token", root.resolve(site).resolve("organization.key"))
             .output();
-    Path profile = createProfile(site + "-staff", "--site", site, token);
+    return createProfile(site + "-staff", "--site", site, token);
+  }
+
+  private void ingestPatients(String site, int first, int end) throws Exception {
+    Path profile = createStaffProfile(site);
     List<String> lines =
         new ArrayList<>(
             List.of(

@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -22,6 +23,7 @@ import org.ruvale.protocol.config.LinkageSettings;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.node.RoleServer;
 import org.ruvale.protocol.rpc.AccessPolicy;
@@ -32,6 +34,7 @@ import org.ruvale.protocol.wire.StorageServiceGrpc;
 import org.ruvale.site.http.SiteApi;
 import org.ruvale.site.ingest.BatchCommitter;
 import org.ruvale.site.ingest.Ingester;
+import org.ruvale.site.ingest.PublicationStatus;
 import org.ruvale.site.ingest.RecordSchema;
 import org.ruvale.site.input.InputFormat;
 import org.ruvale.site.linkage.EncodingSource;
@@ -93,7 +96,9 @@ public final class SiteNode implements RoleServer {
         new StandbyPublisher(
             context, parseSettings(settings::toStandbySettings), control, follower);
     String token = context.keys().getIngestToken(settings.ingestTokenVersion());
-    var api = new SiteApi(site, token, format, this::isReady, createIngester(), keys, control);
+    var api =
+        new SiteApi(
+            site, token, format, this::isReady, createIngester(), keys, context::network, control);
     httpsServer = context.createHttpsServer(api::configureRoutes);
   }
 
@@ -102,6 +107,11 @@ public final class SiteNode implements RoleServer {
     registerServices();
     Gauge.builder("ruvale.site.rows", log::getRowCount).register(context.metrics());
     Gauge.builder("ruvale.site.batches", log::getBatchCount).register(context.metrics());
+    Gauge.builder(
+            "ruvale.site.unpublished.batches", () -> getPublicationStatus().unpublishedBatchCount())
+        .register(context.metrics());
+    Gauge.builder("ruvale.site.overdue.seconds", () -> getPublicationStatus().overdueSeconds())
+        .register(context.metrics());
     tasks.startTask("follow-log", Duration.ZERO, follower::applyNextBatches);
     tasks.startTask("distribute-keys", KEY_CHECK_INTERVAL, keys::distributeKeys);
     tasks.startTask("publish-standby", Duration.ZERO, standby::publishNextBatches);
@@ -116,8 +126,12 @@ public final class SiteNode implements RoleServer {
 
   @Override
   public Map<String, Object> getStatusDetails() {
+    PublicationStatus publication = getPublicationStatus();
     return Map.of(
         "batch_count", log.getBatchCount(),
+        "unpublished_batch_count", publication.unpublishedBatchCount(),
+        "mix_deadline", Objects.toString(publication.mixDeadline(), ""),
+        "overdue_seconds", publication.overdueSeconds(),
         "row_count", log.getRowCount(),
         "standby_row_count", standby.getDurableRowCount(),
         "key_version", keys.getLatestVersion(),
@@ -168,10 +182,19 @@ public final class SiteNode implements RoleServer {
         .collect(toMap(NodeDescriptor::name, context.channels()::getChannel));
   }
 
+  private PublicationStatus getPublicationStatus() {
+    return PublicationStatus.computeStatus(
+        context.network(),
+        control.findState().orElse(NetworkState.EMPTY),
+        site,
+        context.clock().instant());
+  }
+
   private Ingester createIngester() {
     var environment =
         new Ingester.Environment(
             site,
+            context::network,
             () ->
                 new RecordSchema(
                     context.network().dictionary(),

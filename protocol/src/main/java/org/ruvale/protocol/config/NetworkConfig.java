@@ -1,6 +1,8 @@
 package org.ruvale.protocol.config;
 
+import com.google.common.net.InetAddresses;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -73,6 +75,23 @@ public record NetworkConfig(
       throw new ConfigException("the network has no site '" + site + "'; sites: " + sites);
     }
     return position;
+  }
+
+  /** Returns whether the whole network runs on one machine. */
+  public boolean isOnLoopback() {
+    return nodes.stream()
+        .map(NodeDescriptor::host)
+        .allMatch(host ->
+            InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isLoopbackAddress());
+  }
+
+  /** Returns the mix delay of the sites that have not set their own. */
+  public Duration getMixDelay() {
+    Long seconds = privacy.mixDelaySeconds();
+    if (seconds != null) {
+      return Duration.ofSeconds(seconds);
+    }
+    return isOnLoopback() ? Duration.ZERO : PrivacyLimits.DEFAULT_MIX_DELAY;
   }
 
   /** Returns the settings under which gateways and aggregators compile a query to one plan. */

@@ -1,6 +1,5 @@
 package org.ruvale.protocol.config;
 
-import com.google.common.net.InetAddresses;
 import com.google.errorprone.annotations.FormatMethod;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -137,17 +136,17 @@ public final class NetworkValidator {
         "privacy.query_delta must lie between 0 and 1");
     check(privacy.periodDays() > 0, "privacy.period_days must be positive");
     check(
-        privacy.periodEpsilonCap() != null
-            || network.nodes().stream().allMatch(node -> isLoopback(node.host())),
+        privacy.periodEpsilonCap() != null || network.isOnLoopback(),
         "privacy.period_epsilon_cap is required unless all nodes are on loopback");
+    try {
+      PrivacyLimits.checkMixDelay(network.getMixDelay().toSeconds());
+    } catch (IllegalArgumentException e) {
+      errors.add("privacy." + e.getMessage());
+    }
     check(network.linkage().expectedPeople() > 0, "linkage.expected_people must be positive");
     check(
         network.linkage().extraIdentifiers().containsAll(network.linkage().householdIdentifiers()),
         "linkage.household_identifiers must be listed in extra_identifiers");
-  }
-
-  private static boolean isLoopback(String host) {
-    return InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isLoopbackAddress();
   }
 
   private Set<String> getOperators(Role... roles) {

@@ -1,6 +1,7 @@
 package org.ruvale.protocol.config;
 
 import java.math.BigDecimal;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,13 +12,28 @@ import org.jspecify.annotations.Nullable;
  * @param minCellSize the smallest true count of persons in a released cell; at least 10
  * @param periodEpsilonCap the most epsilon granted to all projects in {@code periodDays}; only a
  *     network on loopback addresses may leave it out
+ * @param mixDelaySeconds the mix delay of each site that has not set its own; for null, see {@link
+ *     NetworkConfig#getMixDelay}
  */
 public record PrivacyLimits(
     BigDecimal maxQueryEpsilon,
     BigDecimal queryDelta,
     int minCellSize,
     @Nullable BigDecimal periodEpsilonCap,
-    int periodDays) {
+    int periodDays,
+    @Nullable Long mixDelaySeconds) {
+  public static final Duration DEFAULT_MIX_DELAY = Duration.ofHours(24);
+  public static final Duration MAX_MIX_DELAY = Duration.ofDays(7);
+
   public static final PrivacyLimits DEFAULT =
-      new PrivacyLimits(new BigDecimal("2"), new BigDecimal("1e-9"), 10, null, 365);
+      new PrivacyLimits(new BigDecimal("2"), new BigDecimal("1e-9"), 10, null, 365, null);
+
+  /** Throws {@link IllegalArgumentException} if a mix delay is out of range. */
+  public static void checkMixDelay(long seconds) {
+    if (seconds < 0 || seconds > MAX_MIX_DELAY.toSeconds()) {
+      throw new IllegalArgumentException(
+          "mix_delay_seconds is %d; expected 0 to %d"
+              .formatted(seconds, MAX_MIX_DELAY.toSeconds()));
+    }
+  }
 }

@@ -1,98 +1,147 @@
 package org.ruvale.shuffler.epoch;
 
 import java.io.IOException;
-import java.time.Duration;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.site.SitePolicies;
+import org.ruvale.protocol.site.MixDelays;
 import org.ruvale.protocol.site.StandbySites;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.ShufflerPlan;
+import org.ruvale.shuffler.epoch.PendingRecords.Counts;
 
-/** Decides which committed batches the next epoch contains. Not thread-safe. */
-final class EpochPlanner {
-  private final Predicate<String> isSiteAvailable;
-  private final Map<String, Long> pendingSinceNanos = new HashMap<>();
+/**
+ * Decides which committed batches the next epoch contains. A linker learns the site of a mix that
+ * has only one, so a site's rows wait for <i>cover</i> from other sites, until their mix deadline.
+ * It keeps no state, so a successor decides the same. See journal/mix-delay.md.
+ */
+record EpochPlanner(
+    NetworkConfig network, NetworkState state, Predicate<String> isSiteAvailable, long nowMillis) {
+  /** Covered rows wait for a more complete epoch for at most their mix delay divided by this. */
+  private static final int HOLD_DIVISOR = 24;
 
-  EpochPlanner(Predicate<String> isSiteAvailable) {
-    this.isSiteAvailable = isSiteAvailable;
+  /** Counts a site's unpublished records up to a row. */
+  interface RecordCounter {
+    Counts countRecords(int siteIndex, int endRow) throws IOException, InterruptedException;
   }
+
+  private record PendingSite(String name, Counts counts) {}
 
   /**
    * Returns the plan of the next epoch, if one is due. An unfinished plan is repeated while its
    * sites are available: a linker could compare two different mixes of the same rows. A site that
    * is not available keeps its watermark.
    */
-  Optional<ShufflerPlan> planEpoch(NetworkState state, List<String> sites, long nowNanos)
-      throws IOException {
+  Optional<ShufflerPlan> planEpoch(RecordCounter counter) throws IOException, InterruptedException {
     long epochNumber = state.latestEpoch().getNumber() + 1;
-    ShufflerPlan unfinishedPlan = LinkageRegisters.parsePlan(state);
-    if (unfinishedPlan.getEpochNumber() == epochNumber
-        && unfinishedPlan.getWatermarksList().stream()
-            .filter(watermark -> hasNewBatches(state, watermark))
-            .allMatch(watermark -> isSiteAvailable.test(watermark.getSite()))) {
-      return Optional.of(unfinishedPlan);
+    Optional<ShufflerPlan> unfinishedPlan =
+        Optional.of(LinkageRegisters.parsePlan(state))
+            .filter(plan -> plan.getEpochNumber() == epochNumber);
+    if (unfinishedPlan.filter(this::areSitesAvailable).isPresent()) {
+      return unfinishedPlan;
     }
     List<String> pendingSites =
-        sites.stream()
-            .filter(site ->
-                isSiteAvailable.test(site)
-                    && hasNewBatches(state, StandbySites.getPublishableHead(state, site)))
+        network.sites().stream()
+            .filter(site -> isSiteAvailable.test(site) && hasNewBatches(getHead(site)))
             .toList();
-    pendingSinceNanos.keySet().retainAll(pendingSites);
-    pendingSites.forEach(site -> pendingSinceNanos.putIfAbsent(site, nowNanos));
-    List<String> dueSites = selectDueSites(state, pendingSites, nowNanos);
-    if (dueSites.isEmpty()) {
-      return Optional.empty();
-    }
-    dueSites.forEach(pendingSinceNanos::remove);
-    ShufflerPlan.Builder plan =
-        ShufflerPlan.newBuilder().setEpochNumber(epochNumber).setNonce(EpochBuilder.createNonce());
-    for (String site : sites) {
-      ControlWatermark watermark =
-          dueSites.contains(site)
-              ? StandbySites.getPublishableHead(state, site)
-              : NetworkState.getWatermark(state.latestEpoch(), site);
-      plan.addWatermarks(watermark.toBuilder().clearChainedDigest().clearCommittedAtMillis());
-    }
-    return Optional.of(plan.build());
+    List<String> coveredSites = selectCoveredSites(pendingSites, counter);
+    // Rows that leave early cover neither a larger batch, nor the rest of the initial load.
+    boolean isComplete =
+        unfinishedPlan.isEmpty()
+            && coveredSites.equals(epochNumber == 1 ? network.sites() : pendingSites);
+    long plannedAtMillis = unfinishedPlan.map(ShufflerPlan::getPlannedAtMillis).orElse(0L);
+    return coveredSites.stream().anyMatch(site -> isComplete || !isHeld(site, plannedAtMillis))
+        ? Optional.of(createPlan(epochNumber, coveredSites))
+        : Optional.empty();
   }
 
-  /** Leaves out delayed sites, until the rows of the remaining sites suffice for each of them. */
-  private List<String> selectDueSites(NetworkState state, List<String> sites, long nowNanos) {
-    long rowCount = sites.stream().mapToLong(site -> countNewRows(state, site)).sum();
-    List<String> dueSites =
-        sites.stream()
-            .filter(site ->
-                rowCount - countNewRows(state, site) >= countRequiredRows(state, site, nowNanos))
-            .toList();
-    return dueSites.size() == sites.size() ? sites : selectDueSites(state, dueSites, nowNanos);
+  private List<String> selectCoveredSites(List<String> sites, RecordCounter counter)
+      throws IOException, InterruptedException {
+    if (sites.stream().allMatch(site -> getRemainingFraction(site) == 0)) {
+      return sites;
+    }
+    List<PendingSite> covered = new ArrayList<>();
+    for (String site : sites) {
+      int endRow = Math.toIntExact(getHead(site).getRowCount());
+      covered.add(
+          new PendingSite(site, counter.countRecords(network.getSitePosition(site), endRow)));
+    }
+    // A site that is left out no longer covers the others.
+    while (true) {
+      Counts total =
+          covered.stream()
+              .map(PendingSite::counts)
+              .reduce(Counts.ZERO, (a, b) -> a.addCounts(b, 1));
+      if (!covered.removeIf(site -> !isCovered(site, total.addCounts(site.counts(), -1)))) {
+        return covered.stream().map(PendingSite::name).toList();
+      }
+    }
   }
 
   /**
-   * Returns how many rows of other sites must share an epoch with the new rows of {@code site}: as
-   * many as its own at first, and linearly fewer until its mix delay ends.
+   * A site needs an encoding of another site for each record that it changes, and linearly fewer
+   * until its deadline. Linkers recognize record tokens, so only added records cover added ones.
    */
-  private long countRequiredRows(NetworkState state, String site, long nowNanos) {
-    long delayMillis = SitePolicies.getPolicy(state, site).getMixDelayMillis();
-    Duration waited = Duration.ofNanos(nowNanos - pendingSinceNanos.getOrDefault(site, nowNanos));
-    long remainingMillis = delayMillis - waited.toMillis();
-    return remainingMillis <= 0
-        ? 0
-        : Math.ceilDiv(countNewRows(state, site) * remainingMillis, delayMillis);
+  private boolean isCovered(PendingSite site, Counts others) {
+    Counts own = site.counts();
+    double fraction = getRemainingFraction(site.name());
+    return others.addedCount() >= fraction * own.addedCount()
+        && others.countEncodings() >= fraction * (own.countEncodings() + own.withdrawnCount());
   }
 
-  private static long countNewRows(NetworkState state, String site) {
-    return StandbySites.getPublishableHead(state, site).getRowCount()
-        - NetworkState.getWatermark(state.latestEpoch(), site).getRowCount();
+  /** After a failed plan the hold starts again, so that its site can return for the same mixes. */
+  private boolean isHeld(String site, long failedPlanAtMillis) {
+    long startMillis = Math.max(getWaitingSinceMillis(site), failedPlanAtMillis);
+    return getRemainingFraction(site) > 0
+        && nowMillis - startMillis < getDelayMillis(site) / HOLD_DIVISOR;
   }
 
-  private static boolean hasNewBatches(NetworkState state, ControlWatermark watermark) {
+  /** Returns the part of the mix delay that the site's oldest unpublished batch has left. */
+  private double getRemainingFraction(String site) {
+    long delayMillis = getDelayMillis(site);
+    long remainingMillis = getWaitingSinceMillis(site) + delayMillis - nowMillis;
+    return delayMillis == 0 ? 0 : Math.clamp((double) remainingMillis / delayMillis, 0, 1);
+  }
+
+  private ShufflerPlan createPlan(long epochNumber, List<String> dueSites) {
+    ShufflerPlan.Builder plan =
+        ShufflerPlan.newBuilder()
+            .setEpochNumber(epochNumber)
+            .setNonce(EpochBuilder.createNonce())
+            .setPlannedAtMillis(nowMillis);
+    for (String site : network.sites()) {
+      ControlWatermark watermark =
+          dueSites.contains(site)
+              ? getHead(site)
+              : NetworkState.getWatermark(state.latestEpoch(), site);
+      plan.addWatermarks(watermark.toBuilder().clearChainedDigest().clearCommittedAtMillis());
+    }
+    return plan.build();
+  }
+
+  private boolean areSitesAvailable(ShufflerPlan plan) {
+    return plan.getWatermarksList().stream()
+        .filter(this::hasNewBatches)
+        .allMatch(watermark -> isSiteAvailable.test(watermark.getSite()));
+  }
+
+  private boolean hasNewBatches(ControlWatermark watermark) {
     return watermark.getBatchCount()
         > NetworkState.getWatermark(state.latestEpoch(), watermark.getSite()).getBatchCount();
+  }
+
+  private ControlWatermark getHead(String site) {
+    return StandbySites.getPublishableHead(state, site);
+  }
+
+  private long getWaitingSinceMillis(String site) {
+    return state.getHead(site).getUnpublishedSinceMillis();
+  }
+
+  private long getDelayMillis(String site) {
+    return MixDelays.getDelay(network, state, site).toMillis();
   }
 }

@@ -40,7 +40,7 @@ public final class EpochPublisher {
   private final ControlClient control;
   private final long leaseToken;
   private final SiteClient sites;
-  private final EpochPlanner planner;
+  private final PendingRecords pendingRecords;
   private final EpochBuilder builder;
   private final EpochCommitter committer;
   private final ShardRepairer repairer;
@@ -57,7 +57,7 @@ public final class EpochPublisher {
     this.leaseToken = leaseToken;
     control = context.control();
     sites = new SiteClient(context.node()::network, control::getState, context.health());
-    planner = new EpochPlanner(sites::isAvailable);
+    pendingRecords = new PendingRecords(sites::pullTokens);
     LinkerFleet linkers =
         new LinkerFleet(() -> context.listNodes(Role.LINKER), context.health(), leaseToken);
     byte[] mixKey = context.node().keys().deriveKey("mix permutation");
@@ -126,8 +126,8 @@ public final class EpochPublisher {
     }
     NetworkState state = control.getState();
     Optional<ShufflerPlan> plan =
-        planner.planEpoch(state, context.node().network().sites(), System.nanoTime());
-    if (plan.isPresent() && usable && shardsAvailable) {
+        usable && shardsAvailable ? planEpoch(current, state) : Optional.empty();
+    if (plan.isPresent()) {
       publishPlan(current, plan.get(), state);
     } else {
       control.awaitState(newer -> !newer.heads().equals(state.heads()), POLL_INTERVAL);
@@ -135,6 +135,14 @@ public final class EpochPublisher {
         throw new InterruptedException();
       }
     }
+  }
+
+  private Optional<ShufflerPlan> planEpoch(PublishedState current, NetworkState state)
+      throws IOException, InterruptedException {
+    Generation base = current.generation().withInitialKey(sites.getNewestKeyVersion());
+    return new EpochPlanner(
+            context.node().network(), state, sites::isAvailable, context.node().clock().millis())
+        .planEpoch((siteIndex, endRow) -> pendingRecords.countRecords(base, siteIndex, endRow));
   }
 
   private void publishPlan(PublishedState current, ShufflerPlan plan, NetworkState state)
@@ -182,6 +190,7 @@ public final class EpochPublisher {
 
   private void setPublished(PublishedState state) {
     published = state;
+    pendingRecords.discardPublishedRows(state.generation());
     shardsSeenNanos = System.nanoTime();
     context.status().setValue("epoch", state.epoch().getNumber());
     context.status().setValue("key_version", state.generation().state().getKeyVersion());

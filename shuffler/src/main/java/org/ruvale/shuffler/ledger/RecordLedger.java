@@ -50,6 +50,11 @@ public final class RecordLedger {
     return (BitSet) removedSerials.clone();
   }
 
+  /** Returns whether any serial, live or removed, has {@code token}. */
+  public boolean containsToken(RecordToken token) {
+    return findSerial(token, chainHeads[getChain(token.low())]) != ABSENT;
+  }
+
   /** Removes the live record with {@code token}, if there is one. */
   public void removeRecord(RecordToken token) {
     int serial = findSerial(token, chainHeads[getChain(token.low())]);

@@ -77,14 +77,29 @@ public final class SiteClient implements EncodingSource {
   public List<SiteEncodingBlock> pullRows(
       int siteIndex, int firstRow, int endRow, int keyVersion, long networkRowCount)
       throws SiteUnavailableException, InterruptedException {
+    return pullBlocks(
+        siteIndex,
+        createRequest(firstRow, endRow, keyVersion).setNetworkRowCount(networkRowCount).build());
+  }
+
+  /** Like {@link #pullRows}, without the ciphertexts. */
+  public List<SiteEncodingBlock> pullTokens(int siteIndex, int firstRow, int endRow, int keyVersion)
+      throws SiteUnavailableException, InterruptedException {
+    return pullBlocks(
+        siteIndex, createRequest(firstRow, endRow, keyVersion).setTokensOnly(true).build());
+  }
+
+  private static SiteEncodingRequest.Builder createRequest(
+      int firstRow, int endRow, int keyVersion) {
+    return SiteEncodingRequest.newBuilder()
+        .setFirstRow(firstRow)
+        .setEndRow(endRow)
+        .setKeyVersion(keyVersion);
+  }
+
+  private List<SiteEncodingBlock> pullBlocks(int siteIndex, SiteEncodingRequest request)
+      throws SiteUnavailableException, InterruptedException {
     String site = network.get().sites().get(siteIndex);
-    SiteEncodingRequest request =
-        SiteEncodingRequest.newBuilder()
-            .setFirstRow(firstRow)
-            .setEndRow(endRow)
-            .setNetworkRowCount(networkRowCount)
-            .setKeyVersion(keyVersion)
-            .build();
     long deadlineNanos = System.nanoTime() + RETRY_PERIOD.toNanos();
     String failure = "no replica is live";
     do {

@@ -1,67 +1,192 @@
 package org.ruvale.shuffler.epoch;
 
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.site.SitePolicies;
-import org.ruvale.protocol.wire.ControlRegister;
-import org.ruvale.protocol.wire.ControlUpdate;
-import org.ruvale.protocol.wire.ControlWatermark;
-import org.ruvale.protocol.wire.SitePolicy;
+import org.ruvale.protocol.wire.ShufflerPlan;
+import org.ruvale.shuffler.epoch.PendingRecords.Counts;
+import org.ruvale.shuffler.epoch.SimulatedNetwork.Batch;
 
-/** The registry has 1,000 new rows and a mix delay of 100 s; the hospital has no delay. */
+/** The network's mix delay is 24 hours. */
 class EpochPlannerTest {
-  private final EpochPlanner planner = new EpochPlanner(_ -> true);
+  private static final Duration DELAY = ofHours(24);
+
+  private SimulatedNetwork network =
+      new SimulatedNetwork(List.of("registry", "north", "south"), DELAY).skipInitialLoad();
 
   @Test
-  void delayedRowsGoAloneOnlyAfterTheDelay() throws IOException {
-    assertThat(planRowCounts(0, 0)).isEmpty();
-    assertThat(planRowCounts(0, 99)).isEmpty();
-    assertThat(planRowCounts(0, 100)).containsExactly(1000L, 0L);
+  void rowsGoAloneAtTheDeadlineOfTheOldestBatch() throws Exception {
+    network.commitBatch("registry", 1000);
+    assertThat(publishAfter(ofHours(23))).isEmpty();
+    network.commitBatch("registry", 1000);
+    assertThat(publishAfter(ofMinutes(59))).isEmpty();
+    assertThat(publishAfter(ofMinutes(1))).containsExactly("registry", "registry");
+    network.commitBatch("registry", 1000);
+    assertThat(publishAfter(ofHours(23))).isEmpty();
   }
 
   @Test
-  void delayedRowsJoinAsManyRowsOfOtherSitesAtOnce() throws IOException {
-    assertThat(planRowCounts(1000, 0)).containsExactly(1000L, 1000L);
+  void equalBatchesCoverEachOtherAtOnce() throws Exception {
+    network.commitBatch("registry", 1000);
+    network.commitBatch("north", 1000);
+    assertThat(publishAfter(Duration.ZERO)).containsExactly("registry", "north");
   }
 
   @Test
-  void smallBatchOfAnotherSiteNeitherEndsTheDelayNorWaitsForIt() throws IOException {
-    assertThat(planRowCounts(1, 0)).containsExactly(0L, 1L);
-    assertThat(planRowCounts(200, 50)).containsExactly(0L, 200L);
-    assertThat(planRowCounts(200, 80)).containsExactly(1000L, 200L);
+  void requiredCoverFallsLinearly() throws Exception {
+    network.commitBatch("registry", 1000);
+    network.commitBatch("north", 250);
+    assertThat(publishAfter(ofHours(17))).isEmpty();
+    assertThat(publishAfter(ofHours(1))).containsExactly("registry", "north");
   }
 
-  /** Returns the planned rows of the registry and the hospital, or nothing without a plan. */
-  private List<Long> planRowCounts(int hospitalRowCount, int seconds) throws IOException {
-    SitePolicy policy = SitePolicy.newBuilder().setMixDelayMillis(100_000).build();
-    NetworkState state =
-        NetworkState.EMPTY.applyUpdate(
-            ControlUpdate.newBuilder()
-                .addHeads(createHead("registry", 1000))
-                .addHeads(createHead("hospital", hospitalRowCount))
-                .addRegisters(
-                    ControlRegister.newBuilder()
-                        .setKey(SitePolicies.getRegisterKey("registry"))
-                        .setValue(policy.toByteString()))
-                .build());
-    return planner
-        .planEpoch(state, List.of("registry", "hospital"), Duration.ofSeconds(seconds).toNanos())
-        .stream()
-        .flatMap(plan -> plan.getWatermarksList().stream())
-        .map(ControlWatermark::getRowCount)
-        .toList();
+  @Test
+  void siteWithoutDelayNeitherWaitsNorEndsTheDelayOfAnother() throws Exception {
+    network.setMixDelay("north", Duration.ZERO);
+    network.commitBatch("registry", 1000);
+    network.commitBatch("north", 1);
+    // Also if the shuffler's clock is behind control's.
+    assertThat(publishAfter(ofMinutes(-1))).containsExactly("north");
   }
 
-  private static ControlWatermark createHead(String site, int rowCount) {
-    return ControlWatermark.newBuilder()
-        .setSite(site)
-        .setBatchCount(Math.min(1, rowCount))
-        .setRowCount(rowCount)
-        .build();
+  @Test
+  void onlySiteOfANetworkNeverWaits() throws Exception {
+    network = new SimulatedNetwork(List.of("registry"), DELAY);
+    network.setMixDelay("registry", DELAY);
+    network.commitBatch("registry", 1000);
+    assertThat(publishAfter(Duration.ZERO)).containsExactly("registry");
+  }
+
+  @Test
+  void smallBatchesAccumulateAsCoverForALargeOne() throws Exception {
+    network.commitBatch("registry", 4000);
+    for (int round = 0; round < 2; round++) {
+      assertThat(publishAfter(ofMinutes(1))).isEmpty();
+      network.commitBatch("north", 1000);
+      network.commitBatch("south", 1000);
+    }
+    assertThat(publishAfter(Duration.ZERO)).hasSize(5).contains("registry");
+  }
+
+  @Test
+  void hugeBatchHoldsCoveredSitesForAnHourAtMost() throws Exception {
+    network.commitBatch("registry", 10_000_000);
+    network.commitBatch("north", 1000);
+    network.commitBatch("south", 1000);
+    assertThat(publishAfter(ofMinutes(59))).isEmpty();
+    assertThat(publishAfter(ofMinutes(1))).containsExactly("north", "south");
+    assertThat(publishAfter(ofHours(23))).containsExactly("registry");
+  }
+
+  @Test
+  void initialLoadIsOneEpochAlthoughTheLargestSiteCommitsLast() throws Exception {
+    List<String> sites = IntStream.range(0, 17).mapToObj(index -> "site-" + index).toList();
+    network = new SimulatedNetwork(sites, DELAY);
+    for (String site : sites) {
+      assertThat(publishAfter(ofMinutes(1))).isEmpty();
+      network.commitBatch(site, 16_000 + 9000L * sites.indexOf(site));
+    }
+    assertThat(publishAfter(Duration.ZERO)).isEqualTo(sites);
+  }
+
+  @Test
+  void siteWithoutBatchesHoldsTheInitialLoadForAnHourAtMost() throws Exception {
+    network = new SimulatedNetwork(List.of("registry", "north", "south"), DELAY);
+    network.commitBatch("north", 1000);
+    network.commitBatch("south", 1000);
+    assertThat(publishAfter(ofHours(1))).containsExactly("north", "south");
+  }
+
+  @Test
+  void withdrawalsAndCorrectionsDoNotCoverAddedRecords() throws Exception {
+    network.commitBatch("registry", 1000);
+    network.commitBatch("north", new Counts(0, 1000, 0));
+    network.commitBatch("south", new Counts(0, 0, 1000));
+    assertThat(publishAfter(ofHours(2))).isEmpty();
+  }
+
+  @Test
+  void withdrawalsNeedCover() throws Exception {
+    network.setMixDelay("north", Duration.ZERO);
+    network.commitBatch("registry", new Counts(0, 0, 100));
+    assertThat(publishAfter(ofHours(2))).isEmpty();
+    network.commitBatch("north", 100);
+    assertThat(publishAfter(Duration.ZERO)).containsExactly("registry", "north");
+  }
+
+  @Test
+  void failedPlanWaitsAnHourForItsSiteBeforeItIsReplaced() throws Exception {
+    network.commitBatch("north", 1000);
+    network.advanceClock(ofHours(5));
+    network.commitBatch("south", 1000);
+    network.commitBatch("registry", 1000);
+    ShufflerPlan plan = network.recordPlan().orElseThrow();
+    network.unavailableSites.add("registry");
+    assertThat(publishAfter(ofMinutes(59))).isEmpty();
+    network.unavailableSites.clear();
+    assertThat(network.recordPlan()).contains(plan);
+    network.unavailableSites.add("registry");
+    assertThat(publishAfter(ofMinutes(1))).containsExactly("north", "south");
+  }
+
+  @Test
+  void randomBatchesMeetTheirDeadlinesAndNeverGoEarlyWithoutCover() throws Exception {
+    for (int seed = 0; seed < 100; seed++) {
+      Random random = new Random(seed);
+      List<String> sites =
+          IntStream.range(0, random.nextInt(2, 8)).mapToObj(index -> "site-" + index).toList();
+      network = new SimulatedNetwork(sites, DELAY);
+      Map<String, Duration> delays = new HashMap<>();
+      for (String site : sites) {
+        if (random.nextInt(3) == 0) {
+          delays.put(site, ofHours(random.nextInt(4) * 10L));
+          network.setMixDelay(site, delays.get(site));
+        }
+      }
+      for (int step = 0; step < 200; step++) {
+        network.advanceClock(ofMinutes(30));
+        while (random.nextInt(4) == 0) {
+          int bound = 2 << random.nextInt(16);
+          network.commitBatch(
+              sites.get(random.nextInt(sites.size())),
+              new Counts(random.nextInt(1, bound), random.nextInt(bound), random.nextInt(bound)));
+        }
+        List<Batch> epoch = network.publishEpoch();
+        for (Batch batch : network.pendingBatches) {
+          assertThat(getRemainingFraction(batch, delays)).as("seed %d", seed).isPositive();
+        }
+        for (String site : epoch.stream().map(Batch::site).distinct().toList()) {
+          List<Batch> own = epoch.stream().filter(batch -> batch.site().equals(site)).toList();
+          assertThat((double) countAddedRecords(epoch) - countAddedRecords(own))
+              .as("seed %d", seed)
+              .isGreaterThanOrEqualTo(
+                  countAddedRecords(own) * getRemainingFraction(own.getFirst(), delays));
+        }
+      }
+    }
+  }
+
+  private double getRemainingFraction(Batch batch, Map<String, Duration> delays) {
+    long delayMillis = delays.getOrDefault(batch.site(), DELAY).toMillis();
+    long remainingMillis = batch.committedAtMillis() + delayMillis - network.nowMillis;
+    return remainingMillis <= 0 ? 0 : (double) remainingMillis / delayMillis;
+  }
+
+  private static long countAddedRecords(List<Batch> batches) {
+    return batches.stream().mapToLong(batch -> batch.counts().addedCount()).sum();
+  }
+
+  /** Returns the site of each batch that is published after {@code duration}. */
+  private List<String> publishAfter(Duration duration) throws Exception {
+    network.advanceClock(duration);
+    return network.publishEpoch().stream().map(Batch::site).toList();
   }
 }

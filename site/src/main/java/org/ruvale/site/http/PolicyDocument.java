@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.protocol.config.PrivacyLimits;
 import org.ruvale.protocol.control.ProjectClient;
 import org.ruvale.protocol.wire.SitePolicy;
 
@@ -15,35 +16,37 @@ import org.ruvale.protocol.wire.SitePolicy;
  *
  * @param allowedProjects the only projects that may query the site; null allows all
  * @param deniedProjects projects that may not query the site
- * @param mixDelaySeconds how long new rows may wait to be mixed with rows of other sites
+ * @param mixDelaySeconds how long new rows may wait to be mixed with rows of other sites; null
+ *     selects the network's delay
+ * @param networkMixDelaySeconds the network's delay; ignored in a request
  */
 @JsonInclude(JsonInclude.Include.ALWAYS)
 record PolicyDocument(
     @Nullable List<String> allowedProjects,
     @Nullable List<String> deniedProjects,
-    @Nullable Long mixDelaySeconds) {
-  private static final long MAX_MIX_DELAY_SECONDS = Duration.ofDays(7).toSeconds();
-
-  static PolicyDocument fromMessage(SitePolicy policy) {
+    @Nullable Long mixDelaySeconds,
+    @Nullable Long networkMixDelaySeconds) {
+  static PolicyDocument fromMessage(SitePolicy policy, Duration networkMixDelay) {
     return new PolicyDocument(
         policy.getRestricted() ? policy.getAllowedProjectsList() : null,
         policy.getDeniedProjectsList(),
-        Duration.ofMillis(policy.getMixDelayMillis()).toSeconds());
+        policy.hasMixDelayMillis()
+            ? Duration.ofMillis(policy.getMixDelayMillis()).toSeconds()
+            : null,
+        networkMixDelay.toSeconds());
   }
 
   SitePolicy toMessage() {
-    long delaySeconds = requireNonNullElse(mixDelaySeconds, 0L);
-    checkArgument(
-        delaySeconds >= 0 && delaySeconds <= MAX_MIX_DELAY_SECONDS,
-        "mix_delay_seconds is %s; expected 0 to %s",
-        delaySeconds,
-        MAX_MIX_DELAY_SECONDS);
-    return SitePolicy.newBuilder()
-        .setRestricted(allowedProjects != null)
-        .addAllAllowedProjects(checkNames(allowedProjects))
-        .addAllDeniedProjects(checkNames(deniedProjects))
-        .setMixDelayMillis(Duration.ofSeconds(delaySeconds).toMillis())
-        .build();
+    SitePolicy.Builder policy =
+        SitePolicy.newBuilder()
+            .setRestricted(allowedProjects != null)
+            .addAllAllowedProjects(checkNames(allowedProjects))
+            .addAllDeniedProjects(checkNames(deniedProjects));
+    if (mixDelaySeconds != null) {
+      PrivacyLimits.checkMixDelay(mixDelaySeconds);
+      policy.setMixDelayMillis(Duration.ofSeconds(mixDelaySeconds).toMillis());
+    }
+    return policy.build();
   }
 
   private static List<String> checkNames(@Nullable List<String> projects) {

@@ -21,9 +21,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.site.SitePolicies;
 import org.ruvale.protocol.wire.SitePolicy;
@@ -51,6 +53,7 @@ public record SiteApi(
     BooleanSupplier isReady,
     Ingester ingester,
     LinkageKeys keys,
+    Supplier<NetworkConfig> network,
     ControlClient control) {
   private static final Pattern WAIT = Pattern.compile("\\bwait\\s*=\\s*(\\d{1,9})");
   private static final long MAX_WAIT_SECONDS = 240;
@@ -118,8 +121,7 @@ public record SiteApi(
   }
 
   private void getPolicy(Context request) {
-    SitePolicy policy = SitePolicies.getPolicy(control.readState(), site);
-    sendJson(request, PolicyDocument.fromMessage(policy));
+    sendPolicy(request, SitePolicies.getPolicy(control.readState(), site));
   }
 
   private void putPolicy(Context request) {
@@ -133,7 +135,11 @@ public record SiteApi(
     }
     String key = SitePolicies.getRegisterKey(site);
     control.writeRegister(key, control.readRegister(key).getVersion(), policy.toByteString());
-    sendJson(request, PolicyDocument.fromMessage(policy));
+    sendPolicy(request, policy);
+  }
+
+  private void sendPolicy(Context request, SitePolicy policy) {
+    sendJson(request, PolicyDocument.fromMessage(policy, network.get().getMixDelay()));
   }
 
   private InputFormat parseFormat(Context request) {

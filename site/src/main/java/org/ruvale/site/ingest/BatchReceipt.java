@@ -1,5 +1,7 @@
 package org.ruvale.site.ingest;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.site.segment.QualitySummary;
 
@@ -8,6 +10,9 @@ import org.ruvale.site.segment.QualitySummary;
  *
  * @param batchId null if nothing was stored: a dry run, or a file without rows
  * @param epoch the first epoch that contains the batch, once it is acknowledged
+ * @param mixDeadline until when a committed batch may wait for rows of other sites; null without a
+ *     mix delay
+ * @param detail explains that wait to a person
  * @param replayed whether an earlier upload had committed the batch
  */
 public record BatchReceipt(
@@ -15,8 +20,30 @@ public record BatchReceipt(
     Status status,
     long rowCount,
     @Nullable Long epoch,
+    @Nullable Instant mixDeadline,
+    @Nullable String detail,
     boolean replayed,
     QualitySummary quality) {
+
+  /** Creates the receipt of a batch that does not wait for rows of other sites. */
+  BatchReceipt(
+      @Nullable String batchId,
+      Status status,
+      long rowCount,
+      @Nullable Long epoch,
+      boolean replayed,
+      QualitySummary quality) {
+    this(batchId, status, rowCount, epoch, null, null, replayed, quality);
+  }
+
+  BatchReceipt withMixDeadline(Instant deadline) {
+    Instant rounded = deadline.plusMillis(999).truncatedTo(ChronoUnit.SECONDS);
+    String explanation =
+        "The batch is durable. It waits to be mixed with other sites' rows, until %s at the latest, and is then published. It is safe to stop waiting."
+            .formatted(rounded);
+    return new BatchReceipt(
+        batchId, status, rowCount, epoch, rounded, explanation, replayed, quality);
+  }
 
   /** How far a batch has come. */
   public enum Status {

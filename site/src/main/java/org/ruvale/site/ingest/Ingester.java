@@ -17,9 +17,11 @@ import java.util.function.Supplier;
 import java.util.zip.ZipException;
 import org.apache.commons.io.input.TeeInputStream;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.node.Failpoints;
+import org.ruvale.protocol.site.MixDelays;
 import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.site.SiteSecrets;
 import org.ruvale.site.ingest.BatchReceipt.Status;
@@ -49,6 +51,7 @@ public final class Ingester {
    */
   public record Environment(
       String site,
+      Supplier<NetworkConfig> network,
       Supplier<RecordSchema> schema,
       SiteSecrets secrets,
       FileStore segments,
@@ -107,8 +110,15 @@ public final class Ingester {
       epoch = getEntry(batchId).getEpoch();
     }
     if (epoch == 0) {
-      return new BatchReceipt(
-          batchId, Status.COMMITTED, entry.getRowCount(), null, replayed, quality);
+      var receipt =
+          new BatchReceipt(batchId, Status.COMMITTED, entry.getRowCount(), null, replayed, quality);
+      return MixDelays.findDeadline(
+              environment.network().get(),
+              control.getState(),
+              entry.getSite(),
+              entry.getCommittedAtMillis())
+          .map(receipt::withMixDeadline)
+          .orElse(receipt);
     }
     Failpoints.hit("site.batch-published");
     return new BatchReceipt(

@@ -16,6 +16,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.encoding.Encoder;
 import org.ruvale.encoding.EncodingSettings;
 import org.ruvale.encoding.Identity;
@@ -75,6 +76,9 @@ public final class EncodingSource {
             Gatherers.mapConcurrent(
                 parameters.threadCount(),
                 block -> {
+                  if (request.getTokensOnly()) {
+                    return encodeBlock(block, request, null);
+                  }
                   Worker worker = acquireWorker(idleWorkers, block, versionKeys, settings);
                   SiteEncodingBlock encoded = encodeBlock(block, request, worker);
                   idleWorkers.add(worker);
@@ -99,15 +103,16 @@ public final class EncodingSource {
         new TransportCipher(versionKeys.transportKey()));
   }
 
+  /** Without a {@code worker}, the block has no ciphertexts. */
   private SiteEncodingBlock encodeBlock(
-      BlockReference block, SiteEncodingRequest request, Worker worker) {
+      BlockReference block, SiteEncodingRequest request, @Nullable Worker worker) {
     long firstRow = Math.max(request.getFirstRow(), block.getFirstRow());
     int rowCount = (int) (Math.min(request.getEndRow(), block.getEndRow()) - firstRow);
     int startIndex = (int) (firstRow - block.getFirstRow());
     Identities identities =
         readIdentities(block, row -> row >= startIndex && row < startIndex + rowCount);
-    byte[] encoding = new byte[worker.encoder().getEncodingBytes()];
-    int ciphertextSize = encoding.length + TransportCipher.OVERHEAD_BYTES;
+    byte[] encoding = new byte[worker == null ? 0 : worker.encoder().getEncodingBytes()];
+    int ciphertextSize = worker == null ? 0 : encoding.length + TransportCipher.OVERHEAD_BYTES;
     byte[] tokens = new byte[rowCount * RECORD_TOKEN_BYTES];
     byte[] ciphertexts = new byte[rowCount * ciphertextSize];
     BitSet withdrawals = new BitSet();
@@ -121,7 +126,7 @@ public final class EncodingSource {
           .writeBytesTo(tokens, tokenOffset, RECORD_TOKEN_BYTES);
       if (identities.isWithdrawal(row)) {
         withdrawals.set(index);
-      } else {
+      } else if (worker != null) {
         worker.encoder().encode(identities.getIdentity(row), encoding, 0);
         worker.cipher().encrypt(tokens, tokenOffset, encoding, ciphertexts, index * ciphertextSize);
       }
