@@ -40,10 +40,11 @@ estimates each statistic's loss from the three parties' outputs, and adds them u
 
 ## Left open, worst first
 
-1. With the default mix delay of 0, a batch that arrives alone is a mix of one site. Any delay long
-   enough to help misses the target of 10 s for an acknowledgement.
+1. A covered site can still be half of its mix, and a batch that finds no cover within its delay is a
+   mix of one site. [The mix delay](mix-delay.md) has the rates.
 2. A linker still sees two different mixes of the same rows after the loss of all shufflers' files,
-   and when a plan is made again without a site that has failed.
+   and when a plan is made again without a site that has failed: after an hour under the default
+   delay, or as soon as a site without a delay has a batch.
 3. Latency is not padded. It shows which columns are cached, and a site's time for `has_code` depends
    on its codes.
 4. Reordering `aggregator_operators` gives an operator the third share of stored standby chunks.

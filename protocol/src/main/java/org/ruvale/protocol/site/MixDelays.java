@@ -25,11 +25,11 @@ public final class MixDelays {
         : network.getMixDelay();
   }
 
-  /** Returns the mix deadline of a batch, or nothing if the site has no delay. */
+  /** Returns the mix deadline of a batch, rounded up to a second; nothing without a delay. */
   public static Optional<Instant> findDeadline(
       NetworkConfig network, NetworkState state, String site, long committedAtMillis) {
     return Optional.of(getDelay(network, state, site))
         .filter(Duration::isPositive)
-        .map(Instant.ofEpochMilli(committedAtMillis)::plus);
+        .map(Instant.ofEpochSecond(Math.ceilDiv(committedAtMillis, 1000))::plus);
   }
 }

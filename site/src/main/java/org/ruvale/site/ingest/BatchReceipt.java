@@ -1,7 +1,6 @@
 package org.ruvale.site.ingest;
 
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.site.segment.QualitySummary;
 
@@ -37,12 +36,11 @@ public record BatchReceipt(
   }
 
   BatchReceipt withMixDeadline(Instant deadline) {
-    Instant rounded = deadline.plusMillis(999).truncatedTo(ChronoUnit.SECONDS);
     String explanation =
         "The batch is durable. It waits to be mixed with other sites' rows, until %s at the latest, and is then published. It is safe to stop waiting."
-            .formatted(rounded);
+            .formatted(deadline);
     return new BatchReceipt(
-        batchId, status, rowCount, epoch, rounded, explanation, replayed, quality);
+        batchId, status, rowCount, epoch, deadline, explanation, replayed, quality);
   }
 
   /** How far a batch has come. */
