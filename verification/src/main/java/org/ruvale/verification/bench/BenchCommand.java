@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.cluster.ClusterOptions;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.NodeProcess;
+import org.ruvale.protocol.config.Role;
 import org.ruvale.synthetic.NameFrequencies;
 import org.ruvale.synthetic.Population;
 import org.ruvale.verification.Reports;
@@ -50,6 +51,14 @@ public final class BenchCommand implements Callable<Integer> {
   int siteCount = Population.DEFAULT_SITES.size();
 
   @Option(
+      names = "--epoch-retention",
+      paramLabel = "SECONDS",
+      description =
+          "The epoch_retention_seconds of a new cluster. A phase with batches must be shorter,"
+              + " because the check reads its layouts afterwards.")
+  @Nullable Long epochRetentionSeconds;
+
+  @Option(
       names = "--cluster",
       paramLabel = "DIR",
       description =
@@ -81,12 +90,7 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Untimed queries of each class before the first phase (default: 5).")
   int warmUpRounds = 5;
 
-  @Option(
-      names = "--daily-batches",
-      paramLabel = "N",
-      description =
-          "First ingest N batches of 250,000 rows one at a time, and print each one's cost.")
-  int dailyBatchCount;
+  @Mixin DailyOptions dailyOptions = new DailyOptions();
 
   @Option(names = "--json", description = "Print only JSON.")
   boolean json;
@@ -98,8 +102,19 @@ public final class BenchCommand implements Callable<Integer> {
             ? List.of(defaultPhase)
             : phaseTexts.stream().map(BenchCommand::parsePhase).toList();
     phases.forEach(Phase::checkValues);
+    dailyOptions.checkValues();
+    checkArgument(
+        epochRetentionSeconds == null || epochRetentionSeconds >= 0,
+        "--epoch-retention %s must not be negative",
+        epochRetentionSeconds);
     checkArgument(epsilon.signum() > 0, "--epsilon %s must be positive", epsilon);
     checkArgument(!keepRunning || clusterDirectory != null, "--keep-running needs --cluster");
+    checkArgument(
+        epochRetentionSeconds == null
+            || clusterDirectory == null
+            || !Files.exists(clusterDirectory.resolve("nodes")),
+        "--epoch-retention needs a new cluster, but %s has one",
+        clusterDirectory);
     Path directory =
         clusterDirectory == null ? Files.createTempDirectory("ruvale-bench-") : clusterDirectory;
     BenchReport report;
@@ -156,7 +171,7 @@ public final class BenchCommand implements Callable<Integer> {
     try {
       System.err.println("Starting " + startedNodes.size() + " nodes");
       cluster.start(startedNodes, LocalCluster.START_TIMEOUT, _ -> {});
-      return new Benchmark(cluster, workspace, phases, epsilon, warmUpRounds, dailyBatchCount)
+      return new Benchmark(cluster, workspace, phases, epsilon, warmUpRounds, dailyOptions)
           .runBenchmark(stopNodes);
     } finally {
       stopNodes.run();
@@ -164,18 +179,20 @@ public final class BenchCommand implements Callable<Integer> {
     }
   }
 
-  private static LocalCluster initializeCluster(Path directory, Population population)
-      throws IOException {
+  private LocalCluster initializeCluster(Path directory, Population population) throws IOException {
     Path nameTable = Files.createTempFile("ruvale-names-", ".csv");
     try {
       NameFrequencies.writeTable(nameTable);
-      return LocalCluster.initialize(
-          directory,
+      ClusterOptions options =
           new ClusterOptions()
               .setSites(population.sites())
               .setExpectedPeople(population.personCount())
               .setNameTable(nameTable)
-              .setMaxQueryEpsilon(Benchmark.EXACT_EPSILON));
+              .setMaxQueryEpsilon(Benchmark.EXACT_EPSILON);
+      if (epochRetentionSeconds != null) {
+        options.setNetworkSetting(Role.CONTROL, "epoch_retention_seconds", epochRetentionSeconds);
+      }
+      return LocalCluster.initialize(directory, options);
     } finally {
       Files.delete(nameTable);
     }

@@ -24,7 +24,7 @@ record Benchmark(
     List<Phase> phases,
     BigDecimal epsilon,
     int warmUpRounds,
-    int dailyBatchCount) {
+    DailyOptions dailyOptions) {
   /** The epsilon at which the noise of every statistic is zero. */
   static final BigDecimal EXACT_EPSILON = new BigDecimal("1e15");
 
@@ -48,7 +48,7 @@ record Benchmark(
                 .flatMap(List::stream)
                 .toList());
     BenchReport.Load load = loadCluster(driver);
-    new DailyBatches(cluster, workspace, driver).ingestDays(dailyBatchCount);
+    new DailyBatches(cluster, workspace, driver).ingestDays(dailyOptions);
 
     PhaseRunner runner = new PhaseRunner(cluster, workspace, driver);
     List<BenchReport.PhaseReport> reports = new ArrayList<>();

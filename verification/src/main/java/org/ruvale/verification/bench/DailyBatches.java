@@ -1,6 +1,7 @@
 package org.ruvale.verification.bench;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.ruvale.cluster.LocalCluster;
@@ -11,8 +12,6 @@ import tools.jackson.databind.JsonNode;
 
 /** Ingests large batches one at a time, to show whether their cost grows with their number. */
 record DailyBatches(LocalCluster cluster, Workspace workspace, ClusterDriver driver) {
-  private static final int ROW_COUNT = 250_000;
-
   /**
    * The cost of one day, whose rows are spread over all sites.
    *
@@ -24,11 +23,17 @@ record DailyBatches(LocalCluster cluster, Workspace workspace, ClusterDriver dri
       Map<String, Double> coreSecondsByRole,
       FootprintMonitor.Footprint footprint) {}
 
-  /** Prints the cost of each day as it ends. */
-  void ingestDays(int dayCount) throws IOException, InterruptedException {
-    workspace.generateDays(dayCount, ROW_COUNT);
-    for (int day = 1; day <= dayCount; day++) {
+  /** Prints the cost of each day as it ends, and what the first and the last day leave behind. */
+  void ingestDays(DailyOptions options) throws IOException, InterruptedException {
+    workspace.generateDays(options.dayCount, options.rowCount);
+    for (int day = 1; day <= options.dayCount; day++) {
       System.err.println("Daily batch: " + Reports.formatReport(ingestDay(day), true));
+      if (day == 1 || day == options.dayCount) {
+        Thread.sleep(Duration.ofSeconds(options.idleSeconds));
+        System.err.printf(
+            "Idle after day %d: %s%n",
+            day, Reports.formatReport(IdleFootprint.measureFootprint(cluster), true));
+      }
     }
   }
 

@@ -39,10 +39,21 @@ final class FootprintMonitor implements AutoCloseable {
       double peakDiskGb,
       double finalDiskGb) {}
 
+  /** One node's use at one time. */
+  record Sample(long residentBytes, long anonymousBytes, long diskBytes) {}
+
   @SuppressWarnings("FutureReturnValueIgnored") // finishSampling() repeats any failure.
   FootprintMonitor(List<NodeProcess> nodes) {
     this.nodes = nodes;
     timer.scheduleWithFixedDelay(this::takeSample, 0, 2, TimeUnit.SECONDS);
+  }
+
+  static Sample sampleNode(NodeProcess node) {
+    List<String> status = node.findProcess().map(FootprintMonitor::readStatus).orElse(List.of());
+    return new Sample(
+        readBytes(status, "VmRSS:"),
+        readBytes(status, "RssAnon:"),
+        sumFileSizes(node.getDirectory().getDataDirectory().toFile()));
   }
 
   synchronized Footprint finishSampling() {
@@ -67,11 +78,11 @@ final class FootprintMonitor implements AutoCloseable {
     double anonymousMemory = 0;
     double disk = 0;
     for (NodeProcess node : nodes) {
-      List<String> status = node.findProcess().map(FootprintMonitor::readStatus).orElse(List.of());
+      Sample sample = sampleNode(node);
       memoryByRole.merge(
-          node.getDescriptor().role().getLabel(), readGigabytes(status, "VmRSS:"), Double::sum);
-      anonymousMemory += readGigabytes(status, "RssAnon:");
-      disk += (double) sumFileSizes(node.getDirectory().getDataDirectory().toFile()) / GIGABYTE;
+          node.getDescriptor().role().getLabel(), sample.residentBytes() / GIGABYTE, Double::sum);
+      anonymousMemory += sample.anonymousBytes() / GIGABYTE;
+      disk += sample.diskBytes() / GIGABYTE;
     }
     memoryByRole.forEach((role, memory) -> peakMemoryByRole.merge(role, memory, Math::max));
     peakMemory =
@@ -90,10 +101,10 @@ final class FootprintMonitor implements AutoCloseable {
     }
   }
 
-  private static double readGigabytes(List<String> status, String key) {
+  private static long readBytes(List<String> status, String key) {
     return status.stream()
         .filter(line -> line.startsWith(key))
-        .mapToDouble(line -> Double.parseDouble(line.replaceAll("\\D", "")) * 1024 / GIGABYTE)
+        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) * 1024)
         .sum();
   }
 
