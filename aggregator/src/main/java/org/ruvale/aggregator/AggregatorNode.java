@@ -35,6 +35,7 @@ public final class AggregatorNode implements RoleServer {
   private final LinkNetwork network;
   private final RowShareStore rowShares;
   private final EpochFollower follower;
+  private final CacheEvictor evictor;
   private final StandbyStore standby;
   private final Worker worker;
   private final ExecutorService computeThreads =
@@ -80,6 +81,9 @@ public final class AggregatorNode implements RoleServer {
     rowShares =
         new RowShareStore(context, AggregatorSettings.computeHeapBytes(settings.rowCachePercent()));
     follower = new EpochFollower(control, layouts, this::connectToSites);
+    var sliceShares =
+        new SliceShareCache(AggregatorSettings.computeHeapBytes(settings.sliceCachePercent()));
+    evictor = new CacheEvictor(control, layouts, sliceShares);
     standby = new StandbyStore(context, control);
     worker =
         new Worker(
@@ -89,7 +93,7 @@ public final class AggregatorNode implements RoleServer {
             new ThroughputMeter(System::nanoTime),
             new StandbyContributions(
                 context, new LiveContributions(rowShares), standby, computeThreads),
-            new SliceShareCache(AggregatorSettings.computeHeapBytes(settings.sliceCachePercent())),
+            sliceShares,
             new CachePolicy(),
             new OutputShares(control),
             computeThreads,
@@ -107,6 +111,7 @@ public final class AggregatorNode implements RoleServer {
     StandbyServices.registerServices(context, standby);
     standby.start();
     follower.start();
+    evictor.start();
   }
 
   @Override
@@ -131,6 +136,7 @@ public final class AggregatorNode implements RoleServer {
   @Override
   public void close() {
     follower.close();
+    evictor.close();
     standby.close();
     rowShares.close();
     control.close();

@@ -1,6 +1,7 @@
 package org.ruvale.integration;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -47,8 +48,13 @@ final class CheckedCluster implements AutoCloseable {
    * Asserts that the result equals the oracle's, within the noise of its epsilon, and returns it.
    */
   JsonNode checkQuery(String query, long epoch) throws IOException, InterruptedException {
-    QueryResponse response =
-        researcher.runQuery(query, QueryOptions.DEFAULT.withEpoch(epoch), _ -> {});
+    return checkQuery(query, QueryOptions.DEFAULT.withEpoch(epoch));
+  }
+
+  /** Does the same with {@code options}, which must name an epoch. */
+  JsonNode checkQuery(String query, QueryOptions options) throws IOException, InterruptedException {
+    long epoch = requireNonNull(options.epoch());
+    QueryResponse response = researcher.runQuery(query, options, _ -> {});
     if (!oracle.hasEpoch(epoch)) {
       oracle.addEpoch(links.readLinks(epoch));
     }

@@ -3,8 +3,10 @@ package org.ruvale.aggregator.column;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashCode;
+import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.aggregator.layout.Slice;
 import org.ruvale.mpc.party.SharedPlane;
@@ -69,6 +71,13 @@ public final class SliceShareCache {
   /** Removes an entry that the other workers of a triple lack. */
   public void removeEntry(Key key, Entry entry) {
     cache.asMap().remove(key, entry);
+  }
+
+  /** Removes the entries of all slices of these segments. */
+  public void evictSegments(Set<ByteString> segmentDigests) {
+    if (!segmentDigests.isEmpty()) {
+      cache.asMap().keySet().removeIf(key -> segmentDigests.contains(key.slice().segmentDigest()));
+    }
   }
 
   private static int countBytes(Entry entry) {

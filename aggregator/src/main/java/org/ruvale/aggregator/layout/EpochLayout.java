@@ -16,9 +16,15 @@ import org.ruvale.protocol.layout.Segment;
  * A layout cut into chunks, which cover each live person exactly once. Every worker derives the
  * same chunks in the same order: the largest slot count first, because it needs the most rounds.
  *
- * @param source keeps the segments, and so their slices, in memory
+ * @param source keeps the segments in memory, for the next layout to share
+ * @param slicesBySegment does the same for their slices
  */
-public record EpochLayout(Layout source, long personCount, List<Chunk> chunks, int batchSlotCount) {
+public record EpochLayout(
+    Layout source,
+    List<List<Slice>> slicesBySegment,
+    long personCount,
+    List<Chunk> chunks,
+    int batchSlotCount) {
   /** A slice with less than this fraction of a batch's slots is joined with others. */
   private static final int SMALL_SLICE_DIVISOR = 32;
 
@@ -29,10 +35,12 @@ public record EpochLayout(Layout source, long personCount, List<Chunk> chunks, i
 
   static EpochLayout create(
       Layout layout, int maxSlotCount, Function<Segment, List<Slice>> getSlices) {
+    List<List<Slice>> slicesBySegment = new ArrayList<>();
     List<Chunk> chunks = new ArrayList<>();
     Map<Integer, List<Chunk>> smallChunksBySlotCount = new TreeMap<>();
     for (MaskedSegment segment : layout.segments()) {
-      for (Slice slice : getSlices.apply(segment.segment())) {
+      slicesBySegment.add(getSlices.apply(segment.segment()));
+      for (Slice slice : slicesBySegment.getLast()) {
         Chunk chunk = new Chunk(List.of(slice), slice.getLiveWords(segment));
         if (Arrays.stream(chunk.liveWords()).allMatch(word -> word == 0)) {
           continue;
@@ -49,7 +57,12 @@ public record EpochLayout(Layout source, long personCount, List<Chunk> chunks, i
     }
     smallChunksBySlotCount.values().forEach(smallChunks -> chunks.add(joinChunks(smallChunks)));
     chunks.sort(Comparator.comparingInt(Chunk::getSlotCount).reversed());
-    return new EpochLayout(layout, layout.countPersons(), List.copyOf(chunks), maxSlotCount);
+    return new EpochLayout(
+        layout,
+        List.copyOf(slicesBySegment),
+        layout.countPersons(),
+        List.copyOf(chunks),
+        maxSlotCount);
   }
 
   /**

@@ -1,11 +1,15 @@
 package org.ruvale.aggregator.layout;
 
 import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.github.benmanes.caffeine.cache.Expiry;
+import com.github.benmanes.caffeine.cache.Scheduler;
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -13,54 +17,87 @@ import org.ruvale.protocol.layout.LayoutReader;
 import org.ruvale.protocol.layout.Segment;
 import org.ruvale.protocol.wire.ControlEpoch;
 
-/** The indexed layouts of recent epochs. A new epoch indexes only its new segments. */
+/**
+ * The indexed layouts of the latest epoch and of recently used ones. A new epoch indexes only its
+ * new segments. A segment and its slices are unreachable as soon as their last layout is; see
+ * journal/layouts.md.
+ */
 public final class LayoutCache {
   private static final int MAX_LAYOUT_COUNT = 6;
 
+  /** For the queries that were admitted just before the next epoch. */
+  private static final Duration SUPERSEDED_IDLE_TIMEOUT = Duration.ofSeconds(30);
+
+  /** For a series of queries that name an older epoch. */
+  private static final Duration REQUESTED_IDLE_TIMEOUT = Duration.ofMinutes(10);
+
+  private record Entry(ControlEpoch epoch, EpochLayout layout, Duration idleTimeout) {}
+
   private final LayoutReader reader;
   private final int maxSlotCount;
-  private final LoadingCache<Segment, List<Slice>> slicesBySegment;
-  private final AsyncLoadingCache<ControlEpoch, EpochLayout> layouts;
+  private final Duration supersededIdleTimeout;
+  private final Cache<ByteString, List<Slice>> slicesBySegment =
+      Caffeine.newBuilder().weakValues().build();
+  private final AsyncLoadingCache<ControlEpoch, Entry> entries;
 
-  /** Keeps the newest segments in memory while no query uses them. */
-  private volatile @Nullable EpochLayout latestLayout;
+  /** Is not in {@code entries}, and never expires. */
+  private volatile @Nullable Entry latestEntry;
 
   public LayoutCache(LayoutReader reader, int maxSlotCount, Executor executor) {
+    this(reader, maxSlotCount, executor, SUPERSEDED_IDLE_TIMEOUT);
+  }
+
+  LayoutCache(
+      LayoutReader reader, int maxSlotCount, Executor executor, Duration supersededIdleTimeout) {
     this.reader = reader;
     this.maxSlotCount = maxSlotCount;
-    slicesBySegment =
-        Caffeine.newBuilder()
-            .weakKeys()
-            .build(segment -> Slice.indexSegment(segment, maxSlotCount));
-    layouts =
+    this.supersededIdleTimeout = supersededIdleTimeout;
+    entries =
         Caffeine.newBuilder()
             .executor(executor)
             .maximumSize(MAX_LAYOUT_COUNT)
-            .expireAfterAccess(Duration.ofSeconds(30))
-            .buildAsync(this::readLayout);
+            .expireAfter(Expiry.accessing((ControlEpoch _, Entry entry) -> entry.idleTimeout()))
+            // Without a scheduler, an expired entry stays until the next epoch.
+            .scheduler(Scheduler.systemScheduler())
+            .buildAsync(this::readEntry);
   }
 
   public CompletableFuture<EpochLayout> getLayout(ControlEpoch epoch) {
-    EpochLayout latest = latestLayout;
-    return latest != null && latest.source().digest().equals(epoch.getLayoutDigest())
-        ? CompletableFuture.completedFuture(latest)
-        : layouts.get(epoch);
+    Entry latest = latestEntry;
+    return latest != null && latest.epoch().getLayoutDigest().equals(epoch.getLayoutDigest())
+        ? CompletableFuture.completedFuture(latest.layout())
+        : entries.get(epoch).thenApply(Entry::layout);
   }
 
   /** Loads the newest epoch's layout, and keeps it until the next call. */
   public void loadLatest(ControlEpoch epoch) {
-    latestLayout = getLayout(epoch).join();
-    layouts.synchronous().cleanUp();
-    slicesBySegment.cleanUp();
+    Entry next = new Entry(epoch, getLayout(epoch).join(), supersededIdleTimeout);
+    Entry previous = latestEntry;
+    if (previous != null) {
+      entries.synchronous().put(previous.epoch(), previous);
+    }
+    latestEntry = next;
+    entries.synchronous().invalidate(epoch);
+  }
+
+  /** Evicts the layouts of these epochs. A running query keeps its own reference. */
+  public void evictEpochs(Set<Long> epochNumbers) {
+    entries.asMap().keySet().removeIf(epoch -> epochNumbers.contains(epoch.getNumber()));
   }
 
   /** Returns the number of slots in the newest loaded layout. */
   public long countLatestSlots() {
-    EpochLayout latest = latestLayout;
-    return latest == null ? 0 : latest.countSlots();
+    Entry latest = latestEntry;
+    return latest == null ? 0 : latest.layout().countSlots();
   }
 
-  private EpochLayout readLayout(ControlEpoch epoch) throws IOException {
-    return EpochLayout.create(reader.readLayout(epoch), maxSlotCount, slicesBySegment::get);
+  private Entry readEntry(ControlEpoch epoch) throws IOException {
+    EpochLayout layout =
+        EpochLayout.create(reader.readLayout(epoch), maxSlotCount, this::getSlices);
+    return new Entry(epoch, layout, REQUESTED_IDLE_TIMEOUT);
+  }
+
+  private List<Slice> getSlices(Segment segment) {
+    return slicesBySegment.get(segment.digest(), _ -> Slice.indexSegment(segment, maxSlotCount));
   }
 }

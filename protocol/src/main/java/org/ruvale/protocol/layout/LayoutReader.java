@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.LayoutManifest;
 import org.ruvale.protocol.wire.LayoutTombstones;
@@ -29,6 +30,7 @@ public final class LayoutReader {
           .concurrencyLevel(1)
           .maximumSize(CACHED_TOMBSTONE_FILE_COUNT)
           .build();
+  private final AtomicLong highestEpochNumber = new AtomicLong();
 
   public LayoutReader(LayoutFileSource source) {
     this.source = source;
@@ -56,6 +58,10 @@ public final class LayoutReader {
           }
         }
       }
+    }
+    // Later epochs never return to a tombstone file that was absorbed.
+    if (highestEpochNumber.getAndAccumulate(epoch.getNumber(), Math::max) < epoch.getNumber()) {
+      tombstoneFiles.asMap().keySet().retainAll(manifest.getTombstoneDigestsList());
     }
     return new Layout(epoch.getLayoutDigest(), ImmutableList.copyOf(maskedSegments.values()));
   }

@@ -3,13 +3,11 @@ package org.ruvale.shuffler.epoch;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.Set;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.layout.LayoutReader;
+import org.ruvale.protocol.layout.RetainedManifests;
 import org.ruvale.protocol.wire.LayoutManifest;
 import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.slf4j.Logger;
@@ -25,13 +23,14 @@ public final class FileKeeper {
   private static final Duration SCRUB_INTERVAL = Duration.ofHours(1);
 
   private final ShufflerContext context;
-  private final Map<Long, Set<ByteString>> digestsByEpoch = new HashMap<>();
+  private final RetainedManifests manifests;
   private long nextScrubNanos = System.nanoTime();
   private volatile int missingFileCount = -1;
   private volatile long checkedEpoch;
 
   public FileKeeper(ShufflerContext context) {
     this.context = context;
+    manifests = new RetainedManifests(context.control());
   }
 
   static Set<ByteString> listDigests(LayoutManifest manifest, ShufflerGeneration generation) {
@@ -69,15 +68,8 @@ public final class FileKeeper {
         listDigests(
             LayoutManifest.parseFrom(state.latestEpoch().getLayout()),
             LinkageRegisters.parseState(state).getGeneration());
-    digestsByEpoch.keySet().retainAll(Set.copyOf(state.retainedEpochs()));
-    for (long number : state.retainedEpochs()) {
-      Set<ByteString> epochDigests = digestsByEpoch.get(number);
-      if (epochDigests == null) {
-        LayoutManifest manifest = LayoutReader.parseManifest(context.control().getEpoch(number));
-        epochDigests = listDigests(manifest, ShufflerGeneration.getDefaultInstance());
-        digestsByEpoch.put(number, epochDigests);
-      }
-      digests.addAll(epochDigests);
+    for (LayoutManifest manifest : manifests.readManifests(state.retainedEpochs())) {
+      digests.addAll(listDigests(manifest, ShufflerGeneration.getDefaultInstance()));
     }
     context
         .files()

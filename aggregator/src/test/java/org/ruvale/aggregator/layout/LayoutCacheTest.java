@@ -1,0 +1,149 @@
+package org.ruvale.aggregator.layout;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.lang.ref.WeakReference;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.ruvale.protocol.layout.Layout;
+import org.ruvale.protocol.layout.LayoutFileSource;
+import org.ruvale.protocol.layout.LayoutReader;
+import org.ruvale.protocol.layout.RowIds;
+import org.ruvale.protocol.layout.Segment;
+import org.ruvale.protocol.layout.SegmentBuilder;
+import org.ruvale.protocol.wire.ControlEpoch;
+import org.ruvale.protocol.wire.LayoutManifest;
+import org.ruvale.protocol.wire.LayoutTombstones;
+
+class LayoutCacheTest {
+  private final Map<ByteString, byte[]> files = new HashMap<>();
+  private final Multiset<ByteString> fileReads = HashMultiset.create();
+  private final LayoutReader reader =
+      new LayoutReader(digest -> {
+        fileReads.add(digest);
+        return requireNonNull(files.get(digest));
+      });
+
+  @Test
+  void supersededSlicesAreFreedWithoutAnotherEpoch() throws InterruptedException {
+    LayoutCache cache = createCache(Duration.ofMillis(50));
+    ControlEpoch first = createEpoch(1, List.of(writeSegment(1)), List.of());
+    cache.loadLatest(first);
+    WeakReference<Slice> slice = referenceSlice(cache, first);
+    cache.loadLatest(createEpoch(2, List.of(writeSegment(2)), List.of()));
+
+    long deadline = System.nanoTime() + Duration.ofSeconds(20).toNanos();
+    while (!isCollectable(slice) && System.nanoTime() < deadline) {
+      Thread.sleep(100);
+    }
+    assertThat(isCollectable(slice)).isTrue();
+    assertThat(cache.countLatestSlots()).as("the cache is still reachable").isPositive();
+  }
+
+  @Test
+  void supersededLayoutStaysUntilItsEpochIsEvicted() {
+    LayoutCache cache = createCache(Duration.ofHours(1));
+    ControlEpoch first = createEpoch(1, List.of(writeSegment(1)), List.of());
+    cache.loadLatest(first);
+    WeakReference<Slice> slice = referenceSlice(cache, first);
+    cache.loadLatest(createEpoch(2, List.of(writeSegment(2)), List.of()));
+    assertThat(isCollectable(slice)).isFalse();
+
+    cache.evictEpochs(Set.of(1L));
+    assertThat(isCollectable(slice)).as("by a single collection").isTrue();
+    assertThat(cache.countLatestSlots()).as("the cache is still reachable").isPositive();
+  }
+
+  @Test
+  void remainingSegmentIsReadAndIndexedOnce() {
+    LayoutCache cache = createCache(Duration.ofHours(1));
+    ByteString remaining = writeSegment(0);
+    ControlEpoch first = createEpoch(1, List.of(remaining), List.of());
+    cache.loadLatest(first);
+    WeakReference<Slice> slice = referenceSlice(cache, first);
+    for (int number = 2; number <= 4; number++) {
+      System.gc();
+      ControlEpoch epoch = createEpoch(number, List.of(remaining, writeSegment(number)), List.of());
+      cache.loadLatest(epoch);
+      cache.evictEpochs(Set.of(number - 1L));
+      assertThat(referenceSlice(cache, epoch).get()).isNotNull().isSameAs(slice.get());
+    }
+    assertThat(fileReads.count(remaining)).isEqualTo(1);
+  }
+
+  @Test
+  void readerKeepsTheTombstoneFilesOfTheNewestEpoch() throws IOException {
+    List<ByteString> segments = List.of(writeSegment(1));
+    ByteString absorbed = writeTombstone(segments.getFirst(), 0);
+    ByteString current = writeTombstone(segments.getFirst(), 1);
+    ControlEpoch first = createEpoch(1, segments, List.of(absorbed));
+    reader.readLayout(first);
+    reader.readLayout(createEpoch(2, segments, List.of(current)));
+    reader.readLayout(first);
+    reader.readLayout(createEpoch(3, segments, List.of(current)));
+    assertThat(fileReads.count(absorbed)).isEqualTo(2);
+    assertThat(fileReads.count(current)).isEqualTo(1);
+  }
+
+  private LayoutCache createCache(Duration supersededIdleTimeout) {
+    return new LayoutCache(reader, 1024, Runnable::run, supersededIdleTimeout);
+  }
+
+  /** Returns the first slice of the first segment. */
+  private static WeakReference<Slice> referenceSlice(LayoutCache cache, ControlEpoch epoch) {
+    return new WeakReference<>(
+        cache.getLayout(epoch).join().chunks().getFirst().slices().getFirst());
+  }
+
+  private static boolean isCollectable(WeakReference<Slice> slice) {
+    System.gc();
+    return slice.refersTo(null);
+  }
+
+  private ByteString writeSegment(int siteIndex) {
+    SegmentBuilder builder = new SegmentBuilder();
+    for (int row = 0; row < 2; row++) {
+      builder.addPerson(row, new long[] {RowIds.packRowId(siteIndex, row)});
+    }
+    return writeFile(Segment.encodeBuckets(builder.buildBuckets()));
+  }
+
+  private ByteString writeTombstone(ByteString segmentDigest, int personIndex) {
+    var tombstones = LayoutTombstones.newBuilder().setFormatVersion(Layout.FORMAT_VERSION);
+    tombstones
+        .addEntriesBuilder()
+        .setSegmentDigest(segmentDigest)
+        .addPersonIndexDeltas(personIndex);
+    return writeFile(tombstones.build().toByteArray());
+  }
+
+  private ByteString writeFile(byte[] content) {
+    ByteString digest = LayoutFileSource.computeDigest(content);
+    files.put(digest, content);
+    return digest;
+  }
+
+  private static ControlEpoch createEpoch(
+      long number, List<ByteString> segmentDigests, List<ByteString> tombstoneDigests) {
+    LayoutManifest manifest =
+        LayoutManifest.newBuilder()
+            .setFormatVersion(Layout.FORMAT_VERSION)
+            .addAllSegmentDigests(segmentDigests)
+            .addAllTombstoneDigests(tombstoneDigests)
+            .build();
+    return ControlEpoch.newBuilder()
+        .setNumber(number)
+        .setLayout(manifest.toByteString())
+        .setLayoutDigest(LayoutFileSource.computeDigest(manifest.toByteArray()))
+        .build();
+  }
+}
