@@ -100,6 +100,8 @@ final class JvmOptions {
                   "-Xmx5600m",
                   "-XX:NewSize=192m",
                   "-XX:MaxNewSize=640m",
+                  // By default, the peak of a segment merge stays resident; see journal/layouts.md.
+                  "-XX:MaxHeapFreeRatio=45",
                   "-XX:G1HeapRegionSize=8m",
                   "-XX:MaxGCPauseMillis=50",
                   "-XX:CICompilerCount=6",
