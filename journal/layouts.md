@@ -36,7 +36,55 @@ on all days but the first and two others. Those two, days 11 and 23, also peaked
 shards merge their largest index runs on the same day. On day 22 the shuffler used 15 core-s and 3 GB more, for what
 appears to be the rewrite of a full segment, and no day after the first took over 14 s.
 
-Two things did grow. The aggregators went from 8 to 19 GB without a query, presumably by caching each new
-segment; their heap limit bounds that, and the run did not reach it. And no layout file was deleted, since all 67
-epochs were still inside the retention window, so this run says nothing about garbage collection. Only
-`ShufflerFilesTest` covers that.
+Two things did grow: the aggregators from 8 to 19 GB without a query, and the disk by 23% for 18% more rows.
+The figures below are from a tenth of that size, one run each:
+
+```sh
+./ruvale bench --people 1800000 --site-count 4 --daily-batches 30 --daily-rows 25000 \
+    --epoch-retention 5 --warm-up 0 --phase mix=count,sequential=1
+```
+
+| bytes per live record, idle | day 1 | day 30, before | day 30, after |
+|---|---|---|---|
+| live heap of six workers | 123 before, 116 after | 396 | 114 |
+| live heap of linkers, shufflers and sites | 414 | 411 | 412 |
+| disk | 813 | 830 | 830 |
+
+### Worker memory
+
+The first guess, uncollected garbage, was half of it. After a full collection a worker had 13 segments and 903
+slices, for a layout of 2 segments. The first three fixes were measured only together, and the fourth only by
+`EpochRetentionTest`.
+
+| cause | fix |
+|---|---|
+| Slices were the values of a cache with weak keys. They outlived their segment by a marking cycle, the next epoch's cleanup and another cycle, and G1 sized the heap for them. | The layout owns its slices, and the cache has weak values. |
+| Up to six superseded layouts expired after 30 s, but only the next epoch removed them: a day later. | A timer removes them. A layout that a query had to load again stays for 10 idle minutes, since stale entries no longer cover that case. |
+| The reader kept 32 tombstone files, most of them absorbed by later ones. | It keeps those of the newest epoch. |
+| The shares of merged segments stayed until the slice cache was full. This needs queries, so the run did not show it. | They go with the last retained epoch that has the segment. Evicting them with the layout would make queries on an older epoch cold. |
+| A merge needs its old and its new segment at once, and G1 keeps that peak until 70% of the heap is free. | `MaxHeapFreeRatio=45` |
+
+For the last row, one JVM with a worker's options and only its `LayoutCache` followed 61 synthetic epochs that grow
+from 43M to 55M slots, with a periodic collection every 3 s in place of idle days. One run each:
+
+| MB after day 30 and a full collection | live heap | resident |
+|---|---|---|
+| day 1, for comparison | 660 | 1,200 to 1,290 |
+| before | 954 | 1,923 |
+| the cache fixes | 837 | 1,851 |
+| and `MaxHeapFreeRatio=45` | 839 | 1,578 |
+
+The live heap is 16 bytes a slot on both days; masked persons add up to a quarter to the slots until their segment
+is rewritten. On paper, a worker that uses over 3.1 GB of its 5.6 never shrinks, so the option does not affect warm
+caches at 42M records. At 4.2M records and 8 to 12 queries/s, three alternating runs had 235, 235 and 236 pauses
+(9.0, 4.2 and 3.5 s) before all these changes, and 234, 231 and 236 (6.4, 3.7 and 3.8 s) after. Those runs hit their
+time limit before they reported latencies.
+
+An idle G1 does one collection in one or two minutes, and needs several to free a merge's garbage. A shorter
+`G1PeriodicGCInterval` or a `System.gc()` after a merge would free it sooner, but adds pauses that a query can hit.
+
+### Disk
+
+Nothing leaked. Thirty days took minutes, so all epochs were inside the retention window, and each shuffler held
+339 MB on day 30, against 145 MB after day 1. With a retention of 5 s it held 165 MB. The remaining 2% a live record
+are replaced and withdrawn rows. Linkers and shufflers drop those once they are a fifth of all; sites never do.
