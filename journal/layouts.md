@@ -86,5 +86,5 @@ An idle G1 does one collection in one or two minutes, and needs several to free 
 ### Disk
 
 Nothing leaked. Thirty days took minutes, so all epochs were inside the retention window, and each shuffler held
-339 MB on day 30, against 145 MB after day 1. With a retention of 5 s it held 165 MB. The remaining 2% a live record
+347 MB on day 30, against 142 MB after day 1. With a retention of 5 s it held 165 MB. The remaining 2% a live record
 are replaced and withdrawn rows. Linkers and shufflers drop those once they are a fifth of all; sites never do.
