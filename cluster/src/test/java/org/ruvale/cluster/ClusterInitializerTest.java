@@ -7,6 +7,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.protocol.config.NetworkConfig;
@@ -33,12 +34,17 @@ class ClusterInitializerTest {
     ClusterOptions options =
         createOptions()
             .setMinCellSize(9)
+            .setExtraIdentifiers(
+                IntStream.range(0, 9).mapToObj(index -> "id_" + index).toList(), List.of())
             .setNodeCount(Role.SITE, 1)
             .setHosts("gateway", List.of("gateway.example"));
 
     assertThatThrownBy(() -> LocalCluster.initialize(directory, options))
         .hasMessageContainingAll(
-            "min_cell_size is 9", "site a needs two replicas", "period_epsilon_cap is required");
+            "min_cell_size is 9",
+            "extra_identifiers may have at most 8 columns",
+            "site a needs two replicas",
+            "period_epsilon_cap is required");
     assertThat(directory).isEmptyDirectory();
   }
 

@@ -8,9 +8,17 @@ import java.util.Set;
 
 /**
  * The features of an address, as {@link Fingerprints}. One typo spares the prefix or the suffix.
+ *
+ * @param region the first two characters of the postal code, which most moves keep
  */
-record Address(long houseNumber, long streetPrefix, long streetSuffix, long city, long postalCode) {
-  static final Address MISSING = new Address(0, 0, 0, 0, 0);
+record Address(
+    long houseNumber,
+    long streetPrefix,
+    long streetSuffix,
+    long city,
+    long postalCode,
+    long region) {
+  static final Address MISSING = new Address(0, 0, 0, 0, 0, 0);
 
   private static final Set<String> PLACEHOLDERS =
       WordLists.splitToSet(
@@ -46,12 +54,14 @@ record Address(long houseNumber, long streetPrefix, long streetSuffix, long city
       }
     }
     int length = name.length();
+    String code = normalizePart(postalCode);
     return new Address(
         hashText(houseNumber),
         hashText(name.substring(0, Math.min(4, length))),
         hashText(name.substring(Math.max(0, length - 4))),
-        hashPart(city),
-        hashPart(postalCode));
+        hashText(normalizePart(city)),
+        hashText(code),
+        hashText(code.substring(0, Math.min(2, code.length()))));
   }
 
   /**
@@ -75,8 +85,8 @@ record Address(long houseNumber, long streetPrefix, long streetSuffix, long city
         && Character.isDigit(word.charAt(Math.max(0, word.length() - 2)));
   }
 
-  private static long hashPart(String text) {
+  private static String normalizePart(String text) {
     String joined = TextNormalizer.joinWords(text);
-    return PLACEHOLDERS.contains(joined) ? Fingerprints.MISSING : hashText(joined);
+    return PLACEHOLDERS.contains(joined) ? "" : joined;
   }
 }

@@ -9,6 +9,7 @@ import static org.ruvale.linkage.EncodingLayout.ENTRY_WORDS;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.ruvale.linkage.BlockKind;
@@ -36,7 +37,8 @@ public final class Encoder {
   private final EncodingSettings settings;
   private final NameCounts nameCounts;
   private final long[] words;
-  private int wordCount;
+  private final LongArrayList blocks = new LongArrayList();
+  private final List<BlockKind> blockKinds = new ArrayList<>();
 
   public Encoder(
       byte[] linkageKey, String siteName, EncodingSettings settings, NameCounts nameCounts) {
@@ -91,35 +93,30 @@ public final class Encoder {
     long[] identifiers = hashExtraIdentifiers(identity.extraIdentifiers());
     var values =
         new PartValues(normalized, settings.nameTable(), nameCounts, settings.expectedPeople());
-    LongArrayList blocks =
-        BlockingPasses.GENERAL.selectBlocks(
-            values, settings.expectedPeople(), EncodingLayout.GENERAL_SLOTS);
-    int personalIndex = kinds.indexOf(IdentifierKind.PERSONAL);
-    long personalIdentifier = personalIndex < 0 ? MISSING : identifiers[personalIndex];
-    wordCount = 0;
-    addEntry(getPatientBlock(identity), BlockKind.PATIENT_ID, normalized, personalIdentifier);
-    for (int index = 0; index < blocks.size(); index++) {
-      addEntry(blocks.getLong(index), BlockKind.DEMOGRAPHIC, normalized, personalIdentifier);
-    }
+    blocks.clear();
+    blockKinds.clear();
+    addBlock(getPatientBlock(identity), BlockKind.PATIENT_ID);
+    BlockingPasses.GENERAL
+        .selectBlocks(values, settings.expectedPeople(), EncodingLayout.GENERAL_SLOTS)
+        .forEach((long block) -> addBlock(block, BlockKind.DEMOGRAPHIC));
     for (int index = 0; index < identifiers.length; index++) {
       if (identifiers[index] != MISSING) {
-        BlockKind kind =
+        addBlock(
+            identifiers[index],
             kinds.get(index) == IdentifierKind.PERSONAL
                 ? BlockKind.PERSONAL_IDENTIFIER
-                : BlockKind.HOUSEHOLD_IDENTIFIER;
-        addEntry(identifiers[index], kind, normalized, personalIdentifier);
+                : BlockKind.HOUSEHOLD_IDENTIFIER);
       }
     }
     if (settings.smallNetwork()) {
       for (long block : selectSmallNetworkBlocks(normalized)) {
-        addEntry(
-            hashParts(SMALL_NETWORK_DOMAIN, block),
-            BlockKind.SMALL_NETWORK,
-            normalized,
-            personalIdentifier);
+        addBlock(hashParts(SMALL_NETWORK_DOMAIN, block), BlockKind.SMALL_NETWORK);
       }
     }
-    Arrays.fill(words, wordCount, words.length, 0);
+    int personalIndex = kinds.indexOf(IdentifierKind.PERSONAL);
+    entryWriter.writeEntries(
+        blocks, normalized, personalIndex < 0 ? MISSING : identifiers[personalIndex], words);
+    Arrays.fill(words, blocks.size() * ENTRY_WORDS, words.length, 0);
     writeUnsaltedFields(values, givenFrequency);
   }
 
@@ -160,11 +157,9 @@ public final class Encoder {
         || nameCounts.isSharedIdentifier(identifier);
   }
 
-  private void addEntry(
-      long block, BlockKind kind, NormalizedIdentity identity, long personalIdentifier) {
-    entryWriter.writeEntry(block, identity, personalIdentifier, words, wordCount);
-    SketchField.BLOCK_KIND.setValue(words, wordCount, kind.ordinal());
-    wordCount += ENTRY_WORDS;
+  private void addBlock(long block, BlockKind kind) {
+    blocks.add(block);
+    blockKinds.add(kind);
   }
 
   private void writeUnsaltedFields(PartValues values, double givenFrequency) {
@@ -172,7 +167,9 @@ public final class Encoder {
     int familyClass = NameFrequency.FAMILY.getFrequencyClass(values.getFrequency(Part.FAMILY));
     int residentCount =
         nameCounts.getCount(Feature.FULL_ADDRESS, values.getValue(Part.FULL_ADDRESS));
-    for (int offset = 0; offset < wordCount; offset += ENTRY_WORDS) {
+    for (int index = 0; index < blocks.size(); index++) {
+      int offset = index * ENTRY_WORDS;
+      SketchField.BLOCK_KIND.setValue(words, offset, blockKinds.get(index).ordinal());
       SketchField.GIVEN_CLASS.setValue(words, offset, givenClass);
       SketchField.FAMILY_CLASS.setValue(words, offset, familyClass);
       SketchField.INSTITUTION.setValue(

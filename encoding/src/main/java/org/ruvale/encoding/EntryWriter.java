@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
@@ -16,7 +17,7 @@ import org.ruvale.linkage.LetterCode;
 import org.ruvale.linkage.SketchField;
 
 /**
- * Writes the token and the salted sketches of one record for one block. Not thread-safe.
+ * Writes the token and the salted sketches of one record for each block. Not thread-safe.
  *
  * <p>Every secret bit is AES-256, used as a pseudorandom function, of (block fingerprint, value
  * fingerprint and field). So sketches of different blocks are independent.
@@ -77,10 +78,26 @@ final class EntryWriter {
     }
   }
 
-  /** Overwrites the entry at {@code words[offset]}, leaving its unsalted fields 0. */
-  void writeEntry(
-      long block, NormalizedIdentity identity, long personalIdentifier, long[] words, int offset) {
-    evaluateFunction(block, identity, personalIdentifier);
+  /** Overwrites one entry of {@code words} for each block, leaving its unsalted fields 0. */
+  void writeEntries(
+      LongList blocks, NormalizedIdentity identity, long personalIdentifier, long[] words) {
+    for (int index = 0; index < SALT_INPUTS; index++) {
+      input.putLong(index * AES_BLOCK_BYTES + Long.BYTES, index);
+    }
+    for (int index = 0; index < HASHED_FIELDS.length; index++) {
+      values[index] = getFieldValue(HASHED_FIELDS[index], identity, personalIdentifier);
+      // The first two fields share a domain, which lets a linker recognize swapped names.
+      input.putLong(
+          (SALT_INPUTS + index) * AES_BLOCK_BYTES + Long.BYTES,
+          values[index] + ((long) Math.max(index, 1) << 56));
+    }
+    for (int index = 0; index < blocks.size(); index++) {
+      evaluateFunction(blocks.getLong(index));
+      writeEntry(identity, words, index * EncodingLayout.ENTRY_WORDS);
+    }
+  }
+
+  private void writeEntry(NormalizedIdentity identity, long[] words, int offset) {
     Arrays.fill(words, offset, offset + EncodingLayout.ENTRY_WORDS, 0);
     long token = Math.max(1, EncodingLayout.getToken(output.getLong(0)));
     words[offset] = token << (Long.SIZE - EncodingLayout.TOKEN_BITS);
@@ -106,15 +123,9 @@ final class EntryWriter {
     SketchField.SEX.setValue(words, offset, permuteValue(identity.sex() != 0, identity.sex(), 3));
   }
 
-  private void evaluateFunction(long block, NormalizedIdentity identity, long personalIdentifier) {
-    input.clear();
-    for (int index = 0; index < SALT_INPUTS; index++) {
-      input.putLong(block).putLong(index);
-    }
-    for (int index = 0; index < HASHED_FIELDS.length; index++) {
-      values[index] = getFieldValue(HASHED_FIELDS[index], identity, personalIdentifier);
-      // The first two fields share a domain, which lets a linker recognize swapped names.
-      input.putLong(block).putLong(values[index] + ((long) Math.max(index, 1) << 56));
+  private void evaluateFunction(long block) {
+    for (int index = 0; index < INPUT_COUNT; index++) {
+      input.putLong(index * AES_BLOCK_BYTES, block);
     }
     try {
       cipher.update(input.array(), 0, input.capacity(), output.array(), 0);

@@ -9,11 +9,12 @@ enum Feature {
   NAME_SOUND(5e-5, true),
   NAME_HEAD(2e-5, true),
   NAME_TAIL(2e-5, true),
-  NAME_INITIAL(1 / 14.0, false),
-  NAME_ENDING(1 / 40.0, false),
+  NAME_INITIAL(1 / 50.0, true),
+  NAME_ENDING(1 / 300.0, true),
   BIRTH_DATE(5e-5, true),
   BIRTH_YEAR(1 / 70.0, false),
   BIRTH_MONTH_DAY(1 / 260.0, false),
+  SEX(1 / 2.0, false),
   /** House number and postal code, or what the address has in their place. */
   LOCATION(1e-6, true),
   /** House number and street. */
@@ -22,6 +23,7 @@ enum Feature {
   FULL_ADDRESS(0, true),
   POSTAL_CODE(2e-5, true),
   CITY(2e-4, true),
+  REGION(1 / 80.0, true),
   STREET(2e-4, true);
 
   private final double minFrequency;

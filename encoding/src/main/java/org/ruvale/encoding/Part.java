@@ -15,11 +15,13 @@ enum Part {
   DATE(Feature.BIRTH_DATE),
   YEAR(Feature.BIRTH_YEAR),
   MONTH_DAY(Feature.BIRTH_MONTH_DAY),
+  SEX(Feature.SEX),
   LOCATION(Feature.LOCATION),
   BUILDING(Feature.BUILDING),
   FULL_ADDRESS(Feature.FULL_ADDRESS),
   POSTAL_CODE(Feature.POSTAL_CODE),
   CITY(Feature.CITY),
+  REGION(Feature.REGION),
   STREET(Feature.STREET);
 
   private final Feature feature;
@@ -47,6 +49,7 @@ enum Part {
           case FAMILY_SOUND, FAMILY_HEAD -> FAMILY_INITIAL.getMask();
           case FAMILY_TAIL -> FAMILY_ENDING.getMask();
           case DATE -> YEAR.getMask() | MONTH_DAY.getMask();
+          case POSTAL_CODE -> REGION.getMask();
           default -> 0;
         };
   }
@@ -67,11 +70,13 @@ enum Part {
       case DATE -> identity.birthDate().getBlockingValue();
       case YEAR -> identity.birthDate().getShortYear();
       case MONTH_DAY -> identity.birthDate().getUnorderedMonthDay();
+      case SEX -> identity.sex();
       case LOCATION -> address.getLocation();
       case BUILDING -> Fingerprints.selectPresent(address.getBuilding(), address.postalCode());
       case FULL_ADDRESS -> Fingerprints.hashParts(address.getBuilding(), address.getLocation());
       case POSTAL_CODE -> address.postalCode();
       case CITY -> Fingerprints.selectPresent(address.city(), address.postalCode());
+      case REGION -> address.region();
       case STREET -> address.streetPrefix();
     };
   }

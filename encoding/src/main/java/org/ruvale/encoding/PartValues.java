@@ -7,6 +7,9 @@ final class PartValues {
   /** A site with few rows so far may still come to serve this share of the network. */
   private static final double MIN_COVERAGE = 0.1;
 
+  /** Given names have a shorter tail than surnames: one that a sample lacks is less rare. */
+  private static final double MIN_GIVEN_FREQUENCY = 3e-5;
+
   private final NameTable nameTable;
   private final NameCounts nameCounts;
   private final double coverage;
@@ -14,6 +17,8 @@ final class PartValues {
 
   /** 0 until first used, since each costs cache misses and most records need only some. */
   private final double[] frequencies = new double[PARTS.length];
+
+  private int missingMask;
 
   PartValues(
       NormalizedIdentity identity,
@@ -25,6 +30,7 @@ final class PartValues {
     coverage = Math.max(MIN_COVERAGE, nameCounts.estimateCoverage(expectedPeople));
     for (Part part : PARTS) {
       values[part.ordinal()] = part.getValue(identity);
+      missingMask |= values[part.ordinal()] == Fingerprints.MISSING ? part.getMask() : 0;
     }
   }
 
@@ -39,6 +45,10 @@ final class PartValues {
     return Math.max(observed, feature.getMinFrequency());
   }
 
+  int getMissingMask() {
+    return missingMask;
+  }
+
   long getValue(Part part) {
     return values[part.ordinal()];
   }
@@ -47,11 +57,13 @@ final class PartValues {
     if (frequencies[part.ordinal()] == 0) {
       Feature feature = part.getFeature();
       long value = getValue(part);
-      frequencies[part.ordinal()] =
+      double frequency =
           feature.isLocal()
               ? Math.max(
                   feature.getMinFrequency(), coverage * nameCounts.getFrequency(feature, value))
               : estimateFrequency(feature, value, nameTable, nameCounts);
+      frequencies[part.ordinal()] =
+          part == Part.GIVEN ? Math.max(frequency, MIN_GIVEN_FREQUENCY) : frequency;
     }
     return frequencies[part.ordinal()];
   }

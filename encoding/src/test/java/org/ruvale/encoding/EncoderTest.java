@@ -9,6 +9,8 @@ import static org.ruvale.encoding.TestIdentities.parseIdentity;
 import static org.ruvale.linkage.EncodingLayout.ENTRY_BYTES;
 import static org.ruvale.linkage.EncodingLayout.ENTRY_WORDS;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.io.StringReader;
@@ -33,6 +35,8 @@ class EncoderTest {
   void encodingsChangeOnlyWithTheVersion() {
     var settings =
         new EncodingSettings(1000, List.of(IdentifierKind.PERSONAL), NameTable.getBuiltIn(), true);
+    var largeSettings =
+        new EncodingSettings(18_000_000, settings.extraIdentifiers(), NameTable.getBuiltIn());
     Hasher hasher = Hashing.sha256().newHasher();
     for (String line :
         List.of(
@@ -41,10 +45,11 @@ class EncoderTest {
             "Zoë-Marie|Müller Philips|2001-13|other||Köln|50667||A-17",
             "Jonh|Smith|1900-01-01||unknown||||")) {
       hasher.putBytes(encodeLine(settings, "r", line));
+      hasher.putBytes(encodeLine(largeSettings, "r", line));
     }
     assertThat(settings.computeEncoderId(List.of("health_number")) + " " + hasher.hash())
         .isEqualTo(
-            "2-e62269dcd68b5654 29d5b2b0a6b9cacbe656ea8e75d8999f725f298dc3570910e1c381325e15e557");
+            "3-e62269dcd68b5654 e61396ed73f041e3121b802b41505f4736475face8e41adb37e0118efea60b42");
   }
 
   @Test
@@ -84,10 +89,30 @@ class EncoderTest {
   }
 
   @Test
-  void givesTheSameBlocksToSwappedNamesAndSwappedDayAndMonth() {
+  void givesTheSameBlocksToSwappedDayAndMonth() {
     assertThat(getTokens(encodeLine(LARGE_NETWORK, "r", "Mary|Smith|1980-02-03||||")))
         .hasSizeGreaterThan(2)
-        .isEqualTo(getTokens(encodeLine(LARGE_NETWORK, "r", "Smith|Mary|1980-03-02||||")));
+        .isEqualTo(getTokens(encodeLine(LARGE_NETWORK, "r", "Mary|Smith|1980-03-02||||")));
+  }
+
+  @Test
+  void sharesABlockBetweenSwappedCommonNames() {
+    assertThat(getTokens(encodeLine(LARGE_NETWORK, "r1", "Mary|Smith|1980-02-03||||")))
+        .containsAnyElementsOf(
+            getTokens(encodeLine(LARGE_NETWORK, "r2", "Smith|Mary|1980-03-02||||")));
+  }
+
+  @Test
+  void recordWithoutADateMeetsAllNamesakesWhoMostlyDoNotMeetEachOther() {
+    Set<Long> dateless = getTokens(encodeLine(LARGE_NETWORK, "r", "Ada|Okafor|||||"));
+    Multiset<Long> blocks = HashMultiset.create();
+    for (int day = 11; day <= 30; day++) {
+      String line = "Ada|Okafor|19%d-05-%d||||".formatted(30 + day, day);
+      Set<Long> tokens = getTokens(encodeLine(LARGE_NETWORK, "r" + day, line));
+      assertThat(tokens).containsAnyElementsOf(dateless);
+      blocks.addAll(tokens);
+    }
+    assertThat(blocks.entrySet()).allMatch(block -> block.getCount() <= 20 / 5);
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.ruvale.client.GatewayClient;
@@ -51,9 +52,7 @@ class StoredFormatsTest {
     try (TestCluster cluster =
         TestCluster.start("stored-formats", directory -> unpackCluster(archive, directory))) {
       LocalCluster local = cluster.local;
-      Expectations expected =
-          ConfigFiles.read(
-              local.getDirectory().resolve(ClusterFixture.EXPECTATIONS_FILE), Expectations.class);
+      Expectations expected = readExpectations(local);
       GatewayClient researcher = GatewayClient.create(local.getProfile(), ClusterFixture.PROJECT);
 
       assertThat(researcher.fetchLatestEpoch()).isEqualTo(expected.latestEpoch());
@@ -76,9 +75,7 @@ class StoredFormatsTest {
                   .as("modification time of %s", file)
                   .isEqualTo(ClusterFixture.UNPACKED_TIME));
 
-      Path batch = Files.writeString(cluster.directory.resolve("batch.csv"), expected.nextBatch());
-      JsonNode receipt = cluster.createSiteClient(STANDBY_SITE).ingestFile(batch);
-      assertThat(receipt.path("epoch").asLong()).isEqualTo(expected.latestEpoch() + 1);
+      assertThat(ingestNextBatch(cluster, expected)).isEqualTo(expected.latestEpoch() + 1);
       assertCounts(researcher, expected.countsAfterNextBatch());
       for (NodeProcess node : local.getNodes()) {
         assertThat(Files.readAllLines(node.getLogFile()))
@@ -87,6 +84,38 @@ class StoredFormatsTest {
             .isEmpty();
       }
     }
+  }
+
+  @Test
+  void relinksAClusterOfAnEarlierEncodingAfterAKeyRotation() throws Exception {
+    Path archive = Path.of("src/test/resources/earlier-encodings/version-2.zip");
+    try (TestCluster cluster =
+        TestCluster.start("earlier-encoding", directory -> unpackCluster(archive, directory))) {
+      Expectations expected = readExpectations(cluster.local);
+      GatewayClient researcher =
+          GatewayClient.create(cluster.local.getProfile(), ClusterFixture.PROJECT);
+      assertCounts(researcher, expected.counts());
+
+      cluster.createSiteClient(STANDBY_SITE).rotateLinkageKey();
+      long epoch = ingestNextBatch(cluster, expected);
+
+      assertCounts(
+          researcher,
+          expected.countsAfterNextBatch().stream()
+              .map(count -> new ExpectedCount(count.query(), epoch, count.count()))
+              .toList());
+    }
+  }
+
+  private static Expectations readExpectations(LocalCluster cluster) throws IOException {
+    return ConfigFiles.read(
+        cluster.getDirectory().resolve(ClusterFixture.EXPECTATIONS_FILE), Expectations.class);
+  }
+
+  /** Returns the epoch that acknowledged the batch. */
+  private static long ingestNextBatch(TestCluster cluster, Expectations expected) throws Exception {
+    Path batch = Files.writeString(cluster.directory.resolve("batch.csv"), expected.nextBatch());
+    return cluster.createSiteClient(STANDBY_SITE).ingestFile(batch).path("epoch").asLong();
   }
 
   /** Also lists the {@link #storedFiles} that nothing but a new batch may change. */

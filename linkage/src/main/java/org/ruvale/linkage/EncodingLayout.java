@@ -8,14 +8,14 @@ package org.ruvale.linkage;
  */
 public final class EncodingLayout {
   /** Changes whenever encodings of the previous version can no longer be compared with new ones. */
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
 
   public static final int ENTRY_WORDS = 3;
   public static final int ENTRY_BYTES = ENTRY_WORDS * Long.BYTES;
   public static final int TOKEN_BITS = 40;
 
   /** The slots for demographic blocks, beside one for the patient number and each identifier. */
-  public static final int GENERAL_SLOTS = 9;
+  public static final int GENERAL_SLOTS = 13;
 
   /** The further slots for {@link BlockKind#SMALL_NETWORK} blocks. */
   public static final int SMALL_NETWORK_SLOTS = 16;

@@ -201,6 +201,6 @@ public final class LinkageModel {
     }
     int patientId = Evidence.PATIENT_ID_BLOCK.getValue(evidence) * (strangers + 10 * BIT);
     boolean conflict = Evidence.PERSONAL_IDENTIFIER.getLevel(evidence) == Evidence.DIFFERENT;
-    return patientId - (conflict ? 8 * BIT : 0);
+    return patientId - (conflict ? 10 * BIT : 0);
   }
 }

@@ -145,6 +145,10 @@ public final class NetworkValidator {
     }
     check(network.linkage().expectedPeople() > 0, "linkage.expected_people must be positive");
     check(
+        network.linkage().extraIdentifiers().size() <= LinkageSettings.MAX_EXTRA_IDENTIFIERS,
+        "linkage.extra_identifiers may have at most %s columns",
+        LinkageSettings.MAX_EXTRA_IDENTIFIERS);
+    check(
         network.linkage().extraIdentifiers().containsAll(network.linkage().householdIdentifiers()),
         "linkage.household_identifiers must be listed in extra_identifiers");
   }

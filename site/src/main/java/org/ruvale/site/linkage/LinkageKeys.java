@@ -23,7 +23,6 @@ import org.ruvale.protocol.site.TransportCipher;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.SiteKeyRing;
 import org.ruvale.protocol.wire.SiteKeyVersion;
-import org.ruvale.protocol.wire.SiteKeyVersionOrBuilder;
 
 /**
  * The network's linkage and transport keys. Whichever site comes first generates a version, and
@@ -38,7 +37,6 @@ public final class LinkageKeys {
 
   // A version stays in use until the relink under its successor is published.
   private static final int RETAINED_VERSION_COUNT = 4;
-  private static final String UNRECORDED_ENCODER_PREFIX = "2-";
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final String site;
@@ -77,9 +75,6 @@ public final class LinkageKeys {
     }
     for (int version = 1; version <= ring.getVersionsCount(); version++) {
       SiteKeyVersion.Builder wrapped = ring.getVersionsBuilder(version - 1);
-      if (wrapped.containsWrappedLinkageKeys(site) && hasSameEncoder(wrapped)) {
-        wrapped.setEncoderId(encoderId);
-      }
       if (!listTransportRecipients().stream().allMatch(wrapped::containsWrappedTransportKeys)) {
         Optional<Keys> keys = unwrapKeys(wrapped.build(), version);
         if (keys.isPresent()) {
@@ -148,14 +143,8 @@ public final class LinkageKeys {
         });
   }
 
-  private boolean hasSameEncoder(SiteKeyVersionOrBuilder wrapped) {
-    return wrapped.getEncoderId().isEmpty()
-        ? encoderId.startsWith(UNRECORDED_ENCODER_PREFIX)
-        : encoderId.equals(wrapped.getEncoderId());
-  }
-
   private void checkEncoder(SiteKeyVersion wrapped, int version) {
-    if (!hasSameEncoder(wrapped)) {
+    if (!encoderId.equals(wrapped.getEncoderId())) {
       throw Status.FAILED_PRECONDITION
           .withDescription(
               ("Key version %d has the encoder '%s', but this replica has '%s': its release, linkage"

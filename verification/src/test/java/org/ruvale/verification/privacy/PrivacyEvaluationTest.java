@@ -57,6 +57,13 @@ class PrivacyEvaluationTest {
   }
 
   @Test
+  void graphMatchingWithACompleteListIdentifiesAlmostNobody() {
+    assertThat(report.blockScoped().meanDegree()).isLessThan(0.1);
+    assertThat(getRecovery(report.blockScoped(), "graph_matching_overlap_100").identities())
+        .isLessThan(0.2);
+  }
+
+  @Test
   void unlistedNameFormsOneClassOnlyInBloomFilters() {
     Map<String, UnlistedName.Result> results = requireNonNull(report.unlistedName());
     assertThat(requireNonNull(results.get("bloom_filters")).recovered()).isEqualTo(100);
