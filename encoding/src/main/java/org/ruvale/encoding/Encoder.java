@@ -7,6 +7,7 @@ import static org.ruvale.encoding.Fingerprints.hashText;
 import static org.ruvale.linkage.EncodingLayout.ENTRY_WORDS;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
@@ -118,6 +119,26 @@ public final class Encoder {
         blocks, normalized, personalIndex < 0 ? MISSING : identifiers[personalIndex], words);
     Arrays.fill(words, blocks.size() * ENTRY_WORDS, words.length, 0);
     writeUnsaltedFields(values, givenFrequency);
+    sortEntries();
+  }
+
+  /**
+   * Orders each run of entries of one kind by their keyed tokens. In the order of the passes, a
+   * slot would give away its bucket, and so the sex of everyone in that block.
+   */
+  private void sortEntries() {
+    for (int next = 1; next < blocks.size(); next++) {
+      for (int index = next; index > 0 && isOutOfOrder(index); index--) {
+        for (int word = index * ENTRY_WORDS; word < (index + 1) * ENTRY_WORDS; word++) {
+          LongArrays.swap(words, word - ENTRY_WORDS, word);
+        }
+      }
+    }
+  }
+
+  private boolean isOutOfOrder(int index) {
+    return blockKinds.get(index - 1) == blockKinds.get(index)
+        && words[(index - 1) * ENTRY_WORDS] > words[index * ENTRY_WORDS];
   }
 
   private LongArrayList selectSmallNetworkBlocks(NormalizedIdentity identity) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param root the formal name of which the first word is a nickname, or else that word
  * @param sound the Soundex code of the root
  * @param initial the first letter of the root
- * @param ending the last two letters of the root
+ * @param ending the last two letters of the last word
  * @param head the first four letters of the root; a typo in a long name spares it or the tail
  * @param tail the last four letters of the last word
  * @param letters the multiset of all letters, folded into 22 bits
@@ -113,7 +113,7 @@ record Name(
         hashText(first.substring(0, Math.min(3, first.length()))),
         hashText(Soundex.US_ENGLISH.soundex(root)),
         hashText(root.substring(0, 1)),
-        hashText(root.substring(root.length() - 2)),
+        hashText(last.substring(last.length() - 2)),
         hashText(root.substring(0, Math.min(AFFIX_LETTERS, root.length()))),
         hashText(last.substring(Math.max(0, last.length() - AFFIX_LETTERS))),
         foldLetters(TextNormalizer.concatenateWords(words)),

@@ -4,8 +4,6 @@ package org.ruvale.encoding;
 enum Part {
   GIVEN(Feature.NAME),
   GIVEN_SOUND(Feature.NAME_SOUND),
-  GIVEN_INITIAL(Feature.NAME_INITIAL),
-  GIVEN_ENDING(Feature.NAME_ENDING),
   FAMILY(Feature.NAME),
   FAMILY_SOUND(Feature.NAME_SOUND),
   FAMILY_HEAD(Feature.NAME_HEAD),
@@ -42,10 +40,8 @@ enum Part {
   int getImpliedMask() {
     return getMask()
         | switch (this) {
-          case GIVEN -> GIVEN_SOUND.getImpliedMask() | GIVEN_ENDING.getMask();
-          case GIVEN_SOUND -> GIVEN_INITIAL.getMask();
-          case FAMILY ->
-              FAMILY_SOUND.getImpliedMask() | FAMILY_HEAD.getMask() | FAMILY_TAIL.getImpliedMask();
+          case GIVEN -> GIVEN_SOUND.getMask();
+          case FAMILY -> FAMILY_SOUND.getImpliedMask() | FAMILY_HEAD.getMask();
           case FAMILY_SOUND, FAMILY_HEAD -> FAMILY_INITIAL.getMask();
           case FAMILY_TAIL -> FAMILY_ENDING.getMask();
           case DATE -> YEAR.getMask() | MONTH_DAY.getMask();
@@ -59,8 +55,6 @@ enum Part {
     return switch (this) {
       case GIVEN -> identity.given().root();
       case GIVEN_SOUND -> identity.given().sound();
-      case GIVEN_INITIAL -> identity.given().initial();
-      case GIVEN_ENDING -> identity.given().ending();
       case FAMILY -> identity.family().root();
       case FAMILY_SOUND -> identity.family().sound();
       case FAMILY_HEAD -> identity.family().head();

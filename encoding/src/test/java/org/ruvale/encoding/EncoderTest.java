@@ -49,7 +49,7 @@ class EncoderTest {
     }
     assertThat(settings.computeEncoderId(List.of("health_number")) + " " + hasher.hash())
         .isEqualTo(
-            "3-e62269dcd68b5654 e61396ed73f041e3121b802b41505f4736475face8e41adb37e0118efea60b42");
+            "3-e62269dcd68b5654 a4954d4421321d7f32e60d74267fc4f4e905c7511a521bb21e111b82378707d2");
   }
 
   @Test
@@ -113,6 +113,26 @@ class EncoderTest {
       blocks.addAll(tokens);
     }
     assertThat(blocks.entrySet()).allMatch(block -> block.getCount() <= 20 / 5);
+  }
+
+  @Test
+  void slotOfABucketDoesNotGiveAwayTheSex() {
+    int womanFirstCount = 0;
+    for (int year = 1920; year < 2020; year++) {
+      String line = "|Okafor|%d-02-03|%s|||";
+      byte[] unknown = encodeLine(LARGE_NETWORK, "r1", line.formatted(year, ""));
+      Set<Long> woman = getTokens(encodeLine(LARGE_NETWORK, "r2", line.formatted(year, "F")));
+      assertThat(Encodings.countEntries(unknown)).isEqualTo(3);
+      womanFirstCount += woman.contains(Encodings.getToken(unknown, 1)) ? 1 : 0;
+    }
+    assertThat(womanFirstCount).isBetween(30, 70);
+  }
+
+  @Test
+  void sharesABlockBetweenADoubleNameAndItsLastWord() {
+    assertThat(getTokens(encodeLine(LARGE_NETWORK, "r1", "Robin|Garcia Quaresby|1980-02-03||||")))
+        .containsAnyElementsOf(
+            getTokens(encodeLine(LARGE_NETWORK, "r2", "Robin|Quaresby|1980-02-03||||")));
   }
 
   @Test
