@@ -12,6 +12,9 @@ import org.ruvale.protocol.site.StandbySites;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.ShufflerPlan;
 import org.ruvale.shuffler.epoch.PendingRecords.Counts;
+import org.ruvale.shuffler.mix.SiteUnavailableException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides which committed batches the next epoch contains. A linker learns the site of a mix that
@@ -20,6 +23,8 @@ import org.ruvale.shuffler.epoch.PendingRecords.Counts;
  */
 record EpochPlanner(
     NetworkConfig network, NetworkState state, Predicate<String> isSiteAvailable, long nowMillis) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(EpochPlanner.class);
+
   /** Covered rows wait for a more complete epoch for at most their mix delay divided by this. */
   private static final int HOLD_DIVISOR = 24;
 
@@ -53,6 +58,13 @@ record EpochPlanner(
         unfinishedPlan.isEmpty()
             && coveredSites.equals(epochNumber == 1 ? network.sites() : pendingSites);
     long plannedAtMillis = unfinishedPlan.map(ShufflerPlan::getPlannedAtMillis).orElse(0L);
+    // No later epoch gives the largest site as much cover as the initial load of all the others.
+    if (epochNumber == 1
+        && pendingSites.equals(network.sites())
+        && pendingSites.stream()
+            .anyMatch(site -> getDelayMillis(site) > 0 && !isHeld(site, plannedAtMillis))) {
+      return Optional.of(createPlan(epochNumber, pendingSites));
+    }
     return coveredSites.stream().anyMatch(site -> isComplete || !isHeld(site, plannedAtMillis))
         ? Optional.of(createPlan(epochNumber, coveredSites))
         : Optional.empty();
@@ -66,8 +78,12 @@ record EpochPlanner(
     List<PendingSite> covered = new ArrayList<>();
     for (String site : sites) {
       int endRow = Math.toIntExact(getHead(site).getRowCount());
-      covered.add(
-          new PendingSite(site, counter.countRecords(network.getSitePosition(site), endRow)));
+      try {
+        covered.add(
+            new PendingSite(site, counter.countRecords(network.getSitePosition(site), endRow)));
+      } catch (SiteUnavailableException e) {
+        LOGGER.warn("Planning without a site: {}", e.getMessage());
+      }
     }
     // A site that is left out no longer covers the others.
     while (true) {

@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class SiteUnavailableException extends IOException {
   private static final long serialVersionUID = 1;
 
-  SiteUnavailableException(String site, String cause) {
+  public SiteUnavailableException(String site, String cause) {
     super("No replica of site " + site + " served its encodings: " + cause);
   }
 }

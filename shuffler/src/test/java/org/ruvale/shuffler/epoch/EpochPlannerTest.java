@@ -98,6 +98,26 @@ class EpochPlannerTest {
   }
 
   @Test
+  void initialLoadIsOneEpochAlthoughOneSiteHasMostRows() throws Exception {
+    network = new SimulatedNetwork(List.of("registry", "north", "south"), DELAY);
+    network.commitBatch("north", 2000);
+    network.commitBatch("south", 2000);
+    assertThat(publishAfter(ofMinutes(30))).isEmpty();
+    network.commitBatch("registry", 6000);
+    assertThat(publishAfter(ofMinutes(29))).isEmpty();
+    assertThat(publishAfter(ofMinutes(1))).containsExactly("registry", "north", "south");
+  }
+
+  @Test
+  void siteThatFailsWhileItsRecordsAreCountedDoesNotStopTheOthers() throws Exception {
+    network.setMixDelay("north", Duration.ZERO);
+    network.failingSites.add("registry");
+    network.commitBatch("registry", 1000);
+    network.commitBatch("north", 1000);
+    assertThat(publishAfter(Duration.ZERO)).containsExactly("north");
+  }
+
+  @Test
   void siteWithoutBatchesHoldsTheInitialLoadForAnHourAtMost() throws Exception {
     network = new SimulatedNetwork(List.of("registry", "north", "south"), DELAY);
     network.commitBatch("north", 1000);
@@ -144,6 +164,7 @@ class EpochPlannerTest {
       List<String> sites =
           IntStream.range(0, random.nextInt(2, 8)).mapToObj(index -> "site-" + index).toList();
       network = new SimulatedNetwork(sites, DELAY);
+      boolean isFirstEpoch = true;
       Map<String, Duration> delays = new HashMap<>();
       for (String site : sites) {
         if (random.nextInt(3) == 0) {
@@ -163,7 +184,10 @@ class EpochPlannerTest {
         for (Batch batch : network.pendingBatches) {
           assertThat(getRemainingFraction(batch, delays)).as("seed %d", seed).isPositive();
         }
-        for (String site : epoch.stream().map(Batch::site).distinct().toList()) {
+        List<String> mixedSites = epoch.stream().map(Batch::site).distinct().toList();
+        boolean isWholeInitialLoad = isFirstEpoch && mixedSites.equals(sites);
+        isFirstEpoch &= epoch.isEmpty();
+        for (String site : isWholeInitialLoad ? List.<String>of() : mixedSites) {
           List<Batch> own = epoch.stream().filter(batch -> batch.site().equals(site)).toList();
           assertThat((double) countAddedRecords(epoch) - countAddedRecords(own))
               .as("seed %d", seed)

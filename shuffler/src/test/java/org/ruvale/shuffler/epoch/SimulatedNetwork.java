@@ -22,6 +22,7 @@ import org.ruvale.protocol.wire.ShufflerPlan;
 import org.ruvale.protocol.wire.SitePolicy;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.shuffler.epoch.PendingRecords.Counts;
+import org.ruvale.shuffler.mix.SiteUnavailableException;
 
 /** Control's state and a clock around {@link EpochPlanner}. Each decision uses a new planner. */
 final class SimulatedNetwork {
@@ -31,6 +32,7 @@ final class SimulatedNetwork {
     }
   }
 
+  final Set<String> failingSites = new HashSet<>();
   final Set<String> unavailableSites = new HashSet<>();
   final List<Batch> pendingBatches = new ArrayList<>();
   long nowMillis = Duration.ofDays(20_000).toMillis();
@@ -94,10 +96,7 @@ final class SimulatedNetwork {
   Optional<ShufflerPlan> recordPlan() throws IOException, InterruptedException {
     Optional<ShufflerPlan> plan =
         new EpochPlanner(network, state, site -> !unavailableSites.contains(site), nowMillis)
-            .planEpoch((siteIndex, _) ->
-                listPendingBatches(network.sites().get(siteIndex)).stream()
-                    .map(Batch::counts)
-                    .reduce(Counts.ZERO, (sum, counts) -> sum.addCounts(counts, 1)));
+            .planEpoch((siteIndex, _) -> countRecords(network.sites().get(siteIndex)));
     plan.ifPresent(value -> writeRegister(LinkageRegisters.PLAN_KEY, value.toByteString()));
     return plan;
   }
@@ -123,6 +122,15 @@ final class SimulatedNetwork {
                     .setNumber(plan.get().getEpochNumber())
                     .addAllWatermarks(plan.get().getWatermarksList())));
     return published;
+  }
+
+  private Counts countRecords(String site) throws SiteUnavailableException {
+    if (failingSites.contains(site)) {
+      throw new SiteUnavailableException(site, "simulated failure");
+    }
+    return listPendingBatches(site).stream()
+        .map(Batch::counts)
+        .reduce(Counts.ZERO, (sum, counts) -> sum.addCounts(counts, 1));
   }
 
   private List<Batch> listPendingBatches(String site) {
