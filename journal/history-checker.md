@@ -60,6 +60,38 @@ restarted. Three machines, 500,000 persons, two power losses of one machine each
 | before | 24 | 20.4 s, the deadline |
 | after | 1, with a 4 s timeout | 4.1 s |
 
+## Mix delays and expiring epochs
+
+These runs followed the new release rule for mixes, the workers' eviction of expired epochs, and
+encoding version 3. The seeds were drawn at random, and each ran once.
+
+| seed | commit | mix delay | retained epochs | faults | epochs | batches | results | first submissions refused | violations |
+|---|---|---|---|---|---|---|---|---|---|
+| 20465 | 8eeb112 | 0 | 256 | 38 | 104 | 171 | 277 | 43 of 279 | 0 |
+| 34810 | 8eeb112 | 0 | 256 | 40 | 91 | 180 | 275 | 46 of 277 | 0 |
+| 61877 | 8eeb112 | 20 s | 8 | 44 | 35 | 182 | 233 | 24 of 243 | 0 |
+| 50910 | 8eeb112 | 0 | 16 | 23 | 197 | 206 | 258 | 41 of 265 | 0 |
+| 72981 | abc2615 | 0 | 256 | 28 | 73 | 128 | 171 | 25 of 173 | 0 |
+| 86555 | abc2615 | 20 s | 8 | 25 | 25 | 120 | 180 | 12 of 182 | 0 |
+| 32669 | abc2615 | 20 s | 8 | 24 | 47 | 162 | 244 | 42 of 256 | 0 |
+
+Runs 50910 and 32669 had 2M persons on 13 machines of 4 cores, with `--seconds 600 --rate 0.5
+--batch-seconds 8`. The first had 8 power losses of one machine, 2 of all, and 13 partitions; the second
+had 10, 5 and 6, and 3 pauses. Their scans found markers only at sites. The other runs were local and drew
+from all fault kinds, for 300 s at 8eeb112 and 200 s at abc2615, on a machine with other load.
+
+`verify` has no option for either setting. On separate machines they came from `cluster init --mix-delay 20
+--network-set control.max_retained_epochs=8`. The local runs used a build whose `VerifyCommand` adds the
+same two settings to its `ClusterOptions`.
+
+Epochs expired by count, and 2 to 7 requests in each such run were refused as `epoch_expired`. A short
+`epoch_retention_seconds` was not tried. The checker must read every epoch's links, so a clock jump of 30
+minutes, or an expiry during its final pass over the retained epochs, would be reported as a violation.
+
+The checker does not check that a mix has cover, or that a batch meets its mix deadline. From commit
+to acknowledgement, batches took a median of 11.6 s and at most 159 s in run 61877, and 4.8 s and 54 s in
+run 32669, outages included.
+
 ## Wrong guesses and misses
 
 - The first stalls looked like a fault of one-way partitions in control. The logs showed timeouts
