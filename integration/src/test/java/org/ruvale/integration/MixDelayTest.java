@@ -75,10 +75,11 @@ class MixDelayTest {
     assertThat(ingest.exitStatus()).isOne();
     assertThat(ingest.errorOutput()).contains("durable", deadline, "safe to stop waiting");
     assertThat(runCommand("epoch wait --timeout 1").errorOutput())
-        .contains("registry: ", "durable");
+        .contains("registry: ", "durable", deadline);
     JsonNode health =
         NodeMonitor.fetchHealth(cluster.local.getNode("registry-1").getDescriptor()).orElseThrow();
     assertThat(health.findPath("unpublished_batch_count").asInt()).isOne();
+    assertThat(health.findPath("mix_deadline").asString()).isEqualTo(deadline);
     assertThat(health.findPath("overdue_seconds").asInt(-1)).isZero();
 
     JsonNode cover = commitBatch("hospital", formatRows(2000, 2050, false));

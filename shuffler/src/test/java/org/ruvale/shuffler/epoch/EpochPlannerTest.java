@@ -34,6 +34,15 @@ class EpochPlannerTest {
   }
 
   @Test
+  void siteThatIsUnavailableUntilItsDeadlineThenGoesAlone() throws Exception {
+    network.commitBatch("registry", 1000);
+    network.unavailableSites.add("registry");
+    assertThat(publishAfter(ofHours(25))).isEmpty();
+    network.unavailableSites.clear();
+    assertThat(publishAfter(Duration.ZERO)).containsExactly("registry");
+  }
+
+  @Test
   void equalBatchesCoverEachOtherAtOnce() throws Exception {
     network.commitBatch("registry", 1000);
     network.commitBatch("north", 1000);
