@@ -14,5 +14,6 @@ without an error. This was found by reading; the loss of links was not measured.
 | B. Send an id with each block, and have the shuffler relink on a change | Not built. One site with a wrong name table would start a relink that cannot finish. |
 | C. Record the id with each version of the linkage key | Chosen. A generation has one key version already, and a rotation is already the way to encode everything again. It adds one protobuf field. |
 
-A ring without the field is from encoding version 2, and the first site to start records its own id.
+Version 3 was its first use: a stored cluster of version 2 answered queries at once, and linked new
+batches after a key rotation.
 Not covered: a linker of an older release that receives a newer version's encodings.

@@ -78,7 +78,8 @@ The live heap is 16 bytes a slot on both days; masked persons add up to a quarte
 is rewritten. On paper, a worker that uses over 3.1 GB of its 5.6 never shrinks, so the option does not affect warm
 caches at 42M records. At 4.2M records and 8 to 12 queries/s, three alternating runs had 235, 235 and 236 pauses
 (9.0, 4.2 and 3.5 s) before all these changes, and 234, 231 and 236 (6.4, 3.7 and 3.8 s) after. Those runs hit their
-time limit before they reported latencies.
+time limit before they reported latencies. Three later alternating runs on an idle machine gave a p99 of
+0.60 s (0.55-1.27) before and 0.46 s (0.43-0.76) after, with a noisy host.
 
 An idle G1 does one collection in one or two minutes, and needs several to free a merge's garbage. A shorter
 `G1PeriodicGCInterval` or a `System.gc()` after a merge would free it sooner, but adds pauses that a query can hit.
@@ -88,3 +89,6 @@ An idle G1 does one collection in one or two minutes, and needs several to free 
 Nothing leaked. Thirty days took minutes, so all epochs were inside the retention window, and each shuffler held
 347 MB on day 30, against 142 MB after day 1. With a retention of 5 s it held 165 MB. The remaining 2% a live record
 are replaced and withdrawn rows. Linkers and shufflers drop those once they are a fifth of all; sites never do.
+
+At 42M records, the workers' memory after a collection then went from 228 to 244 bytes a live record in 30
+days. Before a collection it reached 15.9 GB, against 19.1 GB before these changes.

@@ -28,7 +28,7 @@ compared, 1.68% of persons stayed split.
 | local search, strangers 3.5 times as costly | 7.3 | 0.52 | 2.43% |
 
 Tiers were replaced by one rule: skip a pass whose block is a subset of one already taken. The
-shipped list is the second, edited for what the search did not model. Sites count names themselves
+list of version 2 was the second, edited for what the search did not model. Sites count names themselves
 and can disagree on a limit, so two passes have none; they mirror each other under swapped names.
 
 | change, alone | effect |
@@ -42,6 +42,52 @@ The rejected pass is the only way found to reach F1 0.978: most lost pairs belon
 records who change surname and move at once. But it puts up to seven strangers in a block, and
 strangers in blocks are what graph matching feeds on. Emitting it only for women would halve that,
 and tell the linker a record's sex, which is a clinical column.
+
+## Blocks that resist graph matching
+
+That list, of encoding version 2, let [graph matching](privacy-evaluation.md) identify 11% of 42M
+records. The attack needs strangers in blocks, so a second search priced them by what they disclose.
+
+It annealed lists over up to 1,600 conjunctions, on 262,000 persons of the 18M with the sites' real
+name counts and the built-in name table. It counted each listed person's actual strangers among all
+18M, which were up to ten times the estimate behind a limit. Nearly all identified persons were in
+components of three or four, so the cost was the share of *persons with two or more strangers* (counted
+up to 2.2 times for more), beside split persons and entries. The last three columns are the real encoder and attack at 42M records, with
+`patient_id`.
+
+| list | entries | two or more strangers | split, without / with `patient_id` | identities | F1 | count error |
+|---|---|---|---|---|---|---|
+| version 2 | 7.8 | 71% | 2.3 / 1.0% | 11.3% | 0.9929 | +0.57% |
+| strangers priced by their number | 10.5 | 2.6% | 2.9 / 1.3% | 0.53% | | |
+| the same, three times as costly | 10.0 | 0.50% | 3.5 / 1.5% | 0.13% | 0.9935 | +1.16% |
+| annealed, with `REGION` | 11.0 | 0.45% | 3.3 / 1.4% | 0.15% | 0.9936 | +1.03% |
+| the same, stricter | 11.2 | 0.29% | 3.3 / 1.5% | 0.09% | 0.9936 | +1.16% |
+| **version 3**, edited from those two | 10.4 | 0.33% | 3.5 / 1.5% | 0.10% | 0.9937 | +1.11% |
+
+The rows' models of an accepted pair differ by up to two bits, so their split rates are only roughly
+comparable. The last row's real figures are from unseen seeds. No list met both the surname target and
+the count target of 1%. We chose the surname target: a leak cannot be undone.
+
+With `patient_id`, fewer false merges offset the splits: precision rose from 0.9930 to 0.9959,
+and exactly recovered persons from 97.5% to 97.7%. Without it the loss is plain:
+F1 fell from 0.9727 to 0.9644, and the count error rose from 2.28% to 3.18%. At 1M persons that count error went from 1.29% to 2.27%, and F1 from 0.986 to 0.981.
+
+| idea | result |
+|---|---|
+| *buckets*: divide a block by one more value, and let a record that lacks it join every bucket | kept. Coarse blocks exist for records with a missing field, which have free slots anyway. 8 of the 18 passes have buckets |
+| 11, 13 or 23 buckets instead of 5, with 14, 17 or 27 slots | at 1M persons, 2.33%, 2.30% and 2.14% split against 2.34%. Every ciphertext pays for the slots |
+| 31 buckets, which the linker expands from one seed | 1.95% in the simulation. Not built: a network without birth dates would store six times the entries |
+| the site as a part | never chosen |
+| the first two characters of the postal code | kept; it survives most moves |
+| a floor of 3e-5 for a given name | kept. With the surnames' floor, date + given name took 6% of records and tripled the persons with two strangers |
+| a prior 2 bits higher, since fewer strangers are compared | count error 1.03% to 0.88%, but exactly recovered persons 97.73% to 97.58%. It only adds false merges. Rejected |
+| the lower limits for common names | removed. No class of 100 records forms any more without them |
+
+Two mistakes were found by review. A record without a sex wrote its two buckets in a fixed order, so a
+slot told the linker the sex of everyone in that block; entries are now ordered by their keyed tokens.
+And the pass on a surname's last letters was skipped beside one on the first word's ending, which lost
+double names. With more blocks in common, two lookalikes also outscored a conflict of their health
+numbers, whose weight went from 8 to 10 bits.
 
 ## Letter sketches
 
@@ -64,7 +110,21 @@ field now holds the last four letters, and only confirms a small letter distance
 | 16 further slots while the network has at most 150,000 rows | within 0.01 of the F1 with an exact `expected_people` |
 
 The further blocks have their own kind and tokens, and the model of a large network ignores them.
-Limiting chains in them too cut rldata10000 from 0.956 to 0.864, so they keep that leak.
+
+Their first list let graph matching identify 15% of the records of 20,000 persons (seed 101):
+
+| small passes | identities | febrl3 | febrl4 | rldata10000 | historical_50k |
+|---|---|---|---|---|---|
+| the first list | 14.7% | 0.9946 | 0.9910 | 0.956 | 0.879 |
+| all limits divided by 10 | 7.2% | 0.9926 | 0.9900 | 0.856 | 0.844 |
+| the same, without the passes that join households | 0.8% | 0.9835 | 0.9844 | 0.856 | 0.805 |
+| lower limits for coarse passes only; households in 5 buckets by birth year | 3.3% | 0.9892 | 0.9883 | 0.958 | 0.850 |
+| **the same, households in 2 buckets by sex** | 3.9% | 0.9942 | 0.9908 | 0.959 | 0.868 |
+| none | 0 | 0.9281 | 0.9439 | 0.403 | 0.714 |
+
+What remains is mostly households. In febrl, one person's records with a wrong given name and date look
+exactly like relatives, and the model needs relatives to know whether twins exist. A site could skip those
+passes once it sees households in its own rows, but the linker would then see none, and merge twins.
 
 ## Failures
 

@@ -80,3 +80,11 @@ could not provide it, and would always wait for hours. It is the next step for a
   none can attribute them.
 - The simulation's arrival times are independent. A registry that ingests long after all hospitals waits
   for their next day.
+
+## Found by review
+
+- Sites with 60, 20 and 20% of the initial load: the two small ones covered each other and left after an
+  hour, and the large one went alone a day later. A first epoch with batches of all sites now takes them all.
+- One site that failed while its records were counted ended the planning for all. With four such sites,
+  one was always due for another try, and nothing was published. It is now left out of that plan.
+- Not fixed: if control's clock is ahead when a batch is committed, that batch waits longer by the error.

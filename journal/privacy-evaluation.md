@@ -29,16 +29,25 @@ unique too. Known patients as seeds, which do need a giant component, add little
 | distances hidden in a linear code | 700,000 | 0.44 | 4.0% | not run |
 | the same, all limits divided by 3 | 700,000 | 0.25 | 1.5% | not run |
 | the same, all limits divided by 10 | 700,000 | 0.15 | 0.5% | not run |
-| final, with the lower limits for common names below | 1,000,000 | 0.39 | 2.8% | 0.4% |
+| version 2, with the lower limits for common names below | 1,000,000 | 0.39 | 2.8% | 0.4% |
 | the same | 18,000,000 | 0.95 | 11.3% | 1.0% |
+| **version 3** | 1,000,000 | 0.04 | 0.05% | 0.01% |
+| the same | 18,000,000 | 0.07 | 0.10% | 0.015% |
 
 - Hiding the distances gained little that we could see. The attack was given four more equality bits
   at the same time (prefix, root, sound, tail), and the sizes differ, so its gain alone is not known.
   Together with the lower limits for common names, it halved the figure at 18M persons.
 - The slot of an entry as a further label added nothing (3.9% against 4.0%), and was removed.
-- The number of edges is the lever. Dividing the limits by 10 cost 0.6 points of person-count error at
-  700,000 persons, and that error is already at its target of 2% at 42M records. We kept the limits.
-  **The surname target is missed against an adversary with a list**, and the threat model says so.
+- The number of edges is the lever. Version 2 kept its limits, to protect the person count, and missed
+  the target tenfold. [Version 3](linkage-blocking.md#blocks-that-resist-graph-matching) has a thirteenth
+  of the edges; that entry has the trade against quality.
+- In version 3, about 0.7% of persons are in components of three or more, and the attack identified nobody
+  in a smaller one. That share bounds what a better attack on these edges can gain.
+- Two further labels did not help the attack on version 3: equality of house number, street and city
+  (0.14% against 0.15%), and each record's number of entries (0.07%, because sites' counts make it noisy).
+- The list has no row with a missing field, so the attack does not use the edges of a record that joins
+  every bucket. Its neighbours all have one name, which leaves those edges few bits. That is an argument,
+  not a measurement.
 
 ## Joining passes
 
@@ -69,14 +78,14 @@ At 42M records and on another seed, joining passes then recovered 0.98% of surna
 patients 1.8% of given names: both no more than the frequency classes give.
 
 In the passes of small networks, the same factor cut an unlisted surname's class from 90% to 20% of
-its records, but F1 on rldata10000 fell from 0.956 to 0.864. Those passes keep their limits.
+its records, but F1 on rldata10000 fell from 0.956 to 0.864. Those passes kept their limits.
+Version 3 has so few strangers that it needs neither weight.
 
 ## Registries
 
 In a shared mix, the pattern of patient-number blocks inside a cluster is a weak signal. A batch that
-is mixed alone gives its site away completely (precision 100% on a real cluster). A default mix delay
-would make every lone batch wait, against a target of 10 s for its acknowledgement, so the delay stays
-each site's choice.
+is mixed alone gives its site away completely (precision 100% on a real cluster). So real networks have a
+[default mix delay](mix-delay.md).
 
 ## A wrong first result
 
