@@ -76,14 +76,14 @@ final class EntryWriter {
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("AES-256 is not available", e);
     }
+    for (int index = 0; index < SALT_INPUTS; index++) {
+      input.putLong(index * AES_BLOCK_BYTES + Long.BYTES, index);
+    }
   }
 
   /** Overwrites one entry of {@code words} for each block, leaving its unsalted fields 0. */
   void writeEntries(
       LongList blocks, NormalizedIdentity identity, long personalIdentifier, long[] words) {
-    for (int index = 0; index < SALT_INPUTS; index++) {
-      input.putLong(index * AES_BLOCK_BYTES + Long.BYTES, index);
-    }
     for (int index = 0; index < HASHED_FIELDS.length; index++) {
       values[index] = getFieldValue(HASHED_FIELDS[index], identity, personalIdentifier);
       // The first two fields share a domain, which lets a linker recognize swapped names.

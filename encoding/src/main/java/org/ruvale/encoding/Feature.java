@@ -2,7 +2,7 @@ package org.ruvale.encoding;
 
 /**
  * The values that blocks are made of. Given and family names share their features, so that a record
- * with swapped names has the same blocks.
+ * with swapped names can share blocks with the right one.
  */
 enum Feature {
   NAME(3e-6, true),

@@ -6,7 +6,6 @@ import com.google.common.hash.Hashing;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 
 /**
  * Unkeyed 64-bit fingerprints of normalized values, with 0 for a missing value. They are as
@@ -38,12 +37,6 @@ final class Fingerprints {
 
   static long selectPresent(long preferred, long fallback) {
     return preferred == MISSING ? fallback : preferred;
-  }
-
-  /** Sorts {@code parts}, and returns the fingerprint of that sequence. */
-  static long hashUnordered(long[] parts) {
-    Arrays.sort(parts);
-    return hashParts(parts);
   }
 
   private static long hashBytes(byte[] bytes) {

@@ -77,7 +77,9 @@ record NormalizedIdentity(
   }
 
   private static long hashFullName(Name given, Name family) {
-    return Fingerprints.hashUnordered(new long[] {given.firstWord(), family.firstWord()});
+    return Fingerprints.hashParts(
+        Math.min(given.firstWord(), family.firstWord()),
+        Math.max(given.firstWord(), family.firstWord()));
   }
 
   private static int parseSex(String text) {

@@ -2,7 +2,8 @@ package org.ruvale.encoding;
 
 /** One {@link Feature} of one field of an identity. */
 enum Part {
-  GIVEN(Feature.NAME),
+  /** Given names have a shorter tail than surnames: one that a sample lacks is less rare. */
+  GIVEN(Feature.NAME, 3e-5),
   GIVEN_SOUND(Feature.NAME_SOUND),
   FAMILY(Feature.NAME),
   FAMILY_SOUND(Feature.NAME_SOUND),
@@ -23,9 +24,19 @@ enum Part {
   STREET(Feature.STREET);
 
   private final Feature feature;
+  private final double minFrequency;
 
   Part(Feature feature) {
+    this(feature, feature.getMinFrequency());
+  }
+
+  Part(Feature feature, double minFrequency) {
     this.feature = feature;
+    this.minFrequency = minFrequency;
+  }
+
+  double getMinFrequency() {
+    return minFrequency;
   }
 
   Feature getFeature() {

@@ -7,9 +7,6 @@ final class PartValues {
   /** A site with few rows so far may still come to serve this share of the network. */
   private static final double MIN_COVERAGE = 0.1;
 
-  /** Given names have a shorter tail than surnames: one that a sample lacks is less rare. */
-  private static final double MIN_GIVEN_FREQUENCY = 3e-5;
-
   private final NameTable nameTable;
   private final NameCounts nameCounts;
   private final double coverage;
@@ -59,11 +56,9 @@ final class PartValues {
       long value = getValue(part);
       double frequency =
           feature.isLocal()
-              ? Math.max(
-                  feature.getMinFrequency(), coverage * nameCounts.getFrequency(feature, value))
+              ? coverage * nameCounts.getFrequency(feature, value)
               : estimateFrequency(feature, value, nameTable, nameCounts);
-      frequencies[part.ordinal()] =
-          part == Part.GIVEN ? Math.max(frequency, MIN_GIVEN_FREQUENCY) : frequency;
+      frequencies[part.ordinal()] = Math.max(frequency, part.getMinFrequency());
     }
     return frequencies[part.ordinal()];
   }
