@@ -12,7 +12,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  */
 final class BlockingPasses {
   static final BlockingPasses GENERAL = new BlockingPasses("general-passes.txt");
-  static final BlockingPasses SMALL_NETWORK = new BlockingPasses("small-network-passes.txt");
+  static final BlockingPasses COARSE = new BlockingPasses("coarse-passes.txt");
+  static final BlockingPasses NARROW = new BlockingPasses("narrow-passes.txt");
 
   private final Pass[] passes;
 

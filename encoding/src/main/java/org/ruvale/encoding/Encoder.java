@@ -23,13 +23,7 @@ import org.ruvale.linkage.SketchField;
  * arguments and the identity. Not thread-safe: create one for each thread.
  */
 public final class Encoder {
-  /** A complete date that more of a site's people have is a default value of that site. */
-  private static final double MAX_BIRTH_DATE_FREQUENCY = 0.01;
-
   private static final int MIN_INSTITUTION_RESIDENTS = 12;
-
-  /** Fixed while a network is small, so that its early and late rows take the same passes. */
-  private static final long SMALL_NETWORK_PEOPLE = 50_000;
 
   private static final long SMALL_NETWORK_DOMAIN = hashText("small network");
 
@@ -37,6 +31,7 @@ public final class Encoder {
   private final long site;
   private final EncodingSettings settings;
   private final NameCounts nameCounts;
+  private final BlockSelector selector;
   private final long[] words;
   private final LongArrayList blocks = new LongArrayList();
   private final List<BlockKind> blockKinds = new ArrayList<>();
@@ -48,6 +43,7 @@ public final class Encoder {
     this.site = hashText(siteName);
     this.settings = settings;
     this.nameCounts = nameCounts;
+    this.selector = new BlockSelector(settings, nameCounts);
     this.words = new long[settings.getSlotCount() * ENTRY_WORDS];
   }
 
@@ -66,20 +62,12 @@ public final class Encoder {
    * @return the mask of the identity's {@link DataQualityFlag}s
    */
   public int encode(Identity identity, byte[] output, int offset) {
-    NormalizedIdentity normalized = NormalizedIdentity.parse(identity);
-    if (normalized.birthDate().isComplete()
-        && nameCounts.getFrequency(Feature.BIRTH_DATE, Part.DATE.getValue(normalized))
-            > MAX_BIRTH_DATE_FREQUENCY) {
-      normalized = normalized.dropBirthDate();
-    }
-    Name given = normalized.given();
+    NormalizedIdentity normalized = selector.parseIdentity(identity);
     // The class is that of the name as typed: a rare name beside a frequent one suggests a typo.
     double givenFrequency =
-        PartValues.estimateFrequency(Feature.NAME, given.root(), settings.nameTable(), nameCounts);
-    writeEntries(
-        identity,
-        normalized.withGiven(settings.nameTable().getCorrector().correctName(given)),
-        givenFrequency);
+        PartValues.estimateFrequency(
+            Feature.NAME, normalized.given().root(), settings.nameTable(), nameCounts);
+    writeEntries(identity, selector.correctGivenName(normalized), givenFrequency);
     ByteBuffer buffer =
         ByteBuffer.wrap(output, offset, getEncodingBytes()).order(ByteOrder.LITTLE_ENDIAN);
     for (long word : words) {
@@ -110,7 +98,9 @@ public final class Encoder {
       }
     }
     if (settings.smallNetwork()) {
-      for (long block : selectSmallNetworkBlocks(normalized)) {
+      BlockingPasses passes =
+          settings.coarseBlocks() ? BlockingPasses.COARSE : BlockingPasses.NARROW;
+      for (long block : selector.selectSmallNetworkBlocks(normalized, passes)) {
         addBlock(hashParts(SMALL_NETWORK_DOMAIN, block), BlockKind.SMALL_NETWORK);
       }
     }
@@ -139,13 +129,6 @@ public final class Encoder {
   private boolean isOutOfOrder(int index) {
     return blockKinds.get(index - 1) == blockKinds.get(index)
         && words[(index - 1) * ENTRY_WORDS] > words[index * ENTRY_WORDS];
-  }
-
-  private LongArrayList selectSmallNetworkBlocks(NormalizedIdentity identity) {
-    long people = Math.min(settings.expectedPeople(), SMALL_NETWORK_PEOPLE);
-    var values = new PartValues(identity, settings.nameTable(), nameCounts, people);
-    return BlockingPasses.SMALL_NETWORK.selectBlocks(
-        values, people, EncodingLayout.SMALL_NETWORK_SLOTS);
   }
 
   private long[] hashExtraIdentifiers(List<String> values) {

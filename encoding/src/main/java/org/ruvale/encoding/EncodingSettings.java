@@ -11,12 +11,14 @@ import org.ruvale.linkage.EncodingLayout;
  * The settings on which all sites of a network must agree for their encodings to match.
  *
  * @param smallNetwork whether encodings also have the blocks that only a small network can afford
+ * @param coarseBlocks whether those are coarse, which only a {@link StrangerSurvey} can allow
  */
 public record EncodingSettings(
     long expectedPeople,
     List<IdentifierKind> extraIdentifiers,
     NameTable nameTable,
-    boolean smallNetwork) {
+    boolean smallNetwork,
+    boolean coarseBlocks) {
   public EncodingSettings {
     checkArgument(expectedPeople > 0, "expectedPeople must be positive: %s", expectedPeople);
     extraIdentifiers = List.copyOf(extraIdentifiers);
@@ -25,18 +27,27 @@ public record EncodingSettings(
   /** Creates the settings of a large network. */
   public EncodingSettings(
       long expectedPeople, List<IdentifierKind> extraIdentifiers, NameTable nameTable) {
-    this(expectedPeople, extraIdentifiers, nameTable, false);
+    this(expectedPeople, extraIdentifiers, nameTable, false, false);
   }
 
   /** Returns the settings for an epoch in which all sites together have {@code rowCount} rows. */
   public EncodingSettings withNetworkRowCount(long rowCount) {
     return new EncodingSettings(
-        expectedPeople, extraIdentifiers, nameTable, EncodingLayout.isSmallNetwork(rowCount));
+        expectedPeople,
+        extraIdentifiers,
+        nameTable,
+        EncodingLayout.isSmallNetwork(rowCount),
+        coarseBlocks);
+  }
+
+  public EncodingSettings withCoarseBlocks(boolean isAllowed) {
+    return new EncodingSettings(
+        expectedPeople, extraIdentifiers, nameTable, smallNetwork, isAllowed);
   }
 
   /**
    * Returns the encoding version and a digest of these settings. Only encodings with equal ids are
-   * comparable. {@code smallNetwork} only appends entries, so it is not part of the id.
+   * comparable. A small network only appends entries, so that is not part of the id.
    *
    * @param identifierColumns the column of each extra identifier
    */

@@ -127,12 +127,7 @@ public final class NameCounts {
       long yearBit = 1L << (normalized.birthDate().getShortYear() % Long.SIZE);
       addIdentifier(identity.patientId(), yearBit);
       identity.extraIdentifiers().forEach(identifier -> addIdentifier(identifier, yearBit));
-      long person =
-          Fingerprints.hashParts(
-              normalized.given().sound() | 1,
-              normalized.family().sound() | 1,
-              normalized.birthDate().getBlockingValue() + 1L);
-      if (people.add(person)) {
+      if (people.add(normalized.hashPerson())) {
         for (Part part : PARTS) {
           Feature feature = part.getFeature();
           long value = part.getValue(normalized);

@@ -67,6 +67,12 @@ record NormalizedIdentity(
         || (joined.length() >= 7 && CharMatcher.is('9').matchesAllOf(joined));
   }
 
+  /** Returns a fingerprint that most records of one person share. */
+  long hashPerson() {
+    return Fingerprints.hashParts(
+        given.sound() | 1, family.sound() | 1, birthDate.getBlockingValue() + 1L);
+  }
+
   NormalizedIdentity withGiven(Name name) {
     return new NormalizedIdentity(name, family, birthDate, sex, address, flags);
   }

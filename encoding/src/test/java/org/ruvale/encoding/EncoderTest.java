@@ -34,7 +34,8 @@ class EncoderTest {
   @Test
   void encodingsChangeOnlyWithTheVersion() {
     var settings =
-        new EncodingSettings(1000, List.of(IdentifierKind.PERSONAL), NameTable.getBuiltIn(), true);
+        new EncodingSettings(
+            1000, List.of(IdentifierKind.PERSONAL), NameTable.getBuiltIn(), true, true);
     var largeSettings =
         new EncodingSettings(18_000_000, settings.extraIdentifiers(), NameTable.getBuiltIn());
     Hasher hasher = Hashing.sha256().newHasher();
@@ -52,6 +53,14 @@ class EncoderTest {
             "3-e62269dcd68b5654 a4954d4421321d7f32e60d74267fc4f4e905c7511a521bb21e111b82378707d2");
   }
 
+  /** If this fails, raise {@link EncodingLayout#VERSION} too. */
+  @Test
+  void narrowBlocksChangeOnlyWithTheVersion() {
+    byte[] encoding = encodeLine(LARGE_NETWORK.withNetworkRowCount(1000), "r", LINE);
+    assertThat(EncodingLayout.VERSION + " " + Hashing.sha256().hashBytes(encoding))
+        .isEqualTo("3 5aea36cc8821cec55329b11f99f4c880e58857a308133e947500613438f9e2b2");
+  }
+
   @Test
   void encoderIdDependsOnEachSettingButNotOnTheNetworkSize() {
     List<IdentifierKind> personal = List.of(IdentifierKind.PERSONAL);
@@ -60,7 +69,8 @@ class EncoderTest {
     NameTable sameTable = NameTable.parse(new StringReader("given,\"Ada\",0.10\r\n"));
     List<String> columns = List.of("a");
     assertThat(new EncodingSettings(1000, personal, table).computeEncoderId(columns))
-        .isEqualTo(new EncodingSettings(1000, personal, sameTable, true).computeEncoderId(columns))
+        .isEqualTo(
+            new EncodingSettings(1000, personal, sameTable, true, true).computeEncoderId(columns))
         .isNotIn(
             new EncodingSettings(1001, personal, table).computeEncoderId(columns),
             new EncodingSettings(1000, personal, otherTable).computeEncoderId(columns),
@@ -184,7 +194,8 @@ class EncoderTest {
   @Test
   void encodesArbitraryTextWithAtLeastOneBlock() {
     var settings =
-        new EncodingSettings(1000, List.of(IdentifierKind.PERSONAL), NameTable.getBuiltIn(), true);
+        new EncodingSettings(
+            1000, List.of(IdentifierKind.PERSONAL), NameTable.getBuiltIn(), true, true);
     var encoder = new Encoder(new byte[32], "site", settings, NameCounts.EMPTY);
     var random = new SplittableRandom(1);
     for (int row = 0; row < 3000; row++) {

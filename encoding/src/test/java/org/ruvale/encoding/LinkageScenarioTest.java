@@ -127,7 +127,7 @@ class LinkageScenarioTest {
 
   @Test
   void usesSmallNetworkBlocksOnlyWhileTheNetworkIsSmall() {
-    EncodingSettings settings = LARGE_NETWORK.withNetworkRowCount(1000);
+    EncodingSettings settings = LARGE_NETWORK.withNetworkRowCount(1000).withCoarseBlocks(true);
     byte[][] encodings = encodeLines(settings, "Ada|Okafor|1961-04-09||||", "Ada|Okafor|||||");
     byte[][] common =
         encodeLines(settings, "William|Taylor|1961-04-09||||", "William|Taylor|1961-04-19||||");

@@ -35,7 +35,12 @@ final class RpcRules {
 
   private static final List<Rule> RULES =
       List.of(
-          new Rule(Role.SITE, List.of(SiteServiceGrpc.getPullEncodingsMethod()), Role.SHUFFLER),
+          new Rule(
+              Role.SITE,
+              List.of(
+                  SiteServiceGrpc.getPullEncodingsMethod(),
+                  SiteServiceGrpc.getCountStrangersMethod()),
+              Role.SHUFFLER),
           new Rule(
               Role.SITE, List.of(SiteServiceGrpc.getPullColumnSharesMethod()), Role.AGGREGATOR),
           new Rule(Role.SITE, StandbyChunkServiceGrpc.getServiceDescriptor(), Role.AGGREGATOR),

@@ -29,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.ruvale.linkage.ComponentLinker;
 import org.ruvale.linkage.LinkageModel;
+import org.ruvale.protocol.site.StrangerEstimate;
 import org.ruvale.shuffler.epoch.EpochBuilder;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
 import org.ruvale.shuffler.ledger.Generation;
@@ -159,6 +160,28 @@ class IncrementalLinkageTest {
       assertThat(persons.keySet()).isEqualTo(linkAllPairs(linkage.generation.state().getModel()));
       earlierPersons.forEach(
           (rows, personId) -> assertThat(persons.getOrDefault(rows, personId)).isEqualTo(personId));
+    }
+  }
+
+  @Test
+  void pullsNoCoarseBlocksOnceTheSurveyHasRuledThemOut() throws Exception {
+    Random random = new Random(15);
+    try (TestLinkage linkage = new TestLinkage(directory, sites, 3, 200)) {
+      appendRows(random, 500, 600, 0);
+      linkage.publishDraft(linkage.linkNewRows());
+      Draft coarseRelink = linkage.prepareRelink(2).call();
+      assertThat(sites.getCoarseRowCount()).isEqualTo(1000);
+
+      linkage.generation = linkage.generation.withBlocksFor(new StrangerEstimate(500, 1, 1));
+      appendRows(random, 200, 600, 0);
+      linkage.publishDraft(linkage.linkNewRows());
+      linkage.publishDraft(linkage.builder.catchUp(coarseRelink, linkage.generation));
+      assertThat(linkage.generation.hasOutgrownEncodings(700)).isTrue();
+
+      linkage.publishDraft(linkage.prepareRelink(2).call());
+      assertThat(linkage.generation.hasOutgrownEncodings(700)).isFalse();
+      assertThat(linkage.generation.hasOutgrownEncodings(1_000_000)).isTrue();
+      assertThat(sites.getCoarseRowCount()).isEqualTo(1000);
     }
   }
 

@@ -13,6 +13,7 @@ import org.ruvale.linker.InProcessLinker;
 import org.ruvale.protocol.layout.RowIds;
 import org.ruvale.protocol.site.TransportCipher;
 import org.ruvale.protocol.wire.SiteEncodingBlock;
+import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.shuffler.mix.EncodingSource;
 
 /** The rows of three sites, in memory. A record's site follows from its id. */
@@ -26,6 +27,7 @@ final class TestSites implements EncodingSource {
       Stream.<List<Row>>generate(ArrayList::new).limit(SITE_COUNT).toList();
   private final Map<Integer, Long> liveRowIds = new HashMap<>();
   private int encodingBytes;
+  private int coarseRowCount;
 
   /** Appends a row that adds or corrects a record, or withdraws it if {@code encoding} is null. */
   synchronized long appendRow(int recordId, byte[] encoding) {
@@ -41,6 +43,11 @@ final class TestSites implements EncodingSource {
     return rowsBySite.stream().map(List::size).toList();
   }
 
+  /** Returns how many rows were pulled with coarse blocks. */
+  synchronized int getCoarseRowCount() {
+    return coarseRowCount;
+  }
+
   synchronized Map<Long, byte[]> getLiveEncodings() {
     Map<Long, byte[]> encodings = new HashMap<>();
     for (long rowId : liveRowIds.values()) {
@@ -52,10 +59,12 @@ final class TestSites implements EncodingSource {
   }
 
   @Override
-  public synchronized List<SiteEncodingBlock> pullRows(
-      int siteIndex, int firstRow, int endRow, int keyVersion, long networkRowCount) {
+  public synchronized List<SiteEncodingBlock> pullRows(int siteIndex, SiteEncodingRequest request) {
+    int firstRow = (int) request.getFirstRow();
+    int endRow = (int) request.getEndRow();
+    coarseRowCount += request.getCoarseBlocks() ? endRow - firstRow : 0;
     int size = encodingBytes + TransportCipher.OVERHEAD_BYTES;
-    TransportCipher cipher = new TransportCipher(createKey(keyVersion));
+    TransportCipher cipher = new TransportCipher(createKey(request.getKeyVersion()));
     ByteString.Output tokens = ByteString.newOutput();
     byte[] ciphertexts = new byte[(endRow - firstRow) * size];
     BitSet withdrawals = new BitSet();

@@ -85,6 +85,14 @@ public record LinkageStatistics(long[] counts) {
     return dueMerges == 0 ? 1 : getCorrectMerges() / dueMerges;
   }
 
+  /** Returns a copy in which at least {@code share} of the clusters have a relative. */
+  public LinkageStatistics withRelativeShare(double share) {
+    long[] copy = counts.clone();
+    copy[Counter.RELATIVES.ordinal()] =
+        Math.max(getCount(Counter.RELATIVES), Math.round(share * getClusterCount()));
+    return new LinkageStatistics(copy);
+  }
+
   long getCount(Counter counter) {
     return counts[counter.ordinal()];
   }

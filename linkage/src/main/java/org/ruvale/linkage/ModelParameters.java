@@ -81,7 +81,7 @@ record ModelParameters(
     double[] given = fitLevels(statistics.getLevelCounts(Evidence.GIVEN_NAME), defaults.given);
     double[] date = fitDateLevels(statistics.getLevelCounts(Evidence.BIRTH_DATE), defaults.date);
     double density = 1;
-    // Only the passes of a small network put relatives in one block.
+    // Only a small network counts relatives: in its coarse blocks, or else at its sites.
     if (size.small()) {
       double relatives =
           blendRate(statistics.getCount(Counter.RELATIVES), clusters, DENSE_RELATIVES);

@@ -156,6 +156,7 @@ public final class SiteNode implements RoleServer {
             context, control, log, follower, createEncodingSource(), shares, streamExecutor),
         new AccessPolicy()
             .allow(SiteServiceGrpc.getPullEncodingsMethod(), Role.SHUFFLER)
+            .allow(SiteServiceGrpc.getCountStrangersMethod(), Role.SHUFFLER)
             .allow(SiteServiceGrpc.getPullColumnSharesMethod(), Role.AGGREGATOR));
     var standbyShares = new StandbyShareSource(secrets.standbyMasks());
     server.register(

@@ -20,6 +20,8 @@ import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.protocol.wire.SiteServiceGrpc;
 import org.ruvale.protocol.wire.SiteShareRequest;
 import org.ruvale.protocol.wire.SiteShareResponse;
+import org.ruvale.protocol.wire.SiteStrangerCounts;
+import org.ruvale.protocol.wire.SiteStrangerRequest;
 import org.ruvale.query.expression.RecordExpression;
 import org.ruvale.site.columns.ColumnStore;
 import org.ruvale.site.linkage.EncodingSource;
@@ -28,7 +30,7 @@ import org.ruvale.site.log.LogFollower;
 import org.ruvale.site.log.StoredBatch;
 import org.ruvale.site.share.ColumnShareSource;
 
-/** The two ways in which data leaves a site: encrypted encodings, and shares of record columns. */
+/** What leaves a site: encrypted encodings, a survey for their blocks, and shares of columns. */
 final class SiteService extends SiteServiceGrpc.SiteServiceImplBase {
   // The shuffler learns of a batch at the same moment as this replica.
   private static final Duration ENCODING_CATCH_UP_TIMEOUT = Duration.ofSeconds(2);
@@ -72,12 +74,29 @@ final class SiteService extends SiteServiceGrpc.SiteServiceImplBase {
           checkRequest(
               request.getFirstRow() >= 0 && request.getFirstRow() <= request.getEndRow(),
               "first_row must be from 0 to end_row");
-          if (!follower.awaitRows(request.getEndRow(), ENCODING_CATCH_UP_TIMEOUT)) {
-            throw createLagException(request.getEndRow());
-          }
+          awaitRows(request.getEndRow());
           encodings.encodeRows(request).forEachOrdered(sink);
           Failpoints.hit("site.encodings-sent");
         });
+  }
+
+  @Override
+  public void countStrangers(
+      SiteStrangerRequest request, StreamObserver<SiteStrangerCounts> observer) {
+    ResponseStreams.sendResponses(
+        observer,
+        executor,
+        sink -> {
+          checkRequest(request.getEndRow() > 0, "end_row must be positive");
+          awaitRows(request.getEndRow());
+          sink.accept(encodings.countStrangers(request));
+        });
+  }
+
+  private void awaitRows(long endRow) {
+    if (!follower.awaitRows(endRow, ENCODING_CATCH_UP_TIMEOUT)) {
+      throw createLagException(endRow);
+    }
   }
 
   @Override

@@ -90,7 +90,10 @@ public final class LinkWorker {
     }
     if (request.getStatisticsCount() > 0) {
       var statistics = new LinkageStatistics(Longs.toArray(request.getStatisticsList()));
-      model = model.fit(statistics, request.getRecordCount());
+      model =
+          model.fit(
+              statistics.withRelativeShare(request.getHiddenRelativeShare()),
+              request.getRecordCount());
       response
           .putQuality("estimated_precision", statistics.getEstimatedPrecision())
           .putQuality("estimated_recall", statistics.getEstimatedRecall())

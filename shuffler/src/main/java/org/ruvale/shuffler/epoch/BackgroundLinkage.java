@@ -80,7 +80,7 @@ final class BackgroundLinkage implements AutoCloseable {
     } else if (sites.getNewestKeyVersion() > generation.state().getKeyVersion()) {
       startRelink(published, builder, "a site has rotated the keys");
     } else if (generation.hasOutgrownEncodings(generation.countRows())) {
-      startRelink(published, builder, "the network is no longer small");
+      startRelink(published, builder, "the network now uses other blocks");
     } else if (generation.state().getRemovalCount()
         > Math.max(MIN_PURGED_RECORD_COUNT, recordCount / 4)) {
       startRelink(published, builder, "a fifth of the stored encodings are removed");

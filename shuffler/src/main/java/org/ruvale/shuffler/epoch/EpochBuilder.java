@@ -54,7 +54,9 @@ public record EpochBuilder(
   public Generation replaceEncodings(
       Generation small, LongPredicate isIncluded, long networkRowCount)
       throws IOException, InterruptedException {
-    Generation empty = Generation.createEmpty(createGenerationId(), small.state().getKeyVersion());
+    Generation empty =
+        Generation.createEmpty(createGenerationId(), small.state().getKeyVersion())
+            .withBlocksOf(small);
     MixBoundaries boundaries = mixer.planReplay(empty, small).withNetworkRowCount(networkRowCount);
     return mixer.sendMixes(empty, boundaries, createNonce(), isIncluded);
   }
@@ -68,7 +70,7 @@ public record EpochBuilder(
     status.recordPhase("mix", startNanos);
     startNanos = System.nanoTime();
     View view = View.createIncremental(next, base.state(), baseViewId);
-    if (ModelSelector.isModelOutgrown(next)) {
+    if (ModelSelector.isModelOutgrown(next, next.countRows())) {
       View completeView = View.createComplete(next);
       next =
           next.withModelOf(models.selectModel(next, completeView, next.state().getModelRevision()));
@@ -119,7 +121,11 @@ public record EpochBuilder(
     Generation next =
         base.getPosition().getGeneration() == published.getPosition().getGeneration()
             ? published.withModelOf(base.state())
-            : mixer.sendMixes(base, mixer.planReplay(base, published), createNonce(), _ -> true);
+            : mixer.sendMixes(
+                base.withBlocksOf(published),
+                mixer.planReplay(base, published),
+                createNonce(),
+                _ -> true);
     next.rollBackLedger();
     View view = View.createIncremental(next, base.state(), 0);
     ClusterSet clusters = LinkJob.computeClusters(linkers, view);

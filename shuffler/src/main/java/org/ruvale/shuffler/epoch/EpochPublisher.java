@@ -12,6 +12,7 @@ import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.protocol.wire.ShufflerPlan;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
 import org.ruvale.shuffler.ledger.Generation;
@@ -160,9 +161,13 @@ public final class EpochPublisher {
             .map(watermark -> Math.toIntExact(watermark.getRowCount()))
             .toList();
     long rowCount = Generation.sumRowCounts(rowCounts);
+    boolean isRelinkDue = base.hasOutgrownEncodings(base.countRows());
+    if (ModelSelector.isModelOutgrown(base, rowCount)) {
+      base = sites.estimateStrangers(base, rowCounts).map(base::withBlocksFor).orElse(base);
+    }
     // While the old rows are few. Without all sites, a background relink does this later.
     if (base.hasOutgrownEncodings(rowCount)
-        && !base.hasOutgrownEncodings(base.countRows())
+        && !isRelinkDue
         && sites.areAvailable(base.state().getRowCountsList())) {
       base = builder.replaceEncodings(base, current.editor().createLiveRowFilter(), rowCount);
     }
@@ -193,7 +198,10 @@ public final class EpochPublisher {
     pendingRecords.discardPublishedRows(state.generation());
     shardsSeenNanos = System.nanoTime();
     context.status().setValue("epoch", state.epoch().getNumber());
-    context.status().setValue("key_version", state.generation().state().getKeyVersion());
+    ShufflerGeneration generation = state.generation().state();
+    context.status().setValue("key_version", generation.getKeyVersion());
+    context.status().setValue("narrow_blocks", generation.getNarrowBlocks() ? 1 : 0);
+    context.status().setValue("stale_blocks", generation.getHasStaleBlocks() ? 1 : 0);
     context.status().setValue("model_version", state.epoch().getModelVersion());
     context.status().reportLayout(state.editor().listSegments());
   }

@@ -25,10 +25,9 @@ public record ModelSelector(LinkerFleet linkers, LinkageStatus status) {
   }
 
   /** Returns whether an epoch must select the model anew. That is cheap: few records are old. */
-  static boolean isModelOutgrown(Generation generation) {
+  static boolean isModelOutgrown(Generation generation, long rowCount) {
     long maxRowCount = generation.state().getModelMaxRowCount();
-    return generation.state().getModel().isEmpty()
-        || (maxRowCount > 0 && generation.countRows() > maxRowCount);
+    return generation.state().getModel().isEmpty() || (maxRowCount > 0 && rowCount > maxRowCount);
   }
 
   /** Returns the state of {@code generation} with the model for its complete {@code view}. */
@@ -68,6 +67,7 @@ public record ModelSelector(LinkerFleet linkers, LinkageStatus status) {
             .addAllStatistics(statistics)
             .setNetworkRowCount(generation.countRows())
             .setRecordCount(generation.countLiveRecords())
+            .setHiddenRelativeShare(generation.state().getHiddenRelativeShare())
             .build();
     IOException failure = new IOException("No linker can fit the model");
     for (String linker : linkers.listLiveLinkers()) {

@@ -1,6 +1,7 @@
 package org.ruvale.shuffler.ledger;
 
 import java.util.List;
+import org.ruvale.protocol.site.StrangerEstimate;
 import org.ruvale.protocol.wire.LinkerPosition;
 import org.ruvale.protocol.wire.ShufflerGeneration;
 
@@ -21,10 +22,10 @@ public record Generation(ShufflerGeneration state, RecordLedger ledger) {
   /** Returns an empty generation with this model, for the same rows encoded as they are now. */
   public Generation createSuccessor(long generationId, int keyVersion) {
     ShufflerGeneration model =
-        hasOutgrownEncodings(countRows())
+        countRows() > state.getMaxSmallRowCount()
             ? state.toBuilder().clearMaxSmallRowCount().build()
             : state;
-    return createEmpty(generationId, keyVersion).withModelOf(model);
+    return createEmpty(generationId, keyVersion).withBlocksOf(this).withModelOf(model);
   }
 
   public LinkerPosition getPosition() {
@@ -46,7 +47,8 @@ public record Generation(ShufflerGeneration state, RecordLedger ledger) {
 
   /** Returns whether some encodings have blocks that a network of {@code rowCount} rows lacks. */
   public boolean hasOutgrownEncodings(long rowCount) {
-    return state.getMaxSmallRowCount() > 0 && rowCount > state.getMaxSmallRowCount();
+    return state.getHasStaleBlocks()
+        || (state.getMaxSmallRowCount() > 0 && rowCount > state.getMaxSmallRowCount());
   }
 
   public int countLiveRecords() {
@@ -61,6 +63,26 @@ public record Generation(ShufflerGeneration state, RecordLedger ledger) {
             .setModelMaxRowCount(source.getModelMaxRowCount())
             .setMaxSmallRowCount(source.getMaxSmallRowCount())
             .setModelRevision(source.getModelRevision())
+            .build(),
+        ledger);
+  }
+
+  /** Returns this generation with the blocks that {@code estimate} selects for its new rows. */
+  public Generation withBlocksFor(StrangerEstimate estimate) {
+    return withBlocks(estimate.requiresNarrowBlocks(), estimate.getHiddenRelativeShare());
+  }
+
+  public Generation withBlocksOf(Generation source) {
+    return withBlocks(source.state.getNarrowBlocks(), source.state.getHiddenRelativeShare());
+  }
+
+  private Generation withBlocks(boolean isNarrow, double hiddenRelativeShare) {
+    boolean isChanged = isNarrow != state.getNarrowBlocks() && countRows() > 0;
+    return new Generation(
+        state.toBuilder()
+            .setNarrowBlocks(isNarrow)
+            .setHasStaleBlocks(state.getHasStaleBlocks() || isChanged)
+            .setHiddenRelativeShare(hiddenRelativeShare)
             .build(),
         ledger);
   }

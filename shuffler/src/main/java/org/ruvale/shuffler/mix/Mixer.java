@@ -13,6 +13,7 @@ import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.wire.LinkerMix;
 import org.ruvale.protocol.wire.LinkerPosition;
 import org.ruvale.protocol.wire.SiteEncodingBlock;
+import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.RecordLedger;
 import org.ruvale.shuffler.linkers.LinkerFleet;
@@ -106,20 +107,21 @@ public final class Mixer {
   private List<List<SiteEncodingBlock>> pullRows(
       Generation base, MixBoundaries boundaries, int mixIndex)
       throws IOException, InterruptedException {
-    int keyVersion = base.state().getKeyVersion();
-    long networkRowCount = boundaries.networkRowCount();
     List<Integer> firstRows = boundaries.rowCounts().get(mixIndex);
     try (TaskGroup tasks = new TaskGroup()) {
       List<Future<List<SiteEncodingBlock>>> pulls = new ArrayList<>();
       for (int index = 0; index < firstRows.size(); index++) {
         int siteIndex = index;
-        int firstRow = firstRows.get(siteIndex);
-        int endRow = boundaries.rowCounts().get(mixIndex + 1).get(siteIndex);
-        pulls.add(
-            tasks.startTask(() ->
-                firstRow == endRow
-                    ? List.of()
-                    : sites.pullRows(siteIndex, firstRow, endRow, keyVersion, networkRowCount)));
+        SiteEncodingRequest request =
+            SiteEncodingRequest.newBuilder()
+                .setFirstRow(firstRows.get(siteIndex))
+                .setEndRow(boundaries.rowCounts().get(mixIndex + 1).get(siteIndex))
+                .setKeyVersion(base.state().getKeyVersion())
+                .setNetworkRowCount(boundaries.networkRowCount())
+                .setCoarseBlocks(!base.state().getNarrowBlocks())
+                .build();
+        boolean isEmpty = request.getFirstRow() == request.getEndRow();
+        pulls.add(tasks.startTask(() -> isEmpty ? List.of() : sites.pullRows(siteIndex, request)));
       }
       List<List<SiteEncodingBlock>> blocksBySite = new ArrayList<>();
       for (Future<List<SiteEncodingBlock>> pull : pulls) {

@@ -6,24 +6,35 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.site.StrangerEstimate;
 import org.ruvale.protocol.site.TransportCipher;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.SiteEncodingBlock;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.protocol.wire.SiteKeyRing;
 import org.ruvale.protocol.wire.SiteServiceGrpc;
+import org.ruvale.protocol.wire.SiteServiceGrpc.SiteServiceBlockingStub;
+import org.ruvale.protocol.wire.SiteStrangerCounts;
+import org.ruvale.protocol.wire.SiteStrangerRequest;
+import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.runtime.HealthMonitor;
+import org.ruvale.shuffler.runtime.TaskGroup;
 
 /** Pulls encodings from any live replica of a site, and tracks which sites are available. */
 public final class SiteClient implements EncodingSource {
@@ -74,30 +85,70 @@ public final class SiteClient implements EncodingSource {
   }
 
   @Override
-  public List<SiteEncodingBlock> pullRows(
-      int siteIndex, int firstRow, int endRow, int keyVersion, long networkRowCount)
+  public List<SiteEncodingBlock> pullRows(int siteIndex, SiteEncodingRequest request)
       throws SiteUnavailableException, InterruptedException {
-    return pullBlocks(
-        siteIndex,
-        createRequest(firstRow, endRow, keyVersion).setNetworkRowCount(networkRowCount).build());
+    return callSite(siteIndex, stub -> pullBlocks(stub, request));
   }
 
   /** Like {@link #pullRows}, without the ciphertexts. */
   public List<SiteEncodingBlock> pullTokens(int siteIndex, int firstRow, int endRow, int keyVersion)
       throws SiteUnavailableException, InterruptedException {
-    return pullBlocks(
-        siteIndex, createRequest(firstRow, endRow, keyVersion).setTokensOnly(true).build());
+    return pullRows(
+        siteIndex,
+        SiteEncodingRequest.newBuilder()
+            .setFirstRow(firstRow)
+            .setEndRow(endRow)
+            .setKeyVersion(keyVersion)
+            .setTokensOnly(true)
+            .build());
   }
 
-  private static SiteEncodingRequest.Builder createRequest(
-      int firstRow, int endRow, int keyVersion) {
-    return SiteEncodingRequest.newBuilder()
-        .setFirstRow(firstRow)
-        .setEndRow(endRow)
-        .setKeyVersion(keyVersion);
+  /**
+   * Surveys the sites for an epoch that brings {@code base} up to {@code rowCounts}. It needs each
+   * site with new rows, and leaves out any other that is unavailable.
+   *
+   * @return nothing unless the network is small
+   */
+  public Optional<StrangerEstimate> estimateStrangers(Generation base, List<Integer> rowCounts)
+      throws IOException, InterruptedException {
+    long networkRowCount = Generation.sumRowCounts(rowCounts);
+    try (TaskGroup tasks = new TaskGroup()) {
+      List<Future<SiteStrangerCounts>> calls = new ArrayList<>();
+      for (int index = 0; index < rowCounts.size(); index++) {
+        int siteIndex = index;
+        boolean isRequired = rowCounts.get(siteIndex) > base.getRowCount(siteIndex);
+        SiteStrangerRequest request =
+            SiteStrangerRequest.newBuilder()
+                .setEndRow(rowCounts.get(siteIndex))
+                .setNetworkRowCount(networkRowCount)
+                .build();
+        if (isRequired
+            || (request.getEndRow() > 0 && isAvailable(network.get().sites().get(siteIndex)))) {
+          calls.add(tasks.startTask(() -> countStrangers(siteIndex, request, isRequired)));
+        }
+      }
+      List<SiteStrangerCounts> counts = new ArrayList<>();
+      for (Future<SiteStrangerCounts> call : calls) {
+        counts.add(TaskGroup.awaitResult(call));
+      }
+      return StrangerEstimate.extrapolateCounts(counts, networkRowCount);
+    }
   }
 
-  private List<SiteEncodingBlock> pullBlocks(int siteIndex, SiteEncodingRequest request)
+  private SiteStrangerCounts countStrangers(
+      int siteIndex, SiteStrangerRequest request, boolean isRequired)
+      throws SiteUnavailableException, InterruptedException {
+    try {
+      return callSite(siteIndex, stub -> stub.countStrangers(request));
+    } catch (SiteUnavailableException e) {
+      if (isRequired) {
+        throw e;
+      }
+      return SiteStrangerCounts.getDefaultInstance();
+    }
+  }
+
+  private <T> T callSite(int siteIndex, Function<SiteServiceBlockingStub, T> call)
       throws SiteUnavailableException, InterruptedException {
     String site = network.get().sites().get(siteIndex);
     long deadlineNanos = System.nanoTime() + RETRY_PERIOD.toNanos();
@@ -106,7 +157,12 @@ public final class SiteClient implements EncodingSource {
       // In a fixed order, so that only one replica counts names and compiles the encoder.
       for (String replica : listLiveReplicas(site)) {
         try {
-          return health.callWhileLive(Set.of(replica), () -> pullFromReplica(replica, request));
+          return health.callWhileLive(
+              Set.of(replica),
+              () ->
+                  call.apply(
+                      SiteServiceGrpc.newBlockingStub(health.getChannel(replica))
+                          .withDeadlineAfter(PULL_TIMEOUT)));
         } catch (StatusRuntimeException e) {
           failure = replica + ": " + e.getMessage();
         }
@@ -117,12 +173,9 @@ public final class SiteClient implements EncodingSource {
     throw new SiteUnavailableException(site, failure);
   }
 
-  private List<SiteEncodingBlock> pullFromReplica(String replica, SiteEncodingRequest request) {
-    List<SiteEncodingBlock> blocks =
-        ImmutableList.copyOf(
-            SiteServiceGrpc.newBlockingStub(health.getChannel(replica))
-                .withDeadlineAfter(PULL_TIMEOUT)
-                .pullEncodings(request));
+  private static List<SiteEncodingBlock> pullBlocks(
+      SiteServiceBlockingStub stub, SiteEncodingRequest request) {
+    List<SiteEncodingBlock> blocks = ImmutableList.copyOf(stub.pullEncodings(request));
     long nextRow = request.getFirstRow();
     boolean wellFormed = true;
     for (SiteEncodingBlock block : blocks) {

@@ -13,10 +13,10 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.ruvale.encoding.Encoder;
 import org.ruvale.encoding.EncodingSettings;
 import org.ruvale.encoding.Identity;
@@ -24,6 +24,8 @@ import org.ruvale.encoding.NameCounts;
 import org.ruvale.protocol.site.TransportCipher;
 import org.ruvale.protocol.wire.SiteEncodingBlock;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
+import org.ruvale.protocol.wire.SiteStrangerCounts;
+import org.ruvale.protocol.wire.SiteStrangerRequest;
 import org.ruvale.site.SiteSecrets;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.BlockReference;
@@ -69,7 +71,10 @@ public final class EncodingSource {
                     .withDescription("The site lacks key version " + request.getKeyVersion())
                     .asRuntimeException());
     EncodingSettings settings =
-        parameters.settings().withNetworkRowCount(request.getNetworkRowCount());
+        parameters
+            .settings()
+            .withNetworkRowCount(request.getNetworkRowCount())
+            .withCoarseBlocks(request.getCoarseBlocks());
     Queue<Worker> idleWorkers = new ConcurrentLinkedQueue<>();
     return log.listBlocks(request.getFirstRow(), request.getEndRow())
         .gather(
@@ -77,13 +82,27 @@ public final class EncodingSource {
                 parameters.threadCount(),
                 block -> {
                   if (request.getTokensOnly()) {
-                    return encodeBlock(block, request, null);
+                    return createTokenBlock(
+                            block, request, Identities.readRecordIds(log.readBlock(block)))
+                        .build();
                   }
                   Worker worker = acquireWorker(idleWorkers, block, versionKeys, settings);
                   SiteEncodingBlock encoded = encodeBlock(block, request, worker);
                   idleWorkers.add(worker);
                   return encoded;
                 }));
+  }
+
+  /** Surveys the rows before {@code end_row}, which the log must hold. */
+  public SiteStrangerCounts countStrangers(SiteStrangerRequest request) {
+    long endRow = request.getEndRow();
+    EncodingSettings settings =
+        parameters.settings().withNetworkRowCount(Math.max(endRow, request.getNetworkRowCount()));
+    if (!settings.smallNetwork()) {
+      return SiteStrangerCounts.getDefaultInstance();
+    }
+    return new StrangerCounter(settings, nameCountsByHorizon.get(NameCounts.getHorizon(endRow)))
+        .countStrangers(sampleIdentities(endRow, _ -> true), endRow);
   }
 
   private Worker acquireWorker(
@@ -103,61 +122,75 @@ public final class EncodingSource {
         new TransportCipher(versionKeys.transportKey()));
   }
 
-  /** Without a {@code worker}, the block has no ciphertexts. */
   private SiteEncodingBlock encodeBlock(
-      BlockReference block, SiteEncodingRequest request, @Nullable Worker worker) {
+      BlockReference block, SiteEncodingRequest request, Worker worker) {
+    long startIndex = request.getFirstRow() - block.getFirstRow();
+    long endIndex = request.getEndRow() - block.getFirstRow();
+    Identities identities = readIdentities(block, row -> row >= startIndex && row < endIndex);
+    SiteEncodingBlock.Builder result = createTokenBlock(block, request, identities);
+    byte[] tokens = result.getRecordTokens().toByteArray();
+    byte[] encoding = new byte[worker.encoder().getEncodingBytes()];
+    int ciphertextSize = encoding.length + TransportCipher.OVERHEAD_BYTES;
+    byte[] ciphertexts = new byte[result.getRowCount() * ciphertextSize];
+    for (int index = 0; index < result.getRowCount(); index++) {
+      int row = (int) Math.max(0, startIndex) + index;
+      if (!identities.isWithdrawal(row)) {
+        worker.encoder().encode(identities.getIdentity(row), encoding, 0);
+        worker
+            .cipher()
+            .encrypt(
+                tokens, index * RECORD_TOKEN_BYTES, encoding, ciphertexts, index * ciphertextSize);
+      }
+    }
+    return result
+        .setCiphertextSize(ciphertextSize)
+        .setCiphertexts(UnsafeByteOperations.unsafeWrap(ciphertexts))
+        .build();
+  }
+
+  /** Returns the requested rows of {@code block}, without ciphertexts. */
+  private SiteEncodingBlock.Builder createTokenBlock(
+      BlockReference block, SiteEncodingRequest request, Identities identities) {
     long firstRow = Math.max(request.getFirstRow(), block.getFirstRow());
     int rowCount = (int) (Math.min(request.getEndRow(), block.getEndRow()) - firstRow);
-    int startIndex = (int) (firstRow - block.getFirstRow());
-    Identities identities =
-        readIdentities(block, row -> row >= startIndex && row < startIndex + rowCount);
-    byte[] encoding = new byte[worker == null ? 0 : worker.encoder().getEncodingBytes()];
-    int ciphertextSize = worker == null ? 0 : encoding.length + TransportCipher.OVERHEAD_BYTES;
     byte[] tokens = new byte[rowCount * RECORD_TOKEN_BYTES];
-    byte[] ciphertexts = new byte[rowCount * ciphertextSize];
     BitSet withdrawals = new BitSet();
     for (int index = 0; index < rowCount; index++) {
-      int row = startIndex + index;
-      int tokenOffset = index * RECORD_TOKEN_BYTES;
+      int row = (int) (firstRow - block.getFirstRow()) + index;
       parameters
           .secrets()
           .recordTokens()
           .hashBytes((parameters.site() + "/" + identities.getRecordId(row)).getBytes(UTF_8))
-          .writeBytesTo(tokens, tokenOffset, RECORD_TOKEN_BYTES);
-      if (identities.isWithdrawal(row)) {
-        withdrawals.set(index);
-      } else if (worker != null) {
-        worker.encoder().encode(identities.getIdentity(row), encoding, 0);
-        worker.cipher().encrypt(tokens, tokenOffset, encoding, ciphertexts, index * ciphertextSize);
-      }
+          .writeBytesTo(tokens, index * RECORD_TOKEN_BYTES, RECORD_TOKEN_BYTES);
+      withdrawals.set(index, identities.isWithdrawal(row));
     }
     return SiteEncodingBlock.newBuilder()
         .setFirstRow(firstRow)
         .setRowCount(rowCount)
         .setRecordTokens(UnsafeByteOperations.unsafeWrap(tokens))
-        .setCiphertextSize(ciphertextSize)
-        .setCiphertexts(UnsafeByteOperations.unsafeWrap(ciphertexts))
-        .setWithdrawals(ByteString.copyFrom(withdrawals.toByteArray()))
-        .build();
+        .setWithdrawals(ByteString.copyFrom(withdrawals.toByteArray()));
   }
 
   /** Counts the names of a fixed prefix of the log, so that a row's encoding never changes. */
   private NameCounts countNames(long horizon) {
     NameCounts.Builder builder = NameCounts.builder(horizon);
-    log.listBlocks(0, horizon)
-        .gather(
-            Gatherers.mapConcurrent(
-                parameters.threadCount(), block -> sampleIdentities(block, horizon, builder)))
-        .forEachOrdered(identities -> identities.forEach(builder::add));
+    sampleIdentities(horizon, builder::isSampled).forEachOrdered(builder::add);
     return builder.build();
   }
 
-  private List<Identity> sampleIdentities(
-      BlockReference block, long horizon, NameCounts.Builder builder) {
-    IntPredicate isSampled = row -> builder.isSampled(block.getFirstRow() + row);
-    Identities identities = readIdentities(block, isSampled);
-    return IntStream.range(0, (int) (Math.min(horizon, block.getEndRow()) - block.getFirstRow()))
-        .filter(isSampled)
+  private Stream<Identity> sampleIdentities(long endRow, LongPredicate isSampled) {
+    return log.listBlocks(0, endRow)
+        .gather(
+            Gatherers.mapConcurrent(
+                parameters.threadCount(), block -> sampleBlock(block, endRow, isSampled)))
+        .flatMap(List::stream);
+  }
+
+  private List<Identity> sampleBlock(BlockReference block, long endRow, LongPredicate isSampled) {
+    IntPredicate isSelected = row -> isSampled.test(block.getFirstRow() + row);
+    Identities identities = readIdentities(block, isSelected);
+    return IntStream.range(0, (int) (Math.min(endRow, block.getEndRow()) - block.getFirstRow()))
+        .filter(isSelected)
         .filter(row -> !identities.isWithdrawal(row))
         .mapToObj(identities::getIdentity)
         .toList();

@@ -28,12 +28,21 @@ public final class Identities {
 
   /** Reads the selected rows only: a mix takes a few hundred rows of a small site's block. */
   Identities(Block block, List<String> extraIdentifiers, IntPredicate isSelected) {
+    this(block, listIdentifiers(extraIdentifiers).stream(), isSelected);
+  }
+
+  private Identities(Block block, Stream<String> identifiers, IntPredicate isSelected) {
     recordIds = block.readTexts(Header.RECORD_ID, isSelected);
     deleted = block.readValues(Block.DELETED);
     columns =
-        listIdentifiers(extraIdentifiers).stream()
+        identifiers
             .map(name -> block.readTexts(Block.getIdentifierColumn(name), isSelected))
             .toList();
+  }
+
+  /** Reads no identifier, so the result has no {@link #getIdentity}. */
+  static Identities readRecordIds(Block block) {
+    return new Identities(block, Stream.empty(), _ -> true);
   }
 
   public static List<String> listIdentifiers(List<String> extraIdentifiers) {

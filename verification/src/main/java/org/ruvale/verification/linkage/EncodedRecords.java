@@ -16,21 +16,10 @@ public record EncodedRecords(
     EncodingTable table, int[] personIds, short[] siteIndexes, double encoderCoreSeconds) {
   /** Encodes as the sites would if each ingested its records in one batch. */
   public static EncodedRecords encode(
-      LabelledRecords records, EncodingSettings networkSettings, byte[] linkageKey) {
-    return encode(records, networkSettings, linkageKey, 0);
-  }
-
-  /** Encodes for a network that has at least {@code minNetworkRowCount} rows. */
-  public static EncodedRecords encode(
-      LabelledRecords records,
-      EncodingSettings networkSettings,
-      byte[] linkageKey,
-      int minNetworkRowCount) {
+      LabelledRecords records, EncodingSettings settings, byte[] linkageKey) {
     int[][] firstRows = computeFirstRows(records);
     NameCounts[] counts = countNames(records, firstRows);
     int recordCount = Arrays.stream(firstRows[records.chunkCount()]).sum();
-    EncodingSettings settings =
-        networkSettings.withNetworkRowCount(Math.max(recordCount, minNetworkRowCount));
     var table = new EncodingTable(recordCount, settings.getSlotCount());
     int[] personIds = new int[recordCount];
     short[] siteIndexes = new short[recordCount];
@@ -59,7 +48,7 @@ public record EncodedRecords(
   }
 
   /** Returns, for each chunk and site, the site's rows in all earlier chunks. */
-  private static int[][] computeFirstRows(LabelledRecords records) {
+  static int[][] computeFirstRows(LabelledRecords records) {
     int[][] firstRows = new int[records.chunkCount() + 1][records.sites().size()];
     IntStream.range(0, records.chunkCount())
         .parallel()
@@ -73,7 +62,7 @@ public record EncodedRecords(
     return firstRows;
   }
 
-  private static NameCounts[] countNames(LabelledRecords records, int[][] firstRows) {
+  static NameCounts[] countNames(LabelledRecords records, int[][] firstRows) {
     long[] horizons =
         Arrays.stream(firstRows[records.chunkCount()]).mapToLong(NameCounts::getHorizon).toArray();
     List<NameCounts.Builder> builders =

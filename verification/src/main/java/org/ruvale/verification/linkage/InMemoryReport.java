@@ -33,7 +33,8 @@ public record InMemoryReport(
   /** Encodes and links as a cluster would if all sites ingested their records for one epoch. */
   public static InMemoryReport measureLinkage(
       LabelledRecords records, EncodingSettings settings, byte[] linkageKey) {
-    EncodedRecords encoded = EncodedRecords.encode(records, settings, linkageKey);
+    SurveyedNetwork network = SurveyedNetwork.surveyRecords(records, settings);
+    EncodedRecords encoded = EncodedRecords.encode(records, network.settings(), linkageKey);
     EncodingTable table = encoded.table();
     int recordCount = table.getRecordCount();
     LinkageModel model =
@@ -41,7 +42,10 @@ public record InMemoryReport(
             NetworkSize.estimateSize(settings.expectedPeople(), recordCount));
     var linkage = new InMemoryLinkage(table, new BlockIndex(table), model);
     if (NetworkSize.computeMaxRowCount(recordCount) > 0) {
-      model = model.fit(linkage.collectStatistics(model), recordCount);
+      model =
+          model.fit(
+              linkage.collectStatistics(model).withRelativeShare(network.hiddenRelativeShare()),
+              recordCount);
     }
     int[] labels = linkage.clusterRecords(model);
     LinkageStatistics statistics = linkage.collectStatistics(model);

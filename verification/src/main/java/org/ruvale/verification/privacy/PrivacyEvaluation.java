@@ -19,6 +19,7 @@ import org.ruvale.verification.linkage.EncodedRecords;
 import org.ruvale.verification.linkage.EncodingTable;
 import org.ruvale.verification.linkage.InMemoryLinkage;
 import org.ruvale.verification.linkage.LabelledRecords;
+import org.ruvale.verification.linkage.SurveyedNetwork;
 import org.ruvale.verification.privacy.PrivacyReport.Disclosure;
 
 /** Runs every attack on one population. */
@@ -94,13 +95,13 @@ final class PrivacyEvaluation {
 
   private Outcome evaluateBlockScoped() throws IOException {
     LocalCluster cluster = options.cluster();
+    // The adversary sees which blocks the network has selected.
+    EncodingSettings settings = selectSettings(records);
     StoredEncodings stored =
         cluster == null
-            ? new StoredEncodings(encodeTable(records, SITES_KEY), new int[truth.getRecordCount()])
-            : StoredEncodings.readCluster(
-                cluster,
-                truth,
-                options.settings().withNetworkRowCount(truth.getRecordCount()).getSlotCount());
+            ? new StoredEncodings(
+                encodeTable(records, settings, SITES_KEY), new int[truth.getRecordCount()])
+            : StoredEncodings.readCluster(cluster, truth, settings.getSlotCount());
     var view = new BlockScopedView(stored.table());
     LinkageModel model = LinkageModel.createDefault(options.settings().expectedPeople());
     int[] clusters =
@@ -114,7 +115,7 @@ final class PrivacyEvaluation {
               }
             });
     var linkage = new Linkage(clusters, stored.mixIndexes(), patientBlockSizes);
-    Scheme scheme = (rows, _, key) -> new BlockScopedView(encodeTable(rows, key));
+    Scheme scheme = (rows, _, key) -> new BlockScopedView(encodeTable(rows, settings, key));
     return new Outcome(evaluateView(scheme, view, linkage), linkage);
   }
 
@@ -190,7 +191,9 @@ final class PrivacyEvaluation {
     results.put(
         "block_scoped",
         UnlistedName.findClass(
-            plaintext, new BlockScopedView(encodeTable(renamed, SITES_KEY)), clusters));
+            plaintext,
+            new BlockScopedView(encodeTable(renamed, selectSettings(renamed), SITES_KEY)),
+            clusters));
     if (options.withControl()) {
       results.put(
           "bloom_filters",
@@ -199,9 +202,12 @@ final class PrivacyEvaluation {
     return results;
   }
 
-  private EncodingTable encodeTable(LabelledRecords rows, long key) {
+  private EncodingSettings selectSettings(LabelledRecords rows) {
+    return SurveyedNetwork.surveyRecords(rows, options.settings()).settings();
+  }
+
+  private EncodingTable encodeTable(LabelledRecords rows, EncodingSettings settings, long key) {
     byte[] linkageKey = Hashing.sha256().hashLong(key + population.seed()).asBytes();
-    return EncodedRecords.encode(rows, options.settings(), linkageKey, truth.getRecordCount())
-        .table();
+    return EncodedRecords.encode(rows, settings, linkageKey).table();
   }
 }

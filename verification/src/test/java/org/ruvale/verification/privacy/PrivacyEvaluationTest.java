@@ -16,7 +16,7 @@ import org.ruvale.synthetic.Population;
 import org.ruvale.verification.privacy.PrivacyReport.Disclosure;
 
 class PrivacyEvaluationTest {
-  /** Just too many for the blocks of a small network, which docs/threat-model.md treats apart. */
+  /** Just too many for the blocks of a small network, which SmallNetworkTest attacks. */
   private static final int PERSON_COUNT = 66_000;
 
   private static PrivacyReport report;

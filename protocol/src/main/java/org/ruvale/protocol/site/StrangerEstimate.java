@@ -1,0 +1,59 @@
+package org.ruvale.protocol.site;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+import org.ruvale.protocol.wire.SiteStrangerCounts;
+
+/**
+ * How many persons of a small network would share a coarse block with someone else, from the counts
+ * of its sites. All sites follow one estimate, since a site's own choice would mark its records.
+ *
+ * @param strangerShare the share of such persons; above 1 if most have several block-mates
+ * @param relativeShare the share of persons who would share one with a relative, at most 1
+ */
+public record StrangerEstimate(double personCount, double strangerShare, double relativeShare) {
+  /** See "Small networks" in journal/linkage-blocking.md. */
+  private static final double MAX_STRANGER_SHARE = 0.25;
+
+  /** Keeps one family in a handful of rows from deciding. */
+  private static final double TOLERATED_PERSON_COUNT = 20;
+
+  /**
+   * Extrapolates as if sites drew their persons independently, so that pairs grow with the square
+   * of the persons. That overestimates where relatives attend one site.
+   *
+   * @return nothing if no site has counted a person
+   */
+  public static Optional<StrangerEstimate> extrapolateCounts(
+      List<SiteStrangerCounts> sites, long networkRowCount) {
+    double squareSum = sumCounts(sites, site -> site.getPersonCount() * site.getPersonCount());
+    if (squareSum == 0) {
+      return Optional.empty();
+    }
+    double personCount =
+        sumCounts(sites, SiteStrangerCounts::getPersonCount)
+            * networkRowCount
+            / sumCounts(sites, SiteStrangerCounts::getRowCount);
+    double scale = personCount / squareSum;
+    return Optional.of(
+        new StrangerEstimate(
+            personCount,
+            scale * sumCounts(sites, SiteStrangerCounts::getPersonsWithStranger),
+            Math.min(1, scale * sumCounts(sites, SiteStrangerCounts::getPersonsWithRelative))));
+  }
+
+  public boolean requiresNarrowBlocks() {
+    return strangerShare > MAX_STRANGER_SHARE + TOLERATED_PERSON_COUNT / personCount;
+  }
+
+  /** Returns the share of relatives that linkers cannot count themselves, for lack of blocks. */
+  public double getHiddenRelativeShare() {
+    return requiresNarrowBlocks() ? relativeShare : 0;
+  }
+
+  private static double sumCounts(
+      List<SiteStrangerCounts> sites, ToLongFunction<SiteStrangerCounts> getCount) {
+    return (double) sites.stream().mapToLong(getCount).sum();
+  }
+}
