@@ -122,9 +122,45 @@ Their first list let graph matching identify 15% of the records of 20,000 person
 | **the same, households in 2 buckets by sex** | 3.9% | 0.9942 | 0.9908 | 0.959 | 0.868 |
 | none | 0 | 0.9281 | 0.9439 | 0.403 | 0.714 |
 
-What remains is mostly households. In febrl, one person's records with a wrong given name and date look
-exactly like relatives, and the model needs relatives to know whether twins exist. A site could skip those
-passes once it sees households in its own rows, but the linker would then see none, and merge twins.
+What remained was 4 to 6%. In febrl, one person's records with a wrong given name and date look exactly
+like relatives, so no single list serves both. We took households for the whole cause, which was wrong:
+without their passes, 60,000 persons still gave 2.8%, and a population without any households 5.1%.
+
+### Two lists and a survey
+
+| option | result |
+|---|---|
+| limits that scale with the row count | 1.7% without household passes. Ten times lower limits give 0.3%, but historical_50k 0.817. A relink would also change the blocks |
+| each site decides from its own rows | rejected unbuilt: a small registry sees no households, and its records would have other blocks |
+| coarse blocks in local clusters only | rejected unbuilt: the public sets would be scored under settings that no real network has |
+| no further blocks once there are households | 0.00%, but the person count of 20,000 persons is 3.3% too high instead of 0.5% |
+| **a narrow list, selected for all sites by their counts of strangers** | 0.04 to 0.15%, and 0.7% too high; F1 0.995 as before |
+| the same, and the model assumes dense households | febrl3 0.90 whenever size alone selects the narrow list. With the sites' count of relatives, 0.98 |
+| the same, and the model counts relatives itself | it sees none and merges twins: 1.3% too few persons |
+| lower limits in the coarse list, to allow a lower threshold | the public sets' estimates fell only from 0.20 to 0.17, and historical_50k lost 0.006. Not adopted |
+
+The narrow list came from a coordinate search over 22 passes on seed 101. It priced the person-count error
+with full addresses, postal codes and none, the error on febrl3, and the persons that graph matching identified.
+
+The survey counts persons with a stranger, not pairs, since the variants of one patient with 1,000 records
+would dominate pairs. It estimates 0.15, 0.20, 0.09 and 0.18 for febrl3, febrl4, rldata10000 and historical_50k,
+1.1 for pseudopeople, and over 2 for the standard population at 17 sites. The threshold of 0.25 is thus
+set by the public sets; 0.1 would be safer, and gave febrl3 0.979, febrl4 0.981 and historical_50k 0.825.
+
+The table gives the highest percentage of persons identified over eight sizes from 1,000 to 60,000 persons, with a
+list of exactly the patients, on seed 7 (seed 3 for three sites with households). Each row filters the
+generator's records and the list alike. A star marks a maximum under the coarse list.
+
+| population | 17 sites | 3 sites | 1 site |
+|---|---|---|---|
+| standard | 0.11 | 0.13 | 0.21 |
+| postal codes only | 0.13 | | |
+| one person of each household | 0.54* | 0.43* | 1.15* |
+| a random tenth of the persons | 0.15 | 0.74* | 1.40* |
+| no addresses | 0.11 | 0.34* | 2.03* |
+
+Few sites do worse, since the extrapolation overestimates less. A register of the whole region would list ten
+times as many persons as the fourth row's list does.
 
 ## Failures
 
