@@ -23,6 +23,7 @@ import tools.jackson.databind.JsonNode;
 final class ClusterCommand {
   private static final List<String> LINKAGE_DETAILS =
       List.of(
+          "blocking_site_count",
           "records",
           "persons",
           "estimated_precision",

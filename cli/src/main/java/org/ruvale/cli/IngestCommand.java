@@ -58,11 +58,7 @@ final class IngestCommand implements Callable<Integer> {
       description = "Identifies the batch instead of its bytes.")
   @Nullable String idempotencyKey;
 
-  @Option(
-      names = "--timeout",
-      paramLabel = "S",
-      description = "Seconds to wait for each batch (default: 3600 beyond its mix delay).")
-  @Nullable Long timeoutSeconds;
+  @Mixin PublicationTimeoutOption timeoutOption;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -76,10 +72,7 @@ final class IngestCommand implements Callable<Integer> {
       }
     }
     SiteClient client = profileOption.connectSite(site);
-    Duration timeout =
-        timeoutSeconds == null
-            ? IngestOptions.DEFAULT.timeout()
-            : Duration.ofSeconds(timeoutSeconds);
+    Duration timeout = timeoutOption.getTimeout();
     List<JsonNode> batches = new ArrayList<>();
     for (Path file : files) {
       try {
@@ -105,8 +98,9 @@ final class IngestCommand implements Callable<Integer> {
     for (int index = 0; index < files.size(); index++) {
       JsonNode batch = batches.get(index);
       if (!noWait) {
-        Instant start = timeoutSeconds == null ? SiteClient.getMixEnd(batch) : Instant.now();
-        batch = client.waitUntilAcknowledged(batch, start.plus(timeout));
+        Instant deadline =
+            timeoutOption.computeDeadline(Instant.now(), SiteClient.getMixEnd(batch));
+        batch = client.waitUntilAcknowledged(batch, deadline);
       }
       ObjectNode report = batch.asObject().objectNode().put("file", files.get(index).toString());
       output.printDocument(report.setAll(batch.asObject()));

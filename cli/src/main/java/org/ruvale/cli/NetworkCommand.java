@@ -41,7 +41,8 @@ final class NetworkCommand {
       description = "Create the certificate authority and a description without members.")
   void initializeNetwork(@Mixin AuthorityOption authority, @Mixin NetworkOptions networkOptions)
       throws IOException {
-    ClusterOptions options = new ClusterOptions().setMixDelay(PrivacyLimits.DEFAULT_MIX_DELAY);
+    ClusterOptions options =
+        new ClusterOptions().setCoverPeriod(PrivacyLimits.DEFAULT_COVER_PERIOD);
     networkOptions.applyTo(options);
     ConfigFiles.write(
         authority.open().getNetworkFile(),

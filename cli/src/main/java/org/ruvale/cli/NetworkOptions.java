@@ -40,7 +40,7 @@ final class NetworkOptions {
       names = "--mix-delay",
       paramLabel = "S",
       description =
-          "Seconds that a site's rows may wait for other sites' rows, unless it sets its own (default: 86400; 0 in a local cluster).")
+          "Seconds after which a site's rows are mixed even without other sites' rows, unless it sets its own (default: never; 0 in a local cluster).")
   @Nullable Long mixDelaySeconds;
 
   @Option(

@@ -57,9 +57,13 @@ final class SiteCommand {
       @Option(
               names = "--mix-delay",
               paramLabel = "S",
-              description = "Seconds that rows may wait for other sites' rows.")
+              description =
+                  "Seconds after which rows are mixed even without other sites' rows, which shows the linkers their site.")
           @Nullable Integer mixDelaySeconds,
-      @Option(names = "--network-mix-delay", description = "Use the network's mix delay again.")
+      @Option(
+              names = "--network-mix-delay",
+              description =
+                  "Follow the network again, which by default never mixes a site's rows alone.")
           boolean useNetworkMixDelay)
       throws IOException, InterruptedException {
     if (mixDelaySeconds != null && useNetworkMixDelay) {

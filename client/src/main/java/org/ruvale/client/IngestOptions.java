@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param waitForEpoch whether to wait until a published epoch contains the batch, or only until it
  *     is durable and committed
- * @param timeout for the upload, and again for the epoch, from the batch's mix deadline on
+ * @param timeout for the upload, and again for the epoch, from the end of the batch's cover period
+ *     or mix delay on
  * @param formatParameters query parameters that override the site's input format, such as {@code
  *     date_format}
  */

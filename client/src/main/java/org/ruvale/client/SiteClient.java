@@ -27,7 +27,7 @@ public final class SiteClient {
   private static final int WAIT_SECONDS = 10;
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
   private static final List<String> PROGRESS_FIELDS =
-      List.of("status", "epoch", "mix_deadline", "detail");
+      List.of("status", "epoch", "mix_deadline", "cover_period_end", "detail");
 
   private final FailoverTransport transport;
   private final String token;
@@ -72,12 +72,11 @@ public final class SiteClient {
         : batch;
   }
 
-  /** Returns the time from which {@code batch} no longer waits for rows of other sites. */
+  /** Returns the end of the mix delay or cover period of {@code batch}, or now if that is later. */
   public static Instant getMixEnd(JsonNode batch) {
     Instant now = Instant.now();
-    return batch.has("mix_deadline")
-        ? Collections.max(List.of(now, Instant.parse(batch.path("mix_deadline").asString())))
-        : now;
+    JsonNode end = batch.path(batch.has("mix_deadline") ? "mix_deadline" : "cover_period_end");
+    return end.isString() ? Collections.max(List.of(now, Instant.parse(end.asString()))) : now;
   }
 
   /**

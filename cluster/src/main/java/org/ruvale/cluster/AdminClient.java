@@ -20,6 +20,7 @@ import org.ruvale.protocol.control.ProjectClient;
 import org.ruvale.protocol.rpc.RpcChannels;
 import org.ruvale.protocol.security.TlsIdentity;
 import org.ruvale.protocol.site.MixDelays;
+import org.ruvale.protocol.site.MixWait;
 
 /**
  * A connection to the network with the administrator's certificate of a profile or local cluster.
@@ -74,18 +75,18 @@ public final class AdminClient implements AutoCloseable {
     profile.saveProjectToken(project, getProjects().createToken(project, "admin"));
   }
 
-  /** Returns the mix deadline of the newest batch of each site that may still wait for others. */
-  public Map<String, Instant> listMixDeadlines() {
+  /** Returns the wait of the newest batch of each site that may still wait for others. */
+  public Map<String, MixWait> listMixWaits() {
     NetworkState state = control.readState();
-    Map<String, Instant> deadlines = new TreeMap<>();
+    Map<String, MixWait> waits = new TreeMap<>();
     state
         .heads()
         .forEach((site, head) ->
-            MixDelays.findDeadline(network, state, site, head.getCommittedAtMillis())
-                .filter(deadline ->
-                    state.countUnpublishedBatches(site) > 0 && deadline.isAfter(Instant.now()))
-                .ifPresent(deadline -> deadlines.put(site, deadline)));
-    return deadlines;
+            MixDelays.findWait(network, state, site, head.getCommittedAtMillis())
+                .filter(_ -> state.countUnpublishedBatches(site) > 0)
+                .filter(wait -> wait.requiresCover() || wait.end().isAfter(Instant.now()))
+                .ifPresent(wait -> waits.put(site, wait)));
+    return waits;
   }
 
   /** Waits until an epoch contains every batch committed so far, and returns its number. */

@@ -54,7 +54,8 @@ public final class ClusterOptions {
   @Nullable BigDecimal periodEpsilonCap;
 
   // One user holds every role's keys and files in a local cluster, so waiting protects nothing.
-  Duration mixDelay = Duration.ZERO;
+  @Nullable Long mixDelaySeconds = 0L;
+  @Nullable Long coverPeriodSeconds;
 
   long expectedPeople = LinkageSettings.DEFAULT.expectedPeople();
   @Nullable Path nameTable;
@@ -96,7 +97,15 @@ public final class ClusterOptions {
   /** Sets the mix delay of the sites that set none of their own. */
   public ClusterOptions setMixDelay(Duration mixDelay) {
     PrivacyLimits.checkMixDelay(mixDelay.toSeconds());
-    this.mixDelay = mixDelay;
+    mixDelaySeconds = mixDelay.toSeconds();
+    coverPeriodSeconds = null;
+    return this;
+  }
+
+  /** Removes the network's mix delay, so that rows are never mixed without cover. */
+  public ClusterOptions setCoverPeriod(Duration coverPeriod) {
+    mixDelaySeconds = null;
+    coverPeriodSeconds = coverPeriod.toSeconds();
     return this;
   }
 
@@ -182,7 +191,8 @@ public final class ClusterOptions {
             minCellSize,
             periodEpsilonCap,
             PrivacyLimits.DEFAULT.periodDays(),
-            mixDelay.toSeconds()),
+            mixDelaySeconds,
+            coverPeriodSeconds),
         new LinkageSettings(
             expectedPeople,
             nameTable == null ? null : NAME_TABLE_FILE,

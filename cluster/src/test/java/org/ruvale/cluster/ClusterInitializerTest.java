@@ -59,6 +59,12 @@ class ClusterInitializerTest {
     assertThat(NetworkConfig.read(Files.writeString(file, remote)).getMixDelay()).isZero();
     assertThat(NetworkConfig.read(Files.writeString(file, remote.replace(field, ""))).getMixDelay())
         .hasHours(24);
+    assertThat(NetworkConfig.read(file).requiresCover()).isTrue();
+    Files.writeString(file, remote.replace(field, "  mix_delay_seconds: 86400\n"));
+    assertThat(NetworkConfig.read(file).requiresCover()).isFalse();
+    Files.writeString(file, remote.replace(field, "  cover_period_seconds: 0\n"));
+    assertThatThrownBy(() -> NetworkConfig.read(file))
+        .hasMessageContaining("privacy.cover_period_seconds is 0");
     assertThat(NetworkConfig.read(Files.writeString(file, local.replace(field, ""))).getMixDelay())
         .isZero();
     Files.writeString(file, local.replace(field, "  mix_delay_seconds: -1\n"));

@@ -262,7 +262,8 @@ class IndependentOperatorsTest {
             "--mix-delay",
             "0",
             "--json");
-    assertThat(policy.parseOutput().path("network_mix_delay_seconds").asInt()).isEqualTo(86_400);
+    assertThat(policy.parseOutput().path("network_mix_delay_seconds").isNull()).isTrue();
+    assertThat(policy.parseOutput().path("network_cover_period_seconds").asInt()).isEqualTo(86_400);
   }
 
   private Path createStaffProfile(String site) throws Exception {

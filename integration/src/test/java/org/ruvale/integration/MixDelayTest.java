@@ -89,6 +89,7 @@ class MixDelayTest {
   @Test
   void siteSetsItsOwnDelayAndReturnsToTheNetworks() throws Exception {
     JsonNode batch = commitBatch("registry", formatRows(3000, 3050, false));
+    assertThat(batch.has("cover_period_end")).isFalse();
     assertThat(updatePolicy("--deny study").path("mix_delay_seconds").isNull()).isTrue();
     assertThat(updatePolicy("--mix-delay 0").path("mix_delay_seconds").asInt(-1)).isZero();
     waitForEpoch("registry", batch);

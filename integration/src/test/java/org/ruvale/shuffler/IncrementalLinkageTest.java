@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -259,6 +260,27 @@ class IncrementalLinkageTest {
       assertThatThrownBy(() -> linkage.fleet.commitMix("linker-1", position))
           .isInstanceOf(StatusRuntimeException.class)
           .hasMessageContaining("lease_token 1 precedes 2");
+    }
+  }
+
+  @Test
+  void reportsTheFirstMixOnceAndOnlyAfterItIsPulled() throws Exception {
+    appendRows(new Random(14), 900, 100_000, 0);
+    try (TestLinkage linkage = new TestLinkage(directory, sites, 2, 300)) {
+      AtomicInteger callCount = new AtomicInteger();
+      var mixer = linkage.builder.mixer().withFirstMixCallback(callCount::incrementAndGet);
+      ByteString nonce = EpochBuilder.createNonce();
+      List<Integer> missingRows = List.of(10_000, 0, 0);
+      Generation base = Generation.createEmpty(1, 1);
+      Generation beyondTheLog =
+          new Generation(
+              base.state().toBuilder().addAllRowCounts(List.of(9_999, 0, 0)).build(),
+              base.ledger());
+      assertThatThrownBy(() -> mixer.mixRows(beyondTheLog, missingRows, nonce, _ -> true))
+          .hasStackTraceContaining("IndexOutOfBoundsException");
+      assertThat(callCount).hasValue(0);
+      mixer.mixRows(base, sites.getRowCounts(), nonce, _ -> true);
+      assertThat(callCount).hasValue(1);
     }
   }
 

@@ -10,8 +10,9 @@ import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -28,6 +29,7 @@ import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.node.RoleServer;
 import org.ruvale.protocol.rpc.AccessPolicy;
 import org.ruvale.protocol.rpc.RpcServer;
+import org.ruvale.protocol.site.MixWait;
 import org.ruvale.protocol.wire.SiteServiceGrpc;
 import org.ruvale.protocol.wire.StandbyChunkServiceGrpc;
 import org.ruvale.protocol.wire.StorageServiceGrpc;
@@ -127,10 +129,13 @@ public final class SiteNode implements RoleServer {
   @Override
   public Map<String, Object> getStatusDetails() {
     PublicationStatus publication = getPublicationStatus();
+    Optional<MixWait> wait = publication.mixWait();
     return Map.of(
         "batch_count", log.getBatchCount(),
         "unpublished_batch_count", publication.unpublishedBatchCount(),
-        "mix_deadline", Objects.toString(publication.mixDeadline(), ""),
+        "mix_deadline", wait.flatMap(MixWait::findDeadline).map(Instant::toString).orElse(""),
+        "cover_period_end",
+            wait.flatMap(MixWait::findCoverPeriodEnd).map(Instant::toString).orElse(""),
         "overdue_seconds", publication.overdueSeconds(),
         "row_count", log.getRowCount(),
         "standby_row_count", standby.getDurableRowCount(),

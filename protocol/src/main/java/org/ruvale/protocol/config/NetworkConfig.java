@@ -85,13 +85,21 @@ public record NetworkConfig(
             InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isLoopbackAddress());
   }
 
-  /** Returns the mix delay of the sites that have not set their own. */
+  /** Returns the mix delay of the sites that have not set their own, or else their cover period. */
   public Duration getMixDelay() {
-    Long seconds = privacy.mixDelaySeconds();
+    Long seconds =
+        privacy.mixDelaySeconds() == null
+            ? privacy.coverPeriodSeconds()
+            : privacy.mixDelaySeconds();
     if (seconds != null) {
       return Duration.ofSeconds(seconds);
     }
-    return isOnLoopback() ? Duration.ZERO : PrivacyLimits.DEFAULT_MIX_DELAY;
+    return isOnLoopback() ? Duration.ZERO : PrivacyLimits.DEFAULT_COVER_PERIOD;
+  }
+
+  /** Returns whether the sites without their own mix delay are never mixed without cover. */
+  public boolean requiresCover() {
+    return privacy.mixDelaySeconds() == null && getMixDelay().isPositive();
   }
 
   /** Returns the settings under which gateways and aggregators compile a query to one plan. */

@@ -1,5 +1,7 @@
 package org.ruvale.protocol.config;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.errorprone.annotations.FormatMethod;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -139,10 +141,16 @@ public final class NetworkValidator {
         privacy.periodEpsilonCap() != null || network.isOnLoopback(),
         "privacy.period_epsilon_cap is required unless all nodes are on loopback");
     try {
-      PrivacyLimits.checkMixDelay(network.getMixDelay().toSeconds());
+      PrivacyLimits.checkMixDelay(requireNonNullElse(privacy.mixDelaySeconds(), 0L));
     } catch (IllegalArgumentException e) {
       errors.add("privacy." + e.getMessage());
     }
+    long coverPeriodSeconds = requireNonNullElse(privacy.coverPeriodSeconds(), 1L);
+    check(
+        coverPeriodSeconds > 0 && coverPeriodSeconds <= PrivacyLimits.MAX_MIX_DELAY.toSeconds(),
+        "privacy.cover_period_seconds is %s; expected 1 to %s",
+        coverPeriodSeconds,
+        PrivacyLimits.MAX_MIX_DELAY.toSeconds());
     check(network.linkage().expectedPeople() > 0, "linkage.expected_people must be positive");
     check(
         network.linkage().extraIdentifiers().size() <= LinkageSettings.MAX_EXTRA_IDENTIFIERS,

@@ -8,13 +8,15 @@ import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.wire.SitePolicy;
 
 /**
- * How long a site's committed rows may wait for rows of other sites. A batch's <i>mix deadline</i>
- * is its commit time in control plus that delay, so no restart changes it.
+ * How a site's committed rows wait for <i>cover</i>: rows of other sites in the same mix. By
+ * default they never go without it, and the required amount falls during the <i>cover period</i>.
+ * With an explicit <i>mix delay</i> it falls to zero. Both run from the commit time in control, so
+ * no restart changes them.
  */
 public final class MixDelays {
   private MixDelays() {}
 
-  /** Returns the site's own delay, else the network's; zero if the network has no other site. */
+  /** Returns the site's mix delay or cover period; zero if the network has no other site. */
   public static Duration getDelay(NetworkConfig network, NetworkState state, String site) {
     if (network.sites().size() == 1) {
       return Duration.ZERO;
@@ -25,11 +27,19 @@ public final class MixDelays {
         : network.getMixDelay();
   }
 
-  /** Returns the mix deadline of a batch, rounded up to a second; nothing without a delay. */
-  public static Optional<Instant> findDeadline(
+  /** Returns whether the site's rows are never mixed without cover. */
+  public static boolean requiresCover(NetworkConfig network, NetworkState state, String site) {
+    return network.sites().size() > 1
+        && network.requiresCover()
+        && !SitePolicies.getPolicy(state, site).hasMixDelayMillis();
+  }
+
+  /** Returns the wait of a batch, rounded up to a second; nothing without a delay. */
+  public static Optional<MixWait> findWait(
       NetworkConfig network, NetworkState state, String site, long committedAtMillis) {
     return Optional.of(getDelay(network, state, site))
         .filter(Duration::isPositive)
-        .map(Instant.ofEpochSecond(Math.ceilDiv(committedAtMillis, 1000))::plus);
+        .map(Instant.ofEpochSecond(Math.ceilDiv(committedAtMillis, 1000))::plus)
+        .map(end -> new MixWait(end, requiresCover(network, state, site)));
   }
 }

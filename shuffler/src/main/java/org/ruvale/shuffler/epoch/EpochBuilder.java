@@ -41,6 +41,10 @@ public record EpochBuilder(
     return RANDOM.nextLong();
   }
 
+  EpochBuilder withFirstMixCallback(Runnable callback) {
+    return new EpochBuilder(mixer.withFirstMixCallback(callback), linkers, models, status);
+  }
+
   /** Returns a builder whose jobs use only a fraction of the linkers' workers. */
   EpochBuilder withWorkerFraction(double fraction) {
     LinkerFleet limited = linkers.withWorkerFraction(fraction);

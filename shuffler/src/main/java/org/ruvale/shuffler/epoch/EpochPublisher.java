@@ -141,20 +141,33 @@ public final class EpochPublisher {
   private Optional<ShufflerPlan> planEpoch(PublishedState current, NetworkState state)
       throws IOException, InterruptedException {
     Generation base = current.generation().withInitialKey(sites.getNewestKeyVersion());
-    return new EpochPlanner(
-            context.node().network(), state, sites::isAvailable, context.node().clock().millis())
-        .planEpoch((siteIndex, endRow) -> pendingRecords.countRecords(base, siteIndex, endRow));
+    EpochPlanner planner =
+        new EpochPlanner(
+            context.node().network(),
+            state,
+            sites::isAvailable,
+            context.getSettings().abandonedSites(),
+            context.node().clock().millis());
+    context.status().reportBlockingSites(planner.listBlockingSites());
+    return planner.planEpoch(
+        (siteIndex, endRow) -> pendingRecords.countRecords(base, siteIndex, endRow),
+        control::listBatches);
   }
 
-  private void publishPlan(PublishedState current, ShufflerPlan plan, NetworkState state)
-      throws IOException, InterruptedException {
-    long startNanos = System.nanoTime();
-    if (!plan.equals(LinkageRegisters.parsePlan(state))) {
+  /** Records that linkers may know the mixes of {@code plan}; until then it is freely replaced. */
+  private void recordPlan(ShufflerPlan plan, NetworkState state, boolean isRecorded) {
+    if (!isRecorded) {
       control.writeRegisters(
           leaseToken,
           List.of(LinkageRegisters.createWrite(state, LinkageRegisters.PLAN_KEY, plan)));
     }
     Failpoints.hit("shuffler.plan-recorded");
+  }
+
+  private void publishPlan(PublishedState current, ShufflerPlan plan, NetworkState state)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    boolean isRecorded = plan.equals(LinkageRegisters.parsePlan(state));
     Generation base = current.generation().withInitialKey(sites.getNewestKeyVersion());
     List<Integer> rowCounts =
         plan.getWatermarksList().stream()
@@ -171,7 +184,10 @@ public final class EpochPublisher {
         && sites.areAvailable(base.state().getRowCountsList())) {
       base = builder.replaceEncodings(base, current.editor().createLiveRowFilter(), rowCount);
     }
-    Draft draft = builder.linkNewRows(base, current.viewId(), rowCounts, plan.getNonce());
+    Draft draft =
+        builder
+            .withFirstMixCallback(() -> recordPlan(plan, state, isRecorded))
+            .linkNewRows(base, current.viewId(), rowCounts, plan.getNonce());
     publishDraft(current, draft, plan.getWatermarksList());
     LOGGER.info(
         "Published epoch {} with {} new records in {} ms",

@@ -26,13 +26,16 @@ public final class LinkageStatus {
   private final MeterRegistry metrics;
   private final Map<String, Number> values = new ConcurrentHashMap<>();
   private final Set<String> gaugeNames = ConcurrentHashMap.newKeySet();
+  private volatile List<String> blockingSites = List.of();
 
   public LinkageStatus(MeterRegistry metrics) {
     this.metrics = metrics;
   }
 
   public Map<String, Object> getDetails() {
-    return new TreeMap<>(values);
+    Map<String, Object> details = new TreeMap<>(values);
+    details.put("blocking_sites", blockingSites);
+    return details;
   }
 
   public void setValue(String name, Number value) {
@@ -52,6 +55,18 @@ public final class LinkageStatus {
 
   void clearValues() {
     values.clear();
+    blockingSites = List.of();
+  }
+
+  /** Reports the unreachable sites for which an unfinished epoch waits without a timeout. */
+  void reportBlockingSites(List<String> sites) {
+    if (!sites.isEmpty() && !sites.equals(blockingSites)) {
+      LOGGER.warn(
+          "No epoch is published until {} is reachable, because linkers may have the mixes of an unfinished one. Restart the site, or list it in settings.shuffler.abandoned_sites, which lets the linkers tell its rows",
+          sites);
+    }
+    blockingSites = sites;
+    setValue("blocking_site_count", sites.size());
   }
 
   /** Records the time since {@code startNanos}, and returns it in milliseconds. */

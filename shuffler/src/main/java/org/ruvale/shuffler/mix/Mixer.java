@@ -33,13 +33,31 @@ public final class Mixer {
   private final LinkerFleet linkers;
   private final byte[] mixKey;
   private final int maxMixRows;
+  private final Runnable beforeFirstMix;
 
   /** Creates a mixer; {@code mixKey} is a secret that all shufflers share. */
   public Mixer(EncodingSource sites, LinkerFleet linkers, byte[] mixKey, int maxMixRows) {
+    this(sites, linkers, mixKey, maxMixRows, () -> {});
+  }
+
+  private Mixer(
+      EncodingSource sites,
+      LinkerFleet linkers,
+      byte[] mixKey,
+      int maxMixRows,
+      Runnable beforeFirstMix) {
     this.sites = sites;
     this.linkers = linkers;
     this.mixKey = mixKey;
     this.maxMixRows = maxMixRows;
+    this.beforeFirstMix = beforeFirstMix;
+  }
+
+  /**
+   * Returns a mixer that runs {@code callback} once it has pulled a first mix, before sending it.
+   */
+  public Mixer withFirstMixCallback(Runnable callback) {
+    return new Mixer(sites, linkers, mixKey, maxMixRows, callback);
   }
 
   /**
@@ -83,6 +101,9 @@ public final class Mixer {
         }
         if (step >= PREFETCHED_MIX_COUNT) {
           Mix mix = TaskGroup.awaitResult(prefetchedMixes.remove());
+          if (step == PREFETCHED_MIX_COUNT) {
+            beforeFirstMix.run();
+          }
           mix.applyTo(ledger);
           if (mix.rowIds().length > 0) {
             LinkerMix message = createMessage(mix, position, base.state().getKeyVersion());

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.PrivacyLimits;
 import org.ruvale.protocol.control.ProjectClient;
 import org.ruvale.protocol.wire.SitePolicy;
@@ -16,24 +17,29 @@ import org.ruvale.protocol.wire.SitePolicy;
  *
  * @param allowedProjects the only projects that may query the site; null allows all
  * @param deniedProjects projects that may not query the site
- * @param mixDelaySeconds how long new rows may wait to be mixed with rows of other sites; null
- *     selects the network's delay
- * @param networkMixDelaySeconds the network's delay; ignored in a request
+ * @param mixDelaySeconds after how long new rows are mixed even without cover; null follows the
+ *     network
+ * @param networkMixDelaySeconds the network's delay, or null if it requires cover; ignored in a
+ *     request
+ * @param networkCoverPeriodSeconds null unless the network requires cover; ignored in a request
  */
 @JsonInclude(JsonInclude.Include.ALWAYS)
 record PolicyDocument(
     @Nullable List<String> allowedProjects,
     @Nullable List<String> deniedProjects,
     @Nullable Long mixDelaySeconds,
-    @Nullable Long networkMixDelaySeconds) {
-  static PolicyDocument fromMessage(SitePolicy policy, Duration networkMixDelay) {
+    @Nullable Long networkMixDelaySeconds,
+    @Nullable Long networkCoverPeriodSeconds) {
+  static PolicyDocument fromMessage(SitePolicy policy, NetworkConfig network) {
+    long networkSeconds = network.getMixDelay().toSeconds();
     return new PolicyDocument(
         policy.getRestricted() ? policy.getAllowedProjectsList() : null,
         policy.getDeniedProjectsList(),
         policy.hasMixDelayMillis()
             ? Duration.ofMillis(policy.getMixDelayMillis()).toSeconds()
             : null,
-        networkMixDelay.toSeconds());
+        network.requiresCover() ? null : networkSeconds,
+        network.requiresCover() ? networkSeconds : null);
   }
 
   SitePolicy toMessage() {

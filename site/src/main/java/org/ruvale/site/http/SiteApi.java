@@ -139,7 +139,7 @@ public record SiteApi(
   }
 
   private void sendPolicy(Context request, SitePolicy policy) {
-    sendJson(request, PolicyDocument.fromMessage(policy, network.get().getMixDelay()));
+    sendJson(request, PolicyDocument.fromMessage(policy, network.get()));
   }
 
   private InputFormat parseFormat(Context request) {

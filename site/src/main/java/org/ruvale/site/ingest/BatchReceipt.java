@@ -2,6 +2,7 @@ package org.ruvale.site.ingest;
 
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.protocol.site.MixWait;
 import org.ruvale.site.segment.QualitySummary;
 
 /**
@@ -9,8 +10,9 @@ import org.ruvale.site.segment.QualitySummary;
  *
  * @param batchId null if nothing was stored: a dry run, or a file without rows
  * @param epoch the first epoch that contains the batch, once it is acknowledged
- * @param mixDeadline until when a committed batch may wait for rows of other sites; null without a
- *     mix delay
+ * @param mixDeadline when a committed batch is mixed even without cover; null without a mix delay
+ * @param coverPeriodEnd from when a committed batch needs only the minimum cover; null if it does
+ *     not require cover
  * @param detail explains that wait to a person
  * @param replayed whether an earlier upload had committed the batch
  */
@@ -20,6 +22,7 @@ public record BatchReceipt(
     long rowCount,
     @Nullable Long epoch,
     @Nullable Instant mixDeadline,
+    @Nullable Instant coverPeriodEnd,
     @Nullable String detail,
     boolean replayed,
     QualitySummary quality) {
@@ -32,15 +35,20 @@ public record BatchReceipt(
       @Nullable Long epoch,
       boolean replayed,
       QualitySummary quality) {
-    this(batchId, status, rowCount, epoch, null, null, replayed, quality);
+    this(batchId, status, rowCount, epoch, null, null, null, replayed, quality);
   }
 
-  BatchReceipt withMixDeadline(Instant deadline) {
-    String explanation =
-        "The batch is durable. It waits to be mixed with other sites' rows, until %s at the latest, and is then published. It is safe to stop waiting."
-            .formatted(deadline);
+  BatchReceipt withMixWait(MixWait wait, String site) {
     return new BatchReceipt(
-        batchId, status, rowCount, epoch, deadline, explanation, replayed, quality);
+        batchId,
+        status,
+        rowCount,
+        epoch,
+        wait.findDeadline().orElse(null),
+        wait.findCoverPeriodEnd().orElse(null),
+        wait.formatExplanation(site),
+        replayed,
+        quality);
   }
 
   /** How far a batch has come. */

@@ -112,12 +112,12 @@ public final class Ingester {
     if (epoch == 0) {
       var receipt =
           new BatchReceipt(batchId, Status.COMMITTED, entry.getRowCount(), null, replayed, quality);
-      return MixDelays.findDeadline(
+      return MixDelays.findWait(
               environment.network().get(),
               control.getState(),
               entry.getSite(),
               entry.getCommittedAtMillis())
-          .map(receipt::withMixDeadline)
+          .map(wait -> receipt.withMixWait(wait, entry.getSite()))
           .orElse(receipt);
     }
     Failpoints.hit("site.batch-published");
