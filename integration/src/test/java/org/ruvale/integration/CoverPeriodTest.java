@@ -133,7 +133,7 @@ class CoverPeriodTest {
         () -> fetchHealth(site + "-1").findPath("overdue_seconds").asInt() >= 5);
   }
 
-  private static JsonNode fetchHealth(String node) {
+  private static JsonNode fetchHealth(String node) throws InterruptedException {
     return NodeMonitor.fetchHealth(cluster.local.getNode(node).getDescriptor()).orElseThrow();
   }
 

@@ -70,11 +70,15 @@ record EpochPlanner(
       throws IOException, InterruptedException {
     long epochNumber = state.latestEpoch().getNumber() + 1;
     Optional<ShufflerPlan> unfinishedPlan = findUnfinishedPlan();
-    if (unfinishedPlan.filter(plan -> listUnavailableSites(plan).isEmpty()).isPresent()) {
-      return unfinishedPlan.map(plan -> plan.toBuilder().setEpochNumber(epochNumber).build());
-    }
-    if (!listBlockingSites().isEmpty()) {
-      return Optional.empty();
+    if (unfinishedPlan.isPresent()) {
+      // Availability is read once: a site that returns between two reads would block nothing.
+      List<String> unavailableSites = listUnavailableSites(unfinishedPlan.get());
+      if (unavailableSites.isEmpty()) {
+        return unfinishedPlan.map(plan -> plan.toBuilder().setEpochNumber(epochNumber).build());
+      }
+      if (isReplacementRefused(unavailableSites)) {
+        return Optional.empty();
+      }
     }
     List<String> pendingSites =
         network.sites().stream()
@@ -83,8 +87,6 @@ record EpochPlanner(
     List<PendingSite> counted = countPendingRecords(pendingSites, counter);
     List<PendingSite> covered = selectCoveredSites(counted);
     List<String> coveredSites = covered.stream().map(PendingSite::name).toList();
-    List<String> uncoveredSites =
-        pendingSites.stream().filter(not(coveredSites::contains)).toList();
     long plannedAtMillis = unfinishedPlan.map(ShufflerPlan::getPlannedAtMillis).orElse(0L);
     // No later epoch gives the largest site as much cover as the initial load of all the others.
     if (epochNumber == 1
@@ -100,36 +102,47 @@ record EpochPlanner(
     boolean isComplete =
         unfinishedPlan.isEmpty()
             && coveredSites.equals(epochNumber == 1 ? network.sites() : pendingSites);
-    int holdDivisor = uncoveredSites.stream().anyMatch(this::isStarving) ? 1 : HOLD_DIVISOR;
+    int holdDivisor =
+        pendingSites.stream().filter(not(coveredSites::contains)).anyMatch(this::isStarving)
+            ? 1
+            : HOLD_DIVISOR;
     if (coveredSites.stream()
         .allMatch(site -> !isComplete && isHeld(site, plannedAtMillis, holdDivisor))) {
       return Optional.empty();
     }
-    Map<String, ControlWatermark> watermarks =
-        new HashMap<>(Maps.toMap(coveredSites, this::getHead));
-    for (PendingSite site : counted) {
-      String name = site.name();
-      if (uncoveredSites.contains(name)
-          && requiresCover(name)
-          && countPublishedRows(coveredSites) + getPublished(name).getRowCount()
-              >= getRequiredSiteRowCount(name)) {
-        watermarks.put(name, getCoveredPrefix(name, sumCounts(covered), lister));
-      }
-    }
-    return Optional.of(createPlan(epochNumber, watermarks));
+    return Optional.of(createPlan(epochNumber, selectWatermarks(counted, covered, lister)));
+  }
+
+  /** Returns the sites without which no epoch is planned. */
+  List<String> listBlockingSites() throws IOException {
+    return findUnfinishedPlan()
+        .map(this::listUnavailableSites)
+        .filter(this::isReplacementRefused)
+        .orElse(List.of());
   }
 
   /**
-   * Returns the sites without which no epoch is planned. Linkers could tell the rows that only the
-   * unfinished plan has, that only its replacement has, and that both have, so replacing it can
-   * expose any site.
+   * Linkers could tell the rows that only the unfinished plan has, that only its replacement has,
+   * and that both have, so replacing it can expose any site.
    */
-  List<String> listBlockingSites() throws IOException {
-    return findUnfinishedPlan()
-        .filter(_ -> isCoverRequired())
-        .map(this::listUnavailableSites)
-        .filter(not(abandonedSites::containsAll))
-        .orElse(List.of());
+  private boolean isReplacementRefused(List<String> unavailableSites) {
+    return isCoverRequired() && !abandonedSites.containsAll(unavailableSites);
+  }
+
+  private Map<String, ControlWatermark> selectWatermarks(
+      List<PendingSite> sites, List<PendingSite> covered, BatchLister lister) {
+    long rowCount = countPublishedRows(covered.stream().map(PendingSite::name).toList());
+    Map<String, ControlWatermark> watermarks = new HashMap<>();
+    for (PendingSite site : sites) {
+      String name = site.name();
+      if (covered.contains(site)) {
+        watermarks.put(name, getHead(name));
+      } else if (requiresCover(name)
+          && rowCount + getPublished(name).getRowCount() >= getRequiredSiteRowCount(name)) {
+        watermarks.put(name, getCoveredPrefix(name, sumCounts(covered), lister));
+      }
+    }
+    return watermarks;
   }
 
   /** A relink or refit may have taken the plan's epoch number, so only its batches identify it. */
@@ -201,9 +214,9 @@ record EpochPlanner(
    */
   private ControlWatermark getCoveredPrefix(String site, Counts others, BatchLister lister) {
     ControlWatermark prefix = getPublished(site);
-    double maxEndRow =
+    long maxEndRow =
         Math.min(
-            prefix.getRowCount() + others.addedCount() / getCoverRatio(site),
+            prefix.getRowCount() + (long) (others.addedCount() / getCoverRatio(site)),
             getHead(site).getRowCount());
     for (ControlBatch batch : lister.listBatches(site, prefix.getBatchCount())) {
       long endRow = batch.getFirstRow() + batch.getRowCount();

@@ -23,7 +23,7 @@ import org.ruvale.shuffler.epoch.SimulatedNetwork.Batch;
  */
 class CoverSimulationTest {
   private static final int REGISTRY_COUNT = 3;
-  private static final int DAILY_ROW_COUNT = 250_000;
+  private static final long DAILY_ROW_COUNT = 250_000;
 
   /** Each site's share of the rows: the registries, then 14 hospitals whose sizes span 1 to 10. */
   private static final double[] SHARES =
@@ -78,7 +78,7 @@ class CoverSimulationTest {
         network.commitBatch(sites.getFirst(), DAILY_ROW_COUNT);
       }
       simulateDays(SHARES, 60);
-      assertThat(reportWaits("backfill of " + batchCount)).isLessThan(ofDays(3 * batchCount));
+      assertThat(reportWaits("backfill of " + batchCount)).isLessThan(ofDays(3L * batchCount));
     }
   }
 
