@@ -112,7 +112,10 @@ class CoverPeriodTest {
     assertThat(fetchHealth("hospital-1").findPath("unpublished_batch_count").asInt()).isPositive();
 
     Path networkFile = cluster.local.getDirectory().resolve("network.yaml");
-    String description = Files.readString(networkFile).replace("- \"none\"", "- \"registry\"");
+    String description =
+        Files.readString(networkFile)
+            .replace("- \"none\"", "- \"registry\"")
+            .replaceFirst("(?m)^version: 1$", "version: 2");
     Path newFile = Files.writeString(networkFile.resolveSibling("network.yaml.new"), description);
     Files.move(newFile, networkFile, StandardCopyOption.ATOMIC_MOVE);
     waitForEpoch("hospital", batch);
