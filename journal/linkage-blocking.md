@@ -139,6 +139,10 @@ without their passes, 60,000 persons still gave 2.8%, and a population without a
 | the same, and the model counts relatives itself | it sees none and merges twins: 1.3% too few persons |
 | lower limits in the coarse list, to allow a lower threshold | the public sets' estimates fell only from 0.20 to 0.17, and historical_50k lost 0.006. Not adopted |
 
+Review found that a survey without an offline site could turn a narrow network coarse again, and that a
+repeated plan could get another answer. The change is now final, and the plan records it. Surveys only at
+each 25% of growth let that many rows pass unseen, so a coarse network is surveyed at every epoch.
+
 The narrow list came from a coordinate search over 22 passes on seed 101. It priced the person-count error
 with full addresses, postal codes and none, the error on febrl3, and the persons that graph matching identified.
 

@@ -152,3 +152,8 @@ shufflers would avoid the stall, at the cost of writing every encoding twice mor
 - One site that failed while its records were counted ended the planning for all. With four such sites,
   one was always due for another try, and nothing was published. It is now left out of that plan.
 - Not fixed: if control's clock is ahead when a batch is committed, that batch waits longer by the error.
+- Under required cover, a registry's 750,000 rows left with one hospital's test row, since the first site to
+  load has most of the rows. The lower minimum now applies only once every site has rows. With two sites,
+  one row still suffices.
+- A site whose first load came 61 minutes after the others' never found cover. The first epoch now waits a
+  whole cover period for it; a later site must send its load in parts, or set a mix delay.

@@ -174,6 +174,9 @@ class IncrementalLinkageTest {
       assertThat(sites.getCoarseRowCount()).isEqualTo(1000);
 
       linkage.generation = linkage.generation.withBlocksFor(new StrangerEstimate(500, 1, 1));
+      // The site with the households is unavailable for this estimate.
+      linkage.generation = linkage.generation.withBlocksFor(new StrangerEstimate(500, 0, 0));
+      assertThat(linkage.generation.state().getBlocks().getHiddenRelativeShare()).isEqualTo(1);
       appendRows(random, 200, 600, 0);
       linkage.publishDraft(linkage.linkNewRows());
       linkage.publishDraft(linkage.builder.catchUp(coarseRelink, linkage.generation));

@@ -47,11 +47,6 @@ public record StrangerEstimate(double personCount, double strangerShare, double 
     return strangerShare > MAX_STRANGER_SHARE + TOLERATED_PERSON_COUNT / personCount;
   }
 
-  /** Returns the share of relatives that linkers cannot count themselves, for lack of blocks. */
-  public double getHiddenRelativeShare() {
-    return requiresNarrowBlocks() ? relativeShare : 0;
-  }
-
   private static double sumCounts(
       List<SiteStrangerCounts> sites, ToLongFunction<SiteStrangerCounts> getCount) {
     return (double) sites.stream().mapToLong(getCount).sum();

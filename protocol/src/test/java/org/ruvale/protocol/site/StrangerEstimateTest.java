@@ -15,7 +15,7 @@ class StrangerEstimateTest {
     StrangerEstimate estimate = StrangerEstimate.extrapolateCounts(sites, 20_000).orElseThrow();
     assertThat(estimate.strangerShare()).isCloseTo(0.5, within(1e-9));
     assertThat(estimate.requiresNarrowBlocks()).isTrue();
-    assertThat(estimate.getHiddenRelativeShare()).isCloseTo(0.2, within(1e-9));
+    assertThat(estimate.relativeShare()).isCloseTo(0.2, within(1e-9));
   }
 
   @Test
@@ -23,7 +23,6 @@ class StrangerEstimateTest {
     List<SiteStrangerCounts> sites = List.of(createCounts(1000, 50, 20));
     StrangerEstimate alone = StrangerEstimate.extrapolateCounts(sites, 2000).orElseThrow();
     assertThat(alone.requiresNarrowBlocks()).isFalse();
-    assertThat(alone.getHiddenRelativeShare()).isZero();
     assertThat(StrangerEstimate.extrapolateCounts(sites, 20_000).orElseThrow().strangerShare())
         .isCloseTo(0.5, within(1e-9));
   }

@@ -60,7 +60,7 @@ public record EpochBuilder(
       throws IOException, InterruptedException {
     Generation empty =
         Generation.createEmpty(createGenerationId(), small.state().getKeyVersion())
-            .withBlocksOf(small);
+            .withBlocks(small.state().getBlocks());
     MixBoundaries boundaries = mixer.planReplay(empty, small).withNetworkRowCount(networkRowCount);
     return mixer.sendMixes(empty, boundaries, createNonce(), isIncluded);
   }
@@ -126,7 +126,7 @@ public record EpochBuilder(
         base.getPosition().getGeneration() == published.getPosition().getGeneration()
             ? published.withModelOf(base.state())
             : mixer.sendMixes(
-                base.withBlocksOf(published),
+                base.withBlocks(published.state().getBlocks()),
                 mixer.planReplay(base, published),
                 createNonce(),
                 _ -> true);

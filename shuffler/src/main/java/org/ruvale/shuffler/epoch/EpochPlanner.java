@@ -102,8 +102,12 @@ record EpochPlanner(
     boolean isComplete =
         unfinishedPlan.isEmpty()
             && coveredSites.equals(epochNumber == 1 ? network.sites() : pendingSites);
+    // A site that misses the first epoch may never find cover for its initial load.
     int holdDivisor =
-        pendingSites.stream().filter(not(coveredSites::contains)).anyMatch(this::isStarving)
+        (epochNumber == 1 && isCoverRequired() && !pendingSites.equals(network.sites()))
+                || pendingSites.stream()
+                    .filter(not(coveredSites::contains))
+                    .anyMatch(this::isStarving)
             ? 1
             : HOLD_DIVISOR;
     if (coveredSites.stream()
@@ -235,6 +239,10 @@ record EpochPlanner(
   private double getCoverRatio(String site) {
     if (!requiresCover(site)) {
       return getRemainingFraction(site);
+    }
+    // While a site has no rows yet, whichever loads first would seem to have most of them.
+    if (network.sites().stream().anyMatch(name -> state.getHead(name).getRowCount() == 0)) {
+      return Math.max(MIN_COVER_RATIO, getRemainingFraction(site));
     }
     double ownRowCount = state.getHead(site).getRowCount();
     double otherRowCount =

@@ -155,8 +155,8 @@ public final class EpochPublisher {
   }
 
   /** Records that linkers may know the mixes of {@code plan}; until then it is freely replaced. */
-  private void recordPlan(ShufflerPlan plan, NetworkState state, boolean isRecorded) {
-    if (!isRecorded) {
+  private void recordPlan(ShufflerPlan plan, NetworkState state, ShufflerPlan recordedPlan) {
+    if (!plan.equals(recordedPlan)) {
       control.writeRegisters(
           leaseToken,
           List.of(LinkageRegisters.createWrite(state, LinkageRegisters.PLAN_KEY, plan)));
@@ -167,7 +167,7 @@ public final class EpochPublisher {
   private void publishPlan(PublishedState current, ShufflerPlan plan, NetworkState state)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    boolean isRecorded = plan.equals(LinkageRegisters.parsePlan(state));
+    ShufflerPlan recordedPlan = LinkageRegisters.parsePlan(state);
     Generation base = current.generation().withInitialKey(sites.getNewestKeyVersion());
     List<Integer> rowCounts =
         plan.getWatermarksList().stream()
@@ -175,9 +175,12 @@ public final class EpochPublisher {
             .toList();
     long rowCount = Generation.sumRowCounts(rowCounts);
     boolean isRelinkDue = base.hasOutgrownEncodings(base.countRows());
-    if (ModelSelector.isModelOutgrown(base, rowCount)) {
+    if (plan.hasBlocks()) {
+      base = base.withBlocks(plan.getBlocks());
+    } else if (base.usesCoarseBlocks() || ModelSelector.isModelOutgrown(base, rowCount)) {
       base = sites.estimateStrangers(base, rowCounts).map(base::withBlocksFor).orElse(base);
     }
+    ShufflerPlan surveyedPlan = plan.toBuilder().setBlocks(base.state().getBlocks()).build();
     // While the old rows are few. Without all sites, a background relink does this later.
     if (base.hasOutgrownEncodings(rowCount)
         && !isRelinkDue
@@ -186,7 +189,7 @@ public final class EpochPublisher {
     }
     Draft draft =
         builder
-            .withFirstMixCallback(() -> recordPlan(plan, state, isRecorded))
+            .withFirstMixCallback(() -> recordPlan(surveyedPlan, state, recordedPlan))
             .linkNewRows(base, current.viewId(), rowCounts, plan.getNonce());
     publishDraft(current, draft, plan.getWatermarksList());
     LOGGER.info(
@@ -216,7 +219,7 @@ public final class EpochPublisher {
     context.status().setValue("epoch", state.epoch().getNumber());
     ShufflerGeneration generation = state.generation().state();
     context.status().setValue("key_version", generation.getKeyVersion());
-    context.status().setValue("narrow_blocks", generation.getNarrowBlocks() ? 1 : 0);
+    context.status().setValue("narrow_blocks", generation.getBlocks().getNarrow() ? 1 : 0);
     context.status().setValue("stale_blocks", generation.getHasStaleBlocks() ? 1 : 0);
     context.status().setValue("model_version", state.epoch().getModelVersion());
     context.status().reportLayout(state.editor().listSegments());

@@ -62,7 +62,7 @@ public final class LinkageStatus {
   void reportBlockingSites(List<String> sites) {
     if (!sites.isEmpty() && !sites.equals(blockingSites)) {
       LOGGER.warn(
-          "No epoch is published until {} is reachable, because linkers may have the mixes of an unfinished one. Restart the site, or list it in settings.shuffler.abandoned_sites, which lets the linkers tell its rows",
+          "No epoch is published until {} is reachable, because linkers may have the mixes of an unfinished one. Restart the site, or list it in settings.shuffler.abandoned_sites, which can let the linkers tell the rows of any site in that epoch",
           sites);
     }
     blockingSites = sites;

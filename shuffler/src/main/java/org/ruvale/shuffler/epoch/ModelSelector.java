@@ -67,7 +67,7 @@ public record ModelSelector(LinkerFleet linkers, LinkageStatus status) {
             .addAllStatistics(statistics)
             .setNetworkRowCount(generation.countRows())
             .setRecordCount(generation.countLiveRecords())
-            .setHiddenRelativeShare(generation.state().getHiddenRelativeShare())
+            .setHiddenRelativeShare(generation.state().getBlocks().getHiddenRelativeShare())
             .build();
     IOException failure = new IOException("No linker can fit the model");
     for (String linker : linkers.listLiveLinkers()) {

@@ -14,7 +14,7 @@ import java.util.List;
  * @param fileGraceSeconds how long a file stays after the last retained epoch that needs it
  * @param modelRevision raising it refits the linkage model to the network's data in the background
  * @param abandonedSites sites for which an unfinished epoch does not wait, although the linkers can
- *     then tell their rows
+ *     then tell the rows of any site in it
  */
 public record ShufflerSettings(
     int leaseSeconds,

@@ -3,6 +3,7 @@ package org.ruvale.shuffler.ledger;
 import java.util.List;
 import org.ruvale.protocol.site.StrangerEstimate;
 import org.ruvale.protocol.wire.LinkerPosition;
+import org.ruvale.protocol.wire.ShufflerBlocks;
 import org.ruvale.protocol.wire.ShufflerGeneration;
 
 /**
@@ -25,7 +26,7 @@ public record Generation(ShufflerGeneration state, RecordLedger ledger) {
         countRows() > state.getMaxSmallRowCount()
             ? state.toBuilder().clearMaxSmallRowCount().build()
             : state;
-    return createEmpty(generationId, keyVersion).withBlocksOf(this).withModelOf(model);
+    return createEmpty(generationId, keyVersion).withBlocks(state.getBlocks()).withModelOf(model);
   }
 
   public LinkerPosition getPosition() {
@@ -67,22 +68,31 @@ public record Generation(ShufflerGeneration state, RecordLedger ledger) {
         ledger);
   }
 
-  /** Returns this generation with the blocks that {@code estimate} selects for its new rows. */
+  /** Returns whether this is a small network whose new rows still get coarse blocks. */
+  public boolean usesCoarseBlocks() {
+    return state.getMaxSmallRowCount() > 0 && !state.getBlocks().getNarrow();
+  }
+
+  /**
+   * Returns this generation with the blocks that {@code estimate} selects for its new rows. Narrow
+   * blocks stay, since an estimate can lack the site that has the households.
+   */
   public Generation withBlocksFor(StrangerEstimate estimate) {
-    return withBlocks(estimate.requiresNarrowBlocks(), estimate.getHiddenRelativeShare());
+    ShufflerBlocks blocks = state.getBlocks();
+    if (!blocks.getNarrow() && !estimate.requiresNarrowBlocks()) {
+      return this;
+    }
+    double relativeShare = Math.max(blocks.getHiddenRelativeShare(), estimate.relativeShare());
+    return withBlocks(
+        ShufflerBlocks.newBuilder().setNarrow(true).setHiddenRelativeShare(relativeShare).build());
   }
 
-  public Generation withBlocksOf(Generation source) {
-    return withBlocks(source.state.getNarrowBlocks(), source.state.getHiddenRelativeShare());
-  }
-
-  private Generation withBlocks(boolean isNarrow, double hiddenRelativeShare) {
-    boolean isChanged = isNarrow != state.getNarrowBlocks() && countRows() > 0;
+  public Generation withBlocks(ShufflerBlocks blocks) {
+    boolean isChanged = blocks.getNarrow() != state.getBlocks().getNarrow() && countRows() > 0;
     return new Generation(
         state.toBuilder()
-            .setNarrowBlocks(isNarrow)
+            .setBlocks(blocks)
             .setHasStaleBlocks(state.getHasStaleBlocks() || isChanged)
-            .setHiddenRelativeShare(hiddenRelativeShare)
             .build(),
         ledger);
   }

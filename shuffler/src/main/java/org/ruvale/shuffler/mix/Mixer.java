@@ -139,7 +139,7 @@ public final class Mixer {
                 .setEndRow(boundaries.rowCounts().get(mixIndex + 1).get(siteIndex))
                 .setKeyVersion(base.state().getKeyVersion())
                 .setNetworkRowCount(boundaries.networkRowCount())
-                .setCoarseBlocks(!base.state().getNarrowBlocks())
+                .setCoarseBlocks(!base.state().getBlocks().getNarrow())
                 .build();
         boolean isEmpty = request.getFirstRow() == request.getEndRow();
         pulls.add(tasks.startTask(() -> isEmpty ? List.of() : sites.pullRows(siteIndex, request)));

@@ -71,6 +71,22 @@ class RequiredCoverTest {
   }
 
   @Test
+  void oneRowDoesNotCoverTheFirstLoadWhileASiteHasNoRows() throws Exception {
+    network.commitBatch("registry", 750_000);
+    network.commitBatch("north", 1);
+    assertThat(publishAfter(ofDays(30))).isEmpty();
+  }
+
+  @Test
+  void firstEpochWaitsAWholeCoverPeriodForALateSite() throws Exception {
+    network.commitBatch("north", 1_000_000);
+    network.commitBatch("south", 1_000_000);
+    assertThat(publishAfter(ofHours(23))).isEmpty();
+    network.commitBatch("registry", 1_000_000);
+    assertThat(publishAfter(Duration.ZERO)).isEqualTo(SITES);
+  }
+
+  @Test
   void initialLoadIsOneEpochAlthoughOneSiteHasMostRows() throws Exception {
     network.commitBatch("north", 200);
     network.commitBatch("south", 200);

@@ -2,7 +2,6 @@ package org.ruvale.verification.linkage;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.ruvale.encoding.EncodingSettings;
 import org.ruvale.encoding.Identity;
@@ -38,10 +37,10 @@ public record SurveyedNetwork(EncodingSettings settings, double hiddenRelativeSh
                   .countStrangers(identities.stream(), identities.size());
             })
             .toList();
-    Optional<StrangerEstimate> estimate = StrangerEstimate.extrapolateCounts(counts, rowCount);
-    return new SurveyedNetwork(
-        settings.withCoarseBlocks(
-            !estimate.map(StrangerEstimate::requiresNarrowBlocks).orElse(false)),
-        estimate.map(StrangerEstimate::getHiddenRelativeShare).orElse(0.0));
+    return StrangerEstimate.extrapolateCounts(counts, rowCount)
+        .filter(StrangerEstimate::requiresNarrowBlocks)
+        .map(estimate ->
+            new SurveyedNetwork(settings.withCoarseBlocks(false), estimate.relativeShare()))
+        .orElse(new SurveyedNetwork(settings.withCoarseBlocks(true), 0));
   }
 }
