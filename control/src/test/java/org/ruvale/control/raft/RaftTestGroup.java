@@ -22,6 +22,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftPeer;
@@ -38,6 +39,12 @@ import org.ruvale.protocol.wire.ControlWriteRegisters;
 /** Members in this process, on loopback ports and real directories. */
 final class RaftTestGroup implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  /**
+   * Parallel tests must not share a port that is not bound yet; PortAllocator starts above 9,800.
+   */
+  private static final AtomicInteger NEXT_PORT =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(5000, 9000));
 
   private record Running(RaftMember member, ControlState state) {}
 
@@ -200,11 +207,11 @@ final class RaftTestGroup implements AutoCloseable {
 
   private static int findPort() {
     while (true) {
-      int port = ThreadLocalRandom.current().nextInt(5000, 10_000);
+      int port = NEXT_PORT.getAndIncrement();
       try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
         return port;
       } catch (IOException e) {
-        // The port is in use; the loop draws another.
+        // The port is in use; the loop tries the next.
       }
     }
   }
