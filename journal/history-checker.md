@@ -92,6 +92,47 @@ The checker does not check that a mix has cover, or that a batch meets its mix d
 to acknowledgement, batches took a median of 11.6 s and at most 159 s in run 61877, and 4.8 s and 54 s in
 run 32669, outages included.
 
+## Required cover
+
+These runs of commit 444a430 followed required cover, partial backlogs, and the recording of a plan
+just before its first mix. The seeds were drawn at random, and each ran once.
+
+| seed | machines | persons | cover period | faults | epochs | batches | results | first submissions refused | commit to acknowledgement: median, maximum | violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 79170 | 1 | 20,000 | none; mix delay 0 | 26 | 72 | 124 | 167 | 8 of 170 | 3.0 s, 96 s | 0 |
+| 69728 | 1 | 20,000 | 20 s | 27 | 35 | 121 | 158 | 21 of 160 | 5.1 s, 63 s | 0 |
+| 39708 | 1 | 20,000 | 20 s | 22 | 26 | 116 | 182 | 13 of 185 | 5.5 s, 49 s | 0 |
+| 90582 | 13 | 2M | 60 s | 32 | 37 | 207 | 242 | 20 of 246 | 9.7 s, 40 s | 0 |
+| 17362 | 13 | 20,000 | 20 s | 30 | 77 | 378 | 261 | 2 of 264 | 4.7 s, 33 s | 0 |
+
+The local runs took 200 s on a machine with other load. Run 39708 had `--faults
+failpoint,site-outage,wipe,rollback,kill,restart-all`, and the other two all kinds. The runs on separate
+machines had `--seconds 600 --rate 0.5`, and `--batch-seconds` 8 and 4. Run 90582 had 16 power losses of
+one machine, 3 of all, 7 partitions and 6 pauses; run 17362 had 7, 3, 15 and 5, and 8 of its partitions
+cut off a whole site. Their scans found markers only at sites. A power loss also drops unsynced log
+lines, which the scan then cannot see.
+
+Neither `verify` nor `cluster init` has an option for the cover period. On separate machines,
+`cover_period_seconds` replaced `mix_delay_seconds` in `network.yaml`. The local runs used a build whose
+`VerifyCommand` calls `ClusterOptions.setCoverPeriod`. Each site got `--mix-delay 0` about 45 s after the
+workload ended, so that uncovered batches could be acknowledged.
+
+A script compared the row counts of consecutive epochs. Under required cover, only the last epochs of runs
+69728 and 39708 added rows of a single site, both after that override; in run 79170, 60 of 72 did.
+The script did not check the amount of cover. In runs 69728, 90582 and 17362, at least one epoch took only part of a
+site's committed batches. In run 90582 a recorded plan waited for its sites after a power loss of all
+machines, and the epoch was published 6 s after the first such log line.
+
+At the end of run 69728 all three sites waited for 45 s, until the override, with 717, 1,626 and 116 rows.
+By `EpochPlanner`'s rules the second lacked cover, and without it so did the other two. Its oldest 1,156
+rows would have covered them, but a part of a backlog only joins an epoch that is due without it.
+
+In run 79170 no epoch was published for 73 s. All linkers lost their disks, and the relink was
+interrupted twice: by a restart of all nodes, and by a halt at `shuffler.layout-replicated`.
+
+Not covered: the change from coarse to narrow blocks, because the checker's population gets narrow
+blocks in its first epoch, and `abandoned_sites`.
+
 ## Wrong guesses and misses
 
 - The first stalls looked like a fault of one-way partitions in control. The logs showed timeouts
