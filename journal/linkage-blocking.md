@@ -134,7 +134,7 @@ without their passes, 60,000 persons still gave 2.8%, and a population without a
 | each site decides from its own rows | rejected unbuilt: a small registry sees no households, and its records would have other blocks |
 | coarse blocks in local clusters only | rejected unbuilt: the public sets would be scored under settings that no real network has |
 | no further blocks once there are households | 0.00%, but the person count of 20,000 persons is 3.3% too high instead of 0.5% |
-| **a narrow list, selected for all sites by their counts of strangers** | 0.04 to 0.15%, and 0.7% too high; F1 0.995 as before |
+| **a narrow list, selected for all sites by their counts of strangers** | 0.02 to 0.15%, and 0.7% too high; F1 0.995 as before |
 | the same, and the model assumes dense households | febrl3 0.90 whenever size alone selects the narrow list. With the sites' count of relatives, 0.98 |
 | the same, and the model counts relatives itself | it sees none and merges twins: 1.3% too few persons |
 | lower limits in the coarse list, to allow a lower threshold | the public sets' estimates fell only from 0.20 to 0.17, and historical_50k lost 0.006. Not adopted |
@@ -142,6 +142,10 @@ without their passes, 60,000 persons still gave 2.8%, and a population without a
 Review found that a survey without an offline site could turn a narrow network coarse again, and that a
 repeated plan could get another answer. The change is now final, and the plan records it. Surveys only at
 each 25% of growth let that many rows pass unseen, so a coarse network is surveyed at every epoch.
+
+Both lists first took their limits from `expected_people` where that was below 50,000. With 10,000,
+rldata10000 then had enough strangers for the narrow list, and F1 0.90. Encoding version 4 fixes that number
+at 50,000, and is otherwise version 3.
 
 The narrow list came from a coordinate search over 22 passes on seed 101. It priced the person-count error
 with full addresses, postal codes and none, the error on febrl3, and the persons that graph matching identified.

@@ -8,7 +8,10 @@ record BlockSelector(EncodingSettings settings, NameCounts nameCounts) {
   /** A complete date that more of a site's people have is a default value of that site. */
   private static final double MAX_BIRTH_DATE_FREQUENCY = 0.01;
 
-  /** Fixed while a network is small, so that its early and late rows take the same passes. */
+  /**
+   * Fixed, so that early and late rows take the same passes, and so that a low {@code
+   * expectedPeople} does not add the strangers that would rule out the coarse blocks.
+   */
   private static final long SMALL_NETWORK_PEOPLE = 50_000;
 
   /** Normalizes an identity, and drops a birth date that is a default value of the site. */
@@ -26,8 +29,7 @@ record BlockSelector(EncodingSettings settings, NameCounts nameCounts) {
   }
 
   LongArrayList selectSmallNetworkBlocks(NormalizedIdentity identity, BlockingPasses passes) {
-    long people = Math.min(settings.expectedPeople(), SMALL_NETWORK_PEOPLE);
-    var values = new PartValues(identity, settings.nameTable(), nameCounts, people);
-    return passes.selectBlocks(values, people, EncodingLayout.SMALL_NETWORK_SLOTS);
+    var values = new PartValues(identity, settings.nameTable(), nameCounts, SMALL_NETWORK_PEOPLE);
+    return passes.selectBlocks(values, SMALL_NETWORK_PEOPLE, EncodingLayout.SMALL_NETWORK_SLOTS);
   }
 }

@@ -50,7 +50,7 @@ class EncoderTest {
     }
     assertThat(settings.computeEncoderId(List.of("health_number")) + " " + hasher.hash())
         .isEqualTo(
-            "3-e62269dcd68b5654 a4954d4421321d7f32e60d74267fc4f4e905c7511a521bb21e111b82378707d2");
+            "4-e62269dcd68b5654 a4016dd5a283967497e6a9136537669359780adf61e7e727e88981ec4f24263f");
   }
 
   /** If this fails, raise {@link EncodingLayout#VERSION} too. */
@@ -58,7 +58,7 @@ class EncoderTest {
   void narrowBlocksChangeOnlyWithTheVersion() {
     byte[] encoding = encodeLine(LARGE_NETWORK.withNetworkRowCount(1000), "r", LINE);
     assertThat(EncodingLayout.VERSION + " " + Hashing.sha256().hashBytes(encoding))
-        .isEqualTo("3 5aea36cc8821cec55329b11f99f4c880e58857a308133e947500613438f9e2b2");
+        .isEqualTo("4 04f0fb4c7d1e6973101018d3b66dcff905015d80ab61cd22e6ada9bead712c82");
   }
 
   @Test

@@ -8,7 +8,7 @@ package org.ruvale.linkage;
  */
 public final class EncodingLayout {
   /** Changes whenever encodings of the previous version can no longer be compared with new ones. */
-  public static final int VERSION = 3;
+  public static final int VERSION = 4;
 
   public static final int ENTRY_WORDS = 3;
   public static final int ENTRY_BYTES = ENTRY_WORDS * Long.BYTES;
