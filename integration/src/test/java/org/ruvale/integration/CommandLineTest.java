@@ -13,6 +13,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.ruvale.cluster.PortAllocator;
+import org.ruvale.protocol.config.NodeDescriptor;
 import tools.jackson.databind.JsonNode;
 
 /** Uses a cluster through the {@code ruvale} command alone. */
@@ -27,8 +29,19 @@ class CommandLineTest {
   static void loadCluster() throws Exception {
     cluster = directory.resolve("cluster");
     runSuccessfully("generate", "--people", 20_000, "--sites", SITES, "--gzip", "--out", directory);
+    // This process keeps the ports from parallel tests; cluster init does so only until it exits.
+    int firstPort = PortAllocator.allocateRange(32 * NodeDescriptor.PORT_COUNT);
     runSuccessfully(
-        "cluster", "init", "--cluster", cluster, "--sites", SITES, "--expected-people", 20_000);
+        "cluster",
+        "init",
+        "--cluster",
+        cluster,
+        "--sites",
+        SITES,
+        "--expected-people",
+        20_000,
+        "--first-port",
+        firstPort);
     runSuccessfully("cluster", "start", "--cluster", cluster);
     runSuccessfully(
         "ingest",
