@@ -12,7 +12,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -67,7 +66,7 @@ class CoverPeriodTest {
     waitUntilOverdue("registry");
     assertThat(fetchHealth("registry-1").findPath("cover_period_end").asString())
         .isEqualTo(periodEnd);
-    CommandResult wait = runCommand("epoch wait --timeout 1");
+    CommandResult wait = cluster.runCommand("epoch wait --timeout 1");
     assertThat(wait.exitStatus()).isOne();
     assertThat(wait.errorOutput()).contains("registry: ", "never published alone");
 
@@ -108,7 +107,7 @@ class CoverPeriodTest {
                 .toString()
                 .equals("[\"registry\"]"));
     assertThat(shuffler.getLogFile()).content().contains("settings.shuffler.abandoned_sites");
-    assertThat(runCommand("epoch wait --timeout 5").exitStatus()).isOne();
+    assertThat(cluster.runCommand("epoch wait --timeout 5").exitStatus()).isOne();
     assertThat(fetchHealth("hospital-1").findPath("unpublished_batch_count").asInt()).isPositive();
 
     Path networkFile = cluster.local.getDirectory().resolve("network.yaml");
@@ -126,7 +125,8 @@ class CoverPeriodTest {
   }
 
   private static void updatePolicy(String site, String options) throws Exception {
-    assertThat(runCommand("site policy --site " + site + " " + options).exitStatus()).isZero();
+    assertThat(cluster.runCommand("site policy --site " + site + " " + options).exitStatus())
+        .isZero();
   }
 
   private static void waitUntilOverdue(String site) throws Exception {
@@ -158,13 +158,5 @@ class CoverPeriodTest {
         cluster.createSiteClient(site).waitUntilAcknowledged(batch, Instant.now().plus(TIMEOUT));
     assertThat(receipt.has("cover_period_end")).isFalse();
     return receipt.path("epoch").asLong();
-  }
-
-  private static CommandResult runCommand(String arguments) throws Exception {
-    return CommandResult.runCommand(
-        Stream.concat(
-                Stream.of(arguments.split(" ")),
-                Stream.of("--cluster", cluster.local.getDirectory()))
-            .toArray());
   }
 }

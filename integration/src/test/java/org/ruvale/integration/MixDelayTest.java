@@ -11,7 +11,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -67,14 +66,15 @@ class MixDelayTest {
                 + formatRows(60, 120, true)
                 + formatRows(1000, 1001, false).repeat(60));
 
-    assertThat(runCommand("site policy --site hospital --mix-delay 0").exitStatus()).isZero();
+    assertThat(cluster.runCommand("site policy --site hospital --mix-delay 0").exitStatus())
+        .isZero();
     waitForEpoch("hospital", changes);
 
     Path file = Files.writeString(cluster.directory.resolve("batch.csv"), HEADER + rows);
-    CommandResult ingest = runCommand("ingest --site registry --timeout 2 " + file);
+    CommandResult ingest = cluster.runCommand("ingest --site registry --timeout 2 " + file);
     assertThat(ingest.exitStatus()).isOne();
     assertThat(ingest.errorOutput()).contains("durable", deadline, "safe to stop waiting");
-    assertThat(runCommand("epoch wait --timeout 1").errorOutput())
+    assertThat(cluster.runCommand("epoch wait --timeout 1").errorOutput())
         .contains("registry: ", "durable", deadline);
     JsonNode health =
         NodeMonitor.fetchHealth(cluster.local.getNode("registry-1").getDescriptor()).orElseThrow();
@@ -93,7 +93,7 @@ class MixDelayTest {
     assertThat(updatePolicy("--deny study").path("mix_delay_seconds").isNull()).isTrue();
     assertThat(updatePolicy("--mix-delay 0").path("mix_delay_seconds").asInt(-1)).isZero();
     waitForEpoch("registry", batch);
-    assertThat(runCommand("site policy --site registry --mix-delay -1").errorOutput())
+    assertThat(cluster.runCommand("site policy --site registry --mix-delay -1").errorOutput())
         .contains("mix_delay_seconds is -1");
 
     JsonNode policy = updatePolicy("--network-mix-delay");
@@ -145,14 +145,6 @@ class MixDelayTest {
   }
 
   private static JsonNode updatePolicy(String options) throws Exception {
-    return runCommand("site policy --json --site registry " + options).parseOutput();
-  }
-
-  private static CommandResult runCommand(String arguments) throws Exception {
-    return CommandResult.runCommand(
-        Stream.concat(
-                Stream.of(arguments.split(" ")),
-                Stream.of("--cluster", cluster.local.getDirectory()))
-            .toArray());
+    return cluster.runCommand("site policy --json --site registry " + options).parseOutput();
   }
 }

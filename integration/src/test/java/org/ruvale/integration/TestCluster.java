@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.SiteClient;
 import org.ruvale.cluster.AdminClient;
@@ -107,6 +108,13 @@ final class TestCluster implements AutoCloseable {
         upload.get();
       }
     }
+  }
+
+  /** Runs the {@code ruvale} command on this cluster; spaces separate the {@code arguments}. */
+  CommandResult runCommand(String arguments) throws Exception {
+    return CommandResult.runCommand(
+        Stream.concat(Stream.of(arguments.split(" ")), Stream.of("--cluster", local.getDirectory()))
+            .toArray());
   }
 
   /** Starts the named nodes and waits until they are ready. */
