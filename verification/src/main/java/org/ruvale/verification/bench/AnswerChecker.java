@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.verification.evaluation.LinkReader;
 import org.ruvale.verification.evaluation.Oracles;
+import org.ruvale.verification.oracle.ExpectedResult;
 import org.ruvale.verification.oracle.Oracle;
 
 /** Collects released answers with their epochs' layouts, and compares them with the oracle. */
@@ -17,6 +18,8 @@ final class AnswerChecker {
   private final LinkReader links;
   private final Map<Long, LinkReader.Snapshot> snapshots = new TreeMap<>();
   private final List<Answer> answers = new ArrayList<>();
+
+  private record Verdict(boolean correct, long unitCount) {}
 
   AnswerChecker(LinkReader links) {
     this.links = links;
@@ -37,6 +40,7 @@ final class AnswerChecker {
   BenchReport.Check checkAnswers(Workspace workspace, NetworkConfig network)
       throws IOException, InterruptedException {
     long start = System.nanoTime();
+    long personCount = workspace.getState().population().personCount();
     try (Oracle oracle =
         Oracles.createOracle(workspace.getDirectory(), network.sites(), network.dictionary())) {
       network.sites().parallelStream()
@@ -53,20 +57,23 @@ final class AnswerChecker {
           "The oracle has %d epochs after %.0f s%n",
           snapshots.size(), Tasks.getSecondsSince(start));
       // One statement does not keep every core busy.
-      int concurrency = Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
-      List<Boolean> verdicts =
+      int concurrency = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 6);
+      List<Verdict> verdicts =
           Tasks.mapConcurrently(answers, concurrency, answer -> checkAnswer(oracle, answer));
       return new BenchReport.Check(
           answers.size(),
-          (int) verdicts.stream().filter(correct -> !correct).count(),
+          (int) verdicts.stream().filter(verdict -> !verdict.correct()).count(),
           snapshots.size(),
           BenchReport.roundFigure(Tasks.getSecondsSince(start)),
-          timePlaintextQueries(oracle));
+          timePlaintextQueries(oracle),
+          BenchReport.Distribution.summarizeValues(
+              verdicts.stream().mapToDouble(verdict -> 100.0 * verdict.unitCount() / personCount)));
     }
   }
 
-  private static boolean checkAnswer(Oracle oracle, Answer answer) {
-    List<String> mismatches = oracle.findMismatches(answer.request().query(), answer.body());
+  private static Verdict checkAnswer(Oracle oracle, Answer answer) {
+    ExpectedResult expected = oracle.evaluateQuery(answer.request().query(), answer.epoch());
+    List<String> mismatches = expected.findMismatches(answer.body());
     if (!mismatches.isEmpty()) {
       System.err.printf(
           "WRONG ANSWER at epoch %d, with %d differences:%n%s%n%s%n",
@@ -75,13 +82,16 @@ final class AnswerChecker {
           String.join("\n", mismatches.subList(0, Math.min(5, mismatches.size()))),
           answer.request().query());
     }
-    return mismatches.isEmpty();
+    return new Verdict(
+        mismatches.isEmpty(),
+        expected.listGroups().stream().mapToLong(ExpectedResult.GroupCounts::count).sum());
   }
 
   /** Times a few queries of each class again, each alone. */
   private Map<String, Double> timePlaintextQueries(Oracle oracle) {
     Map<String, Double> medians = new TreeMap<>();
-    for (QueryClass queryClass : QueryClass.values()) {
+    for (QueryKind queryClass :
+        answers.stream().map(answer -> answer.request().queryClass()).distinct().toList()) {
       List<Double> seconds = new ArrayList<>();
       for (Answer answer : answers) {
         if (answer.request().queryClass() == queryClass
@@ -91,11 +101,9 @@ final class AnswerChecker {
           seconds.add(Tasks.getSecondsSince(start));
         }
       }
-      if (!seconds.isEmpty()) {
-        medians.put(
-            queryClass.getLabel(),
-            BenchReport.Waits.summarizeWaits(seconds.stream().mapToDouble(value -> value)).p50());
-      }
+      medians.put(
+          queryClass.getLabel(),
+          BenchReport.Waits.summarizeWaits(seconds.stream().mapToDouble(value -> value)).p50());
     }
     return medians;
   }

@@ -81,8 +81,8 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(
       names = "--epsilon",
       paramLabel = "X",
-      description = "The epsilon of timed queries (default: 1).")
-  BigDecimal epsilon = BigDecimal.ONE;
+      description = "The epsilon of timed queries (default: 0.1 to 1, and 1 for dense ones).")
+  @Nullable BigDecimal epsilon;
 
   @Option(
       names = "--warm-up",
@@ -107,7 +107,8 @@ public final class BenchCommand implements Callable<Integer> {
         epochRetentionSeconds == null || epochRetentionSeconds >= 0,
         "--epoch-retention %s must not be negative",
         epochRetentionSeconds);
-    checkArgument(epsilon.signum() > 0, "--epsilon %s must be positive", epsilon);
+    checkArgument(
+        epsilon == null || epsilon.signum() > 0, "--epsilon %s must be positive", epsilon);
     checkArgument(!keepRunning || clusterDirectory != null, "--keep-running needs --cluster");
     checkArgument(
         epochRetentionSeconds == null
@@ -132,6 +133,7 @@ public final class BenchCommand implements Callable<Integer> {
       System.out.printf(
           "%n%d answers checked, %d wrong%n",
           report.check().checkedAnswers(), report.check().wrongAnswers());
+      System.out.println(report.check().formatCohorts());
       report.phases().forEach(phase -> System.out.println(phase.formatSummary()));
     }
     return report.check().wrongAnswers() == 0 ? 0 : 1;

@@ -2,17 +2,18 @@ package org.ruvale.verification.bench;
 
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import com.google.common.collect.Maps;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.verification.bench.ResourceUsage.Counters;
 
 /**
@@ -34,13 +35,43 @@ record BenchReport(
    * The comparison with the oracle.
    *
    * @param plaintextSeconds DuckDB's median time for each class, on the pooled and linked records
+   * @param cohortPercent the units that the answers describe, as a percentage of all persons
    */
   record Check(
       int checkedAnswers,
       int wrongAnswers,
       int epochs,
       double seconds,
-      Map<String, Double> plaintextSeconds) {}
+      Map<String, Double> plaintextSeconds,
+      Distribution cohortPercent) {
+    String formatCohorts() {
+      return "cohorts: %.3f%% to %.1f%% of persons, median %.2f%%, mean %.2f%%"
+          .formatted(
+              cohortPercent.min(), cohortPercent.max(), cohortPercent.p50(), cohortPercent.mean());
+    }
+  }
+
+  /** The summary of a sample; all zero for an empty one. */
+  record Distribution(double min, double p50, double mean, double max) {
+    static Distribution summarizeValues(DoubleStream values) {
+      double[] sorted = values.sorted().map(BenchReport::roundFigure).toArray();
+      return sorted.length == 0
+          ? new Distribution(0, 0, 0, 0)
+          : new Distribution(
+              sorted[0],
+              sorted[Math.ceilDiv(sorted.length, 2) - 1],
+              roundFigure(Arrays.stream(sorted).sum() / sorted.length),
+              sorted[sorted.length - 1]);
+    }
+
+    static Distribution summarizeMegabytes(List<Answer> answers) {
+      return summarizeValues(answers.stream().mapToDouble(answer -> answer.operatorBytes() / 1e6));
+    }
+
+    String formatValues() {
+      return "%.0f/%.0f/%.0f".formatted(p50, mean, max);
+    }
+  }
 
   /** Waits in seconds, by the nearest-rank method. A refusal counts as an infinite wait. */
   record Waits(int count, double p50, double p99, double max) {
@@ -59,7 +90,8 @@ record BenchReport(
    * One timed phase. Costs are for one query, and include the ingest during the phase.
    *
    * @param unmeasuredNodes nodes whose metrics did not answer, and that the costs therefore omit
-   * @param operatorBytes what the busiest aggregator operator sent
+   * @param operatorBytes what the busiest aggregator operator sent, on average
+   * @param operatorMegabytes the same for single queries; only if they ran one at a time
    * @param siteBytes the shares that all sites sent
    */
   record PhaseReport(
@@ -75,6 +107,8 @@ record BenchReport(
       Map<String, Double> coreSecondsByRole,
       double coreSeconds,
       long operatorBytes,
+      @Nullable Distribution operatorMegabytes,
+      Map<String, Distribution> operatorMegabytesByClass,
       long siteBytes) {
 
     private static final int SLOWEST_QUERY_COUNT = 6;
@@ -87,17 +121,19 @@ record BenchReport(
         ResourceUsage usage,
         int nodeCount) {
       int count = answers.size();
-      Map<String, Waits> waitsByClass = new TreeMap<>();
-      answers.stream()
-          .collect(groupingBy(answer -> answer.request().queryClass().getLabel()))
-          .forEach((label, group) ->
-              waitsByClass.put(
-                  label, Waits.summarizeWaits(group.stream().mapToDouble(Answer::waitSeconds))));
+      Map<String, List<Answer>> answersByClass =
+          answers.stream()
+              .collect(
+                  groupingBy(
+                      answer -> answer.request().queryClass().getLabel(), TreeMap::new, toList()));
+      boolean sequential = phase.sequentialCount > 0;
       return new PhaseReport(
           phase.getDescription(),
           Waits.summarizeWaits(answers.stream().mapToDouble(Answer::waitSeconds)),
           computeThroughput(phase, answers),
-          waitsByClass,
+          Maps.transformValues(
+              answersByClass,
+              group -> Waits.summarizeWaits(group.stream().mapToDouble(Answer::waitSeconds))),
           answers.stream()
               .sorted(Comparator.comparingDouble(Answer::waitSeconds).reversed())
               .limit(SLOWEST_QUERY_COUNT)
@@ -113,13 +149,11 @@ record BenchReport(
           nodeCount - usage.nodes().size(),
           usage.sumCounterBy(node -> node.role().getLabel(), Counters::cpuSeconds, count),
           roundFigure(usage.sumCounter(Counters::cpuSeconds) / count),
-          usage
-              .sumCounterBy(NodeDescriptor::organization, Counters::sentBytes, count)
-              .values()
-              .stream()
-              .mapToLong(Double::longValue)
-              .max()
-              .orElse(0),
+          (long) roundFigure(usage.getOperatorBytes() / count),
+          sequential ? Distribution.summarizeMegabytes(answers) : null,
+          sequential
+              ? Maps.transformValues(answersByClass, Distribution::summarizeMegabytes)
+              : Map.of(),
           (long) roundFigure(usage.sumCounter(Counters::fetchedBytes) / count));
     }
 
@@ -139,17 +173,17 @@ record BenchReport(
 
     /** Returns where the time and the CPU went. */
     String formatDetails() {
-      return "  median waits %s%n  slowest %s%n  core-s %s, %.1f GB, %.2f queries/s"
+      return "  median waits %s%n  MB (median/mean/largest) %s%n  slowest %s%n  %.1f GB, %.2f queries/s"
           .formatted(
               Maps.transformValues(waitsByClass, Waits::p50),
+              Maps.transformValues(operatorMegabytesByClass, Distribution::formatValues),
               slowestQueries,
-              coreSecondsByRole,
               footprint.peakMemoryGb(),
               queriesPerSecond);
     }
 
     String formatSummary() {
-      return "%s: %d queries, %d refused, p50 %.3f s, p99 %.3f s, %.3f core-s and %.2f MB a query%s"
+      return "%s: %d queries, %d refused, p50 %.3f s, p99 %.3f s, %.3f core-s and %.2f MB a query%s%s%n  core-s %s"
           .formatted(
               phase,
               waits.count(),
@@ -158,9 +192,14 @@ record BenchReport(
               waits.p99(),
               coreSeconds,
               operatorBytes / 1e6,
+              operatorMegabytes == null
+                  ? ""
+                  : " (median %.1f, largest %.1f)"
+                      .formatted(operatorMegabytes.p50(), operatorMegabytes.max()),
               unmeasuredNodes == 0
                   ? ""
-                  : " (without " + unmeasuredNodes + " nodes that did not answer)");
+                  : " (without " + unmeasuredNodes + " nodes that did not answer)",
+              Maps.transformValues(coreSecondsByRole, "%.2f"::formatted));
     }
   }
 

@@ -22,7 +22,7 @@ record Benchmark(
     LocalCluster cluster,
     Workspace workspace,
     List<Phase> phases,
-    BigDecimal epsilon,
+    @Nullable BigDecimal epsilon,
     int warmUpRounds,
     DailyOptions dailyOptions) {
   /** The epsilon at which the noise of every statistic is zero. */
@@ -35,7 +35,10 @@ record Benchmark(
     for (Phase phase : phases) {
       var _ = new Fault(cluster, phase);
     }
-    Traffic traffic = new Traffic(population.seed() * 1_000_003 + workspace.getState().runCount());
+    Traffic traffic =
+        new Traffic(
+            population.seed() * 1_000_003 + workspace.getState().runCount(),
+            network.sites().size());
     List<List<Traffic.Request>> schedules =
         phases.stream().map(phase -> traffic.createSchedule(phase, epsilon)).toList();
     List<Traffic.Request> warmUp = createRounds(traffic, warmUpRounds, epsilon);
@@ -79,8 +82,8 @@ record Benchmark(
 
   /** Returns {@code roundCount} queries of each class that the phases use. */
   private List<Traffic.Request> createRounds(
-      Traffic traffic, int roundCount, BigDecimal queryEpsilon) {
-    List<QueryClass> classes =
+      Traffic traffic, int roundCount, @Nullable BigDecimal queryEpsilon) {
+    List<QueryKind> classes =
         phases.stream().flatMap(phase -> phase.listQueryClasses().stream()).distinct().toList();
     List<Traffic.Request> requests = new ArrayList<>();
     for (int round = 0; round < roundCount; round++) {

@@ -1,18 +1,8 @@
 package org.ruvale.verification.bench;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Collections.nCopies;
-import static org.ruvale.verification.bench.QueryClass.COUNT;
-import static org.ruvale.verification.bench.QueryClass.LOGISTIC;
-import static org.ruvale.verification.bench.QueryClass.MEAN;
-import static org.ruvale.verification.bench.QueryClass.QUANTILES;
-import static org.ruvale.verification.bench.QueryClass.READMISSION;
-import static org.ruvale.verification.bench.QueryClass.REGRESSION;
-import static org.ruvale.verification.bench.QueryClass.SURVIVAL;
 
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -22,8 +12,9 @@ final class Phase {
       names = "--mix",
       paramLabel = "MIX",
       description =
-          "basic (counts and rates), standard, or one class: count, readmission, groups300, mean,"
-              + " quantiles, survival, regression, logistic (default: standard).")
+          "standard, dense, basic (dense's counts and rates), or one class: count, readmission,"
+              + " groups300, mean, quantiles, survival, regression, logistic, or cohort_ and one of"
+              + " count, rate, mean, sum, quantiles, survival, regression, logistic (default: standard).")
   String mix = "standard";
 
   @Option(
@@ -41,7 +32,8 @@ final class Phase {
   @Option(
       names = "--sequential",
       paramLabel = "N",
-      description = "Instead ask N queries one at a time, without batches.")
+      description =
+          "Instead ask N queries one at a time, without batches, and report the bytes of each.")
   int sequentialCount;
 
   @Option(
@@ -69,26 +61,14 @@ final class Phase {
       description = "Pause a node or a site likewise. Both are undone after the phase.")
   @Nullable String pauseTarget;
 
-  /** Returns the mix as a list in which each class has its exact share. */
-  List<QueryClass> listQueryClasses() {
-    List<QueryClass> basic =
-        Stream.concat(nCopies(15, COUNT).stream(), nCopies(9, READMISSION).stream()).toList();
-    return switch (mix) {
-      case "basic" -> basic;
-      case "standard" ->
-          Stream.concat(
-                  basic.stream(),
-                  Stream.of(MEAN, QUANTILES, SURVIVAL, REGRESSION, REGRESSION, LOGISTIC))
-              .toList();
-      default ->
-          Arrays.stream(QueryClass.values()).filter(value -> value.getLabel().equals(mix)).toList();
-    };
+  List<QueryKind> listQueryClasses() {
+    return Mixes.listQueryClasses(mix);
   }
 
   void checkValues() {
     checkArgument(
         !listQueryClasses().isEmpty(),
-        "--mix '%s' is neither basic, standard nor a query class",
+        "--mix '%s' is neither standard, dense, basic nor a query class",
         mix);
     checkArgument(
         rate > 0 && durationSeconds > 0 && rate * durationSeconds <= 100_000,

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.protocol.config.NodeDescriptor;
+import org.ruvale.protocol.config.Role;
 import org.ruvale.verification.bench.BenchReport.PhaseReport;
 import tools.jackson.databind.JsonNode;
 
@@ -57,7 +58,7 @@ record PhaseRunner(LocalCluster cluster, Workspace workspace, ClusterDriver driv
       try {
         answers =
             phase.sequentialCount > 0
-                ? askSequentially(requests)
+                ? askAndCountBytes(requests)
                 : askOnSchedule(requests, start, executor);
         after =
             ResourceUsage.fetchUsage(
@@ -85,6 +86,22 @@ record PhaseRunner(LocalCluster cluster, Workspace workspace, ClusterDriver driv
     List<Answer> answers = new ArrayList<>();
     for (Traffic.Request request : requests) {
       answers.add(driver.submitQuery(request, System.nanoTime()));
+    }
+    return answers;
+  }
+
+  /** Asks one query at a time, so that the workers' counters give the bytes of each. */
+  private List<Answer> askAndCountBytes(List<Traffic.Request> requests)
+      throws IOException, InterruptedException {
+    List<NodeDescriptor> workers =
+        cluster.getNodes(Role.AGGREGATOR).stream().map(NodeProcess::getDescriptor).toList();
+    List<Answer> answers = new ArrayList<>();
+    ResourceUsage before = ResourceUsage.fetchUsage(workers);
+    for (Traffic.Request request : requests) {
+      Answer answer = driver.submitQuery(request, System.nanoTime());
+      ResourceUsage after = ResourceUsage.fetchUsage(workers);
+      answers.add(answer.withOperatorBytes(after.subtractUsage(before).getOperatorBytes()));
+      before = after;
     }
     return answers;
   }

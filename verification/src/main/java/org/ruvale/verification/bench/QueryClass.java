@@ -1,9 +1,7 @@
 package org.ruvale.verification.bench;
 
-import java.util.Locale;
-
-/** The kinds of query that the benchmark asks. */
-public enum QueryClass {
+/** The classes of the dense mix, whose cohorts are large and whose windows repeat. */
+public enum QueryClass implements QueryKind {
   COUNT,
   /** A readmission rate in 20 groups. */
   READMISSION,
@@ -15,9 +13,5 @@ public enum QueryClass {
   /** A linear regression with 10 covariates. */
   REGRESSION,
   /** A logistic regression with 10 covariates. */
-  LOGISTIC;
-
-  String getLabel() {
-    return name().toLowerCase(Locale.ROOT);
-  }
+  LOGISTIC
 }

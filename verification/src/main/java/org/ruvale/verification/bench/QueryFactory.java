@@ -18,7 +18,7 @@ import org.ruvale.synthetic.Population;
 import org.ruvale.synthetic.WeightedSampler;
 
 /**
- * Creates the queries of the standard load. Code sets are Zipf-distributed. Each query has a study
+ * Creates the queries of the dense mix. Code sets are Zipf-distributed. Each query has a study
  * period that no earlier one had, so at least one of its record expressions is uncached.
  */
 public final class QueryFactory {

@@ -70,6 +70,12 @@ record ResourceUsage(Map<NodeDescriptor, Counters> nodes) {
     return nodes.values().stream().mapToDouble(counter).sum();
   }
 
+  /** Returns what the busiest aggregator operator sent to the others. */
+  double getOperatorBytes() {
+    return sumCounterBy(NodeDescriptor::organization, Counters::sentBytes, 1).values().stream()
+        .reduce(0.0, Math::max);
+  }
+
   /** Sums a counter for each key, and divides by {@code divisor}. */
   Map<String, Double> sumCounterBy(
       Function<NodeDescriptor, String> key, ToDoubleFunction<Counters> counter, int divisor) {

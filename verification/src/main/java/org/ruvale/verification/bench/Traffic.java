@@ -1,5 +1,7 @@
 package org.ruvale.verification.bench;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.synthetic.WeightedSampler;
 
 /** Draws the requests of the standard load: Poisson arrivals with bursts, from Zipf projects. */
@@ -19,7 +22,8 @@ final class Traffic {
   private static final WeightedSampler PROJECTS = WeightedSampler.createZipf(PROJECT_COUNT);
 
   private final RandomGenerator random;
-  private final QueryFactory queries;
+  private final QueryFactory denseQueries;
+  private final CohortQueryFactory cohortQueries;
 
   /**
    * One query to submit.
@@ -27,15 +31,16 @@ final class Traffic {
    * @param offset the time of submission after the start of the phase
    */
   record Request(
-      Duration offset, int projectIndex, QueryClass queryClass, BigDecimal epsilon, String query) {}
+      Duration offset, int projectIndex, QueryKind queryClass, BigDecimal epsilon, String query) {}
 
-  Traffic(long seed) {
+  Traffic(long seed, int siteCount) {
     random = new SplittableRandom(seed);
-    queries = new QueryFactory(random.nextLong());
+    denseQueries = new QueryFactory(random.nextLong());
+    cohortQueries = new CohortQueryFactory(random.nextLong(), siteCount);
   }
 
   /** Returns a phase's requests in order. Their number is fixed, so that runs are comparable. */
-  List<Request> createSchedule(Phase phase, BigDecimal epsilon) {
+  List<Request> createSchedule(Phase phase, @Nullable BigDecimal epsilon) {
     int count =
         phase.sequentialCount > 0
             ? phase.sequentialCount
@@ -49,7 +54,7 @@ final class Traffic {
               Math.min(size, count - times.size()), random.nextDouble(phase.durationSeconds)));
     }
     times.addAll(Collections.nCopies(phase.burstSize, phase.durationSeconds / 2));
-    List<QueryClass> classes = new ArrayList<>(phase.listQueryClasses());
+    List<QueryKind> classes = new ArrayList<>(phase.listQueryClasses());
     List<Request> requests = new ArrayList<>();
     for (double time : times) {
       int position = requests.size() % classes.size();
@@ -63,12 +68,20 @@ final class Traffic {
     return requests;
   }
 
-  Request createRequest(Duration offset, QueryClass queryClass, BigDecimal epsilon) {
-    return new Request(
-        offset,
-        PROJECTS.sampleIndex(random),
-        queryClass,
-        epsilon,
-        queries.createQuery(queryClass, epsilon));
+  /** Without {@code fixedEpsilon}, a dense query has epsilon 1, and another one 0.1 to 1. */
+  Request createRequest(Duration offset, QueryKind queryClass, @Nullable BigDecimal fixedEpsilon) {
+    int projectIndex = PROJECTS.sampleIndex(random);
+    BigDecimal epsilon =
+        requireNonNullElse(
+            fixedEpsilon,
+            queryClass instanceof QueryClass
+                ? BigDecimal.ONE
+                : BigDecimal.valueOf(random.nextInt(1, 11), 1));
+    String query =
+        switch (queryClass) {
+          case QueryClass dense -> denseQueries.createQuery(dense, epsilon);
+          case CohortQueryClass cohort -> cohortQueries.createQuery(cohort, epsilon);
+        };
+    return new Request(offset, projectIndex, queryClass, epsilon, query);
   }
 }

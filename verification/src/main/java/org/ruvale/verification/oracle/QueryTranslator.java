@@ -75,6 +75,7 @@ final class QueryTranslator {
     return """
     WITH r AS NOT MATERIALIZED (FROM (%s) WHERE %s),
     units AS MATERIALIZED (%s),
+    unit_records AS MATERIALIZED (%s),
     unit_values AS (SELECT %s FROM units%s)
     SELECT %s FROM unit_values WHERE %s GROUP BY ALL
     """
@@ -82,6 +83,7 @@ final class QueryTranslator {
             records,
             siteFilter,
             translateUnits(),
+            query.has("index") ? "FROM r JOIN units USING (person)" : "SELECT 1",
             String.join(", ", values),
             joins,
             String.join(", ", outputs),
@@ -174,7 +176,7 @@ final class QueryTranslator {
         .formatted(
             query.has("index") ? "unit" : "person AS unit",
             reduction,
-            query.has("index") ? "r JOIN units USING (person)" : "r",
+            query.has("index") ? "unit_records" : "r",
             String.join(" AND ", filters));
   }
 }
