@@ -23,6 +23,7 @@ import org.ruvale.aggregator.standby.StandbyServices;
 import org.ruvale.aggregator.standby.StandbyStore;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.control.LedgerJournal;
 import org.ruvale.protocol.layout.LayoutReader;
 import org.ruvale.protocol.layout.ShufflerFileClient;
 import org.ruvale.protocol.node.NodeContext;
@@ -37,6 +38,7 @@ public final class AggregatorNode implements RoleServer {
   private final EpochFollower follower;
   private final CacheEvictor evictor;
   private final StandbyStore standby;
+  private final LedgerJournal debits;
   private final Worker worker;
   private final ExecutorService computeThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("compute-", 0).daemon().factory());
@@ -85,6 +87,7 @@ public final class AggregatorNode implements RoleServer {
         new SliceShareCache(AggregatorSettings.computeHeapBytes(settings.sliceCachePercent()));
     evictor = new CacheEvictor(control, layouts, sliceShares);
     standby = new StandbyStore(context, control);
+    debits = LedgerJournal.create(context, control);
     worker =
         new Worker(
             network,
@@ -95,7 +98,7 @@ public final class AggregatorNode implements RoleServer {
                 context, new LiveContributions(rowShares), standby, computeThreads),
             sliceShares,
             new CachePolicy(),
-            new OutputShares(control),
+            new OutputShares(control, debits),
             computeThreads,
             context.keys().deriveKey("operator noise key"),
             context.metrics());
@@ -140,6 +143,7 @@ public final class AggregatorNode implements RoleServer {
     standby.close();
     rowShares.close();
     control.close();
+    debits.close();
     computeThreads.shutdownNow();
     try {
       network.close();

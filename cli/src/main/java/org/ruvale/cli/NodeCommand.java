@@ -27,7 +27,7 @@ final class NodeCommand implements Callable<Integer> {
   @Nullable Path configFile;
 
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() {
     if (configFile == null) {
       throw new ParameterException(command.commandLine(), "Missing --config or a subcommand");
     }

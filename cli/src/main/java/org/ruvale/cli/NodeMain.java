@@ -2,7 +2,6 @@ package org.ruvale.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.CountDownLatch;
 import org.ruvale.aggregator.AggregatorNode;
 import org.ruvale.control.ControlNode;
 import org.ruvale.gateway.GatewayNode;
@@ -20,18 +19,19 @@ public final class NodeMain {
   private NodeMain() {}
 
   /** Runs the node that the configuration file {@code arguments[0]} describes. */
-  public static void main(String[] arguments) throws InterruptedException {
+  public static void main(String[] arguments) {
     System.setProperty("logback.configurationFile", "logback-node.xml");
     runNode(Path.of(arguments[0]));
   }
 
-  private static void runNode(Path configFile) throws InterruptedException {
+  private static void runNode(Path configFile) {
     var log = LoggerFactory.getLogger(NodeMain.class);
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, e) -> log.error("uncaught exception in {}", thread.getName(), e));
     try (Node node = new Node(configFile, NodeMain::createRole)) {
       log.info("started {}", node.getContext().self());
-      new CountDownLatch(1).await();
+      log.error("cannot run: {}", node.getContext().awaitFatalError().getMessage());
+      System.exit(1);
     } catch (ConfigException e) {
       log.error("cannot start: {}", e.getMessage());
     } catch (IOException | RuntimeException e) {

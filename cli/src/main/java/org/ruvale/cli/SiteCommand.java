@@ -3,10 +3,15 @@ package org.ruvale.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
+import java.net.URI;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.client.HttpsClients;
+import org.ruvale.client.Profile;
 import org.ruvale.client.SiteClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -14,7 +19,7 @@ import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-@Command(description = "Manage a site's policy and the linkage key.")
+@Command(description = "Manage a site's policy and the linkage key, and read its audit log.")
 final class SiteCommand {
   /** The arguments of every subcommand. */
   static final class Target {
@@ -88,6 +93,39 @@ final class SiteCommand {
       policy.putNull("mix_delay_seconds");
     }
     output.printDocument(policy.equals(current) ? current : client.replacePolicy(policy));
+  }
+
+  @Command(
+      name = "audit",
+      description =
+          "Print the queries of the site's data and the shares that left it: JSON lines, oldest first.")
+  int printAuditLog(
+      @Mixin Target site,
+      @Option(
+              names = "--since",
+              paramLabel = "DATE",
+              description = "The first UTC day, as YYYY-MM-DD (default: 7 days ago).")
+          @Nullable LocalDate since)
+      throws IOException, InterruptedException {
+    LocalDate firstDate = requireNonNullElse(since, LocalDate.now(ZoneOffset.UTC).minusDays(7));
+    Profile profile = site.profile.readProfile();
+    StringBuilder lines =
+        new StringBuilder(site.createClient().fetchAuditLines("queries", firstDate));
+    int exitStatus = 0;
+    for (URI replica : profile.getSiteReplicas(site.name)) {
+      var client =
+          new SiteClient(
+              HttpsClients.create(profile), List.of(replica), profile.readSiteToken(site.name));
+      try {
+        lines.append(client.fetchAuditLines("requests", firstDate));
+      } catch (IOException e) {
+        System.err.println("ruvale: the entries of " + replica + " are missing: " + e.getMessage());
+        exitStatus = 1;
+      }
+    }
+    // Each line starts with its time, which has a fixed width.
+    lines.toString().lines().sorted().forEach(System.out::println);
+    return exitStatus;
   }
 
   @Command(

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -30,7 +31,11 @@ public record Profile(Path directory, List<URI> gateways, Map<String, List<URI>>
               + FILE_NAME
               + ". Run 'ruvale profile init', or give --cluster DIR");
     }
-    JsonNode document = JsonMapper.shared().readTree(file);
+    JsonNode document =
+        JsonMapper.shared()
+            .reader()
+            .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .readTree(Files.readAllBytes(file));
     if (document.path("format_version").asInt(0) != FORMAT_VERSION) {
       throw new IOException(file + ": expected format_version " + FORMAT_VERSION);
     }

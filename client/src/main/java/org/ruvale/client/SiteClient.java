@@ -11,6 +11,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import tools.jackson.databind.node.ObjectNode;
  * because a repeated batch is ingested once. A refusal is a {@link RefusalException}.
  */
 public final class SiteClient {
+  private static final Duration AUDIT_TIMEOUT = Duration.ofMinutes(5);
   private static final int WAIT_SECONDS = 10;
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
   private static final List<String> PROGRESS_FIELDS =
@@ -114,6 +116,14 @@ public final class SiteClient {
         createRequest()
             .header("Content-Type", "application/json")
             .PUT(HttpRequest.BodyPublishers.ofString(policy.toString())));
+  }
+
+  /** Returns the JSON lines of {@code /v1/audit/<kind>} from the UTC day {@code since} on. */
+  public String fetchAuditLines(String kind, LocalDate since)
+      throws IOException, InterruptedException {
+    String path = "/v1/audit/" + kind + "?since=" + since;
+    return new String(
+        transport.send(path, createRequest(), Instant.now().plus(AUDIT_TIMEOUT)).body(), UTF_8);
   }
 
   /** Starts a rotation of the network's linkage key. */

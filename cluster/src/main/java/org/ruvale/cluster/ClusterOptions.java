@@ -183,6 +183,7 @@ public final class ClusterOptions {
         List.of(),
         List.of(),
         List.of(),
+        NetworkConfig.computeOrderChecksum(List.of(), List.of()),
         List.of(),
         dictionary,
         new PrivacyLimits(

@@ -10,8 +10,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.ruvale.cluster.provision.NetworkAuthority;
+import org.ruvale.protocol.config.ConfigFiles;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.Role;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 class ClusterInitializerTest {
   @TempDir Path directory;
@@ -103,6 +107,36 @@ class ClusterInitializerTest {
     Files.writeString(file, description.replace("revoked_certificates: []\n", ""));
     assertThatThrownBy(() -> NetworkConfig.read(file))
         .hasMessageContaining("revoked_certificates is required");
+  }
+
+  @Test
+  void refusesARepeatedField() throws Exception {
+    LocalCluster.initialize(directory, createOptions());
+    Path file = directory.resolve("network.yaml");
+    String description = Files.readString(file);
+    Files.writeString(file, description + "revoked_certificates: []\n");
+    assertThatThrownBy(() -> NetworkConfig.read(file))
+        .hasMessageContainingAll("Duplicate", "revoked_certificates");
+    Files.writeString(
+        file,
+        description.replace("  min_cell_size: 10\n", "  min_cell_size: 20\n  min_cell_size: 10\n"));
+    assertThatThrownBy(() -> NetworkConfig.read(file))
+        .hasMessageContainingAll("Duplicate", "min_cell_size");
+  }
+
+  @Test
+  void neitherReadsNorEditsADescriptionWithAnotherOrder() throws Exception {
+    LocalCluster.initialize(directory, new ClusterOptions().setSites(List.of("north", "south")));
+    Path file = directory.resolve("network.yaml");
+    String description = Files.readString(file);
+    for (String field : List.of("sites", "aggregator_operators")) {
+      ObjectNode edited = ConfigFiles.parseTree(description).asObject();
+      ArrayNode names = edited.withArray(field);
+      ConfigFiles.write(file, edited.set(field, names.add(names.remove(0))));
+      assertThatThrownBy(() -> NetworkConfig.read(file)).hasMessageContaining("order_checksum");
+      assertThatThrownBy(() -> new NetworkAuthority(directory).editNetwork(_ -> {}))
+          .hasMessageContaining("order_checksum");
+    }
   }
 
   private static ClusterOptions createOptions() {

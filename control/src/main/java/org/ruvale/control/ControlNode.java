@@ -18,6 +18,7 @@ import org.ruvale.control.state.ControlState;
 import org.ruvale.protocol.config.ConfigException;
 import org.ruvale.protocol.config.PrivacyLimits;
 import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.control.NetworkOrders;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.node.RoleServer;
 import org.ruvale.protocol.rpc.AccessPolicy;
@@ -26,9 +27,11 @@ import org.ruvale.protocol.security.Principal;
 import org.ruvale.protocol.wire.ControlEmpty;
 import org.ruvale.protocol.wire.ControlLogEntry;
 import org.ruvale.protocol.wire.ControlPeerServiceGrpc;
+import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ControlRequest;
 import org.ruvale.protocol.wire.ControlSurveyReport;
 import org.ruvale.protocol.wire.ControlSurveyRequest;
+import org.ruvale.protocol.wire.ControlWriteRegisters;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,6 +75,9 @@ public final class ControlNode implements RoleServer {
     var _ =
         expirer.scheduleWithFixedDelay(
             this::proposeExpiry, interval, interval, TimeUnit.MILLISECONDS);
+    var _ =
+        expirer.scheduleWithFixedDelay(
+            this::recordNetworkOrder, 0, interval / 4, TimeUnit.MILLISECONDS);
   }
 
   @Override
@@ -119,19 +125,38 @@ public final class ControlNode implements RoleServer {
   }
 
   private void proposeExpiry() {
-    ControlRequest request =
-        ControlRequest.newBuilder()
-            .setRequestId(ByteString.copyFromUtf8(UUID.randomUUID().toString()))
-            .setExpire(ControlEmpty.getDefaultInstance())
-            .build();
     try {
-      ControlLogEntry entry = createEntry(context.principal(), request);
+      ControlLogEntry entry =
+          createOwnEntry(ControlRequest.newBuilder().setExpire(ControlEmpty.getDefaultInstance()));
       if (member.isLeader() && state.hasExpiredEntries(entry)) {
         member.submitCommand(entry).orTimeout(5, TimeUnit.SECONDS).join();
       }
     } catch (RuntimeException e) {
       LOG.warn("Cannot expire reservations and epochs: {}", e.toString());
     }
+  }
+
+  private void recordNetworkOrder() {
+    try {
+      Optional<ControlRegister> update =
+          NetworkOrders.findUpdate(context.network(), state.getView().network());
+      if (update.isPresent() && member.isLeader()) {
+        var write = ControlWriteRegisters.newBuilder().addWrites(update.get());
+        member
+            .submitCommand(createOwnEntry(ControlRequest.newBuilder().setWriteRegisters(write)))
+            .orTimeout(5, TimeUnit.SECONDS)
+            .join();
+      }
+    } catch (ConfigException e) {
+      context.reportFatalError(e);
+    } catch (RuntimeException e) {
+      LOG.warn("Cannot record the order of sites: {}", e.toString());
+    }
+  }
+
+  private ControlLogEntry createOwnEntry(ControlRequest.Builder request) {
+    request.setRequestId(ByteString.copyFromUtf8(UUID.randomUUID().toString()));
+    return createEntry(context.principal(), request.build());
   }
 
   private Optional<ControlSurveyReport> requestReport(String peer, ControlSurveyRequest request) {

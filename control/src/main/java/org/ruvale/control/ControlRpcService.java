@@ -6,6 +6,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -15,11 +16,16 @@ import org.ruvale.control.state.ControlState;
 import org.ruvale.control.state.Permissions;
 import org.ruvale.control.state.Visibility;
 import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.rpc.AccessPolicy;
 import org.ruvale.protocol.rpc.Caller;
 import org.ruvale.protocol.security.Principal;
+import org.ruvale.protocol.site.AdmissionTickets;
+import org.ruvale.protocol.wire.AdmissionClaims;
+import org.ruvale.protocol.wire.AdmissionTicket;
 import org.ruvale.protocol.wire.ControlEmpty;
 import org.ruvale.protocol.wire.ControlLogEntry;
+import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.protocol.wire.ControlRequest;
 import org.ruvale.protocol.wire.ControlResponse;
 import org.ruvale.protocol.wire.ControlServiceGrpc;
@@ -75,7 +81,7 @@ final class ControlRpcService extends ControlServiceGrpc.ControlServiceImplBase 
         response,
         observer,
         value -> {
-          observer.onNext(visibility.filterResponse(value));
+          observer.onNext(visibility.filterResponse(attachTicket(request, value)));
           observer.onCompleted();
           sample.stop(
               metrics.timer(
@@ -103,6 +109,22 @@ final class ControlRpcService extends ControlServiceGrpc.ControlServiceImplBase 
             watches.addStream(visibility, stream, state.getView(), request.getStateIndex());
           }
         });
+  }
+
+  /** Adds the sites' ticket to the response that admits a query. */
+  private ControlResponse attachTicket(ControlRequest request, ControlResponse response) {
+    if (!request.hasAdmitQuery()
+        || response.getQueriesCount() == 0
+        || !QueryStates.isOpen(response.getQueries(0))) {
+      return response;
+    }
+    ControlQuery query = response.getQueries(0);
+    AdmissionClaims claims =
+        AdmissionTickets.createClaims(
+            query, request.getAdmitQuery().getColumnDigestsList(), Instant.now());
+    AdmissionTicket ticket =
+        AdmissionTickets.issueTicket(claims, query.getSitesList(), state.getView().network());
+    return response.toBuilder().setQueries(0, query.toBuilder().setTicket(ticket)).build();
   }
 
   private CompletableFuture<ControlResponse> executeRead(

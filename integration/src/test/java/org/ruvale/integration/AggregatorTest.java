@@ -26,6 +26,7 @@ import org.ruvale.client.QueryOptions;
 import org.ruvale.client.RefusalException;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.provision.NodeDirectory;
+import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.rpc.RpcChannels;
@@ -36,6 +37,9 @@ import org.ruvale.protocol.wire.AggregatorReleaseRequest;
 import org.ruvale.protocol.wire.AggregatorReleaseResponse;
 import org.ruvale.protocol.wire.AggregatorServiceGrpc;
 import org.ruvale.protocol.wire.AggregatorShard;
+import org.ruvale.protocol.wire.ControlQuery;
+import org.ruvale.query.CompiledQuery;
+import org.ruvale.query.QueryCompiler;
 import tools.jackson.databind.JsonNode;
 
 /** The workers' guards, and the same answers from every triple, sharding and failure. */
@@ -83,7 +87,7 @@ class AggregatorTest {
             createRequest(shards).setQuery(readmission.replace("epsilon: 1.0", "epsilon: 1000")),
             createRequest(shards).setProject("other"));
     for (AggregatorEvaluateRequest.Builder request : requests) {
-      for (AggregatorReleaseResponse response : runSession(request.build(), shards)) {
+      for (AggregatorReleaseResponse response : runSession(attachTicket(request), shards)) {
         assertThat(response.getFailure().getKind()).isEqualTo(Kind.NOT_DEBITED);
         assertThat(response.getOutputShareList()).isEmpty();
       }
@@ -245,6 +249,19 @@ class AggregatorTest {
     return shards.getFirst().stream()
         .map(worker -> Futures.getUnchecked(createStub(worker).release(release)))
         .toList();
+  }
+
+  /** Adds the ticket of an admitted query, so that the sites serve the request. */
+  private static AggregatorEvaluateRequest attachTicket(AggregatorEvaluateRequest.Builder request) {
+    NetworkConfig network = cluster.local.getNetwork();
+    CompiledQuery compiled =
+        new QueryCompiler(network.getQuerySettings()).compile(request.getQuery());
+    ControlQuery query =
+        ControlQuery.newBuilder()
+            .setId(request.getQueryId())
+            .setProject(request.getProject())
+            .build();
+    return request.setTicket(TestTickets.issueTicket(cluster, query, compiled)).build();
   }
 
   /** Runs the released readmission query again, which its debit allows. */

@@ -92,18 +92,18 @@ class ControlClusterTest {
             "shuffler",
             "acquire_lease publish_epoch",
             "admin",
-            "create_project raise_budget exhaust_budget add_token revoke_tokens get_project"
-                + " list_projects",
+            "create_project raise_budget exhaust_budget add_token revoke_tokens get_project",
             "gateway",
             "authenticate admit_query debit_query refund_query store_result",
             "gateway admin",
-            "list_queries list_open_queries",
-            "gateway aggregator admin",
-            "get_query",
+            "list_open_queries",
             "",
             "expire")
         .forEach(
             (roles, names) -> splitWords(names).forEach(name -> expectedCallers.put(name, roles)));
+    expectedCallers.put("list_projects", "site other-site admin");
+    expectedCallers.put("list_queries", "site other-site gateway admin");
+    expectedCallers.put("get_query", "site other-site gateway aggregator admin");
 
     for (FieldDescriptor field :
         ControlRequest.getDescriptor().getOneofs().getFirst().getFields()) {

@@ -25,6 +25,7 @@ import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.control.ProjectClient;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.node.RoleServer;
 import org.ruvale.protocol.rpc.AccessPolicy;
@@ -33,6 +34,9 @@ import org.ruvale.protocol.site.MixWait;
 import org.ruvale.protocol.wire.SiteServiceGrpc;
 import org.ruvale.protocol.wire.StandbyChunkServiceGrpc;
 import org.ruvale.protocol.wire.StorageServiceGrpc;
+import org.ruvale.site.audit.AuditApi;
+import org.ruvale.site.audit.AuditLog;
+import org.ruvale.site.audit.ShareAuthorizer;
 import org.ruvale.site.http.SiteApi;
 import org.ruvale.site.ingest.BatchCommitter;
 import org.ruvale.site.ingest.Ingester;
@@ -42,6 +46,7 @@ import org.ruvale.site.input.InputFormat;
 import org.ruvale.site.linkage.EncodingSource;
 import org.ruvale.site.linkage.LinkageKeys;
 import org.ruvale.site.linkage.NameCountStore;
+import org.ruvale.site.log.BatchEntries;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.BatchRecovery;
 import org.ruvale.site.log.LogFollower;
@@ -55,6 +60,7 @@ import org.ruvale.storage.ReplicatedStore;
 /** One replica of a site. All replicas are equal: each takes uploads and serves every pull. */
 public final class SiteNode implements RoleServer {
   private static final Duration KEY_CHECK_INTERVAL = Duration.ofMillis(500);
+  private static final Duration AUDIT_SYNC_INTERVAL = Duration.ofSeconds(1);
   private static final Duration SCRUB_INTERVAL = Duration.ofMinutes(15);
 
   // Far longer than any upload takes from its stored segment to its commit.
@@ -72,6 +78,9 @@ public final class SiteNode implements RoleServer {
   private final EncodingSettings encodingSettings;
   private final LinkageKeys keys;
   private final StandbyPublisher standby;
+  private final AuditLog auditLog;
+  private final ShareAuthorizer authorizer;
+  private final PolicyCopy policyCopy;
   private final Javalin httpsServer;
   private final BackgroundTasks tasks = new BackgroundTasks();
   private final ExecutorService streamExecutor =
@@ -87,8 +96,9 @@ public final class SiteNode implements RoleServer {
     directory = new SiteDirectory(context.dataDirectory());
     store = new ReplicatedStore(openSegmentStore(directory), context.self().name(), this::getPeers);
     control = ControlClient.create(context);
-    log = new BatchLog(directory, store, secrets);
-    var recovery = new BatchRecovery(site, secrets, directory, store, control);
+    var entries = new BatchEntries(context.dataDirectory(), context.clock());
+    log = new BatchLog(directory, entries, store, secrets);
+    var recovery = new BatchRecovery(site, secrets, directory, entries, store, control);
     follower = new LogFollower(site, context::network, control, log, recovery);
     LinkageSettings linkage = context.network().linkage();
     encodingSettings = createEncodingSettings(linkage);
@@ -101,7 +111,15 @@ public final class SiteNode implements RoleServer {
     var api =
         new SiteApi(
             site, token, format, this::isReady, createIngester(), keys, context::network, control);
-    httpsServer = context.createHttpsServer(api::configureRoutes);
+    auditLog = new AuditLog(context.dataDirectory(), context.self().name(), context.clock());
+    authorizer = new ShareAuthorizer(context, control, auditLog);
+    policyCopy = new PolicyCopy(site, context.dataDirectory(), control);
+    var auditApi = new AuditApi(auditLog, new ProjectClient(control), context.clock());
+    httpsServer =
+        context.createHttpsServer(config -> {
+          api.configureRoutes(config);
+          auditApi.configureRoutes(config);
+        });
   }
 
   @Override
@@ -116,6 +134,9 @@ public final class SiteNode implements RoleServer {
         .register(context.metrics());
     tasks.startTask("follow-log", Duration.ZERO, follower::applyNextBatches);
     tasks.startTask("distribute-keys", KEY_CHECK_INTERVAL, keys::distributeKeys);
+    tasks.startTask("publish-ticket-key", KEY_CHECK_INTERVAL, authorizer::publishTicketKey);
+    tasks.startTask("sync-audit-log", AUDIT_SYNC_INTERVAL, auditLog::syncEntries);
+    tasks.startTask("copy-policy", Duration.ZERO, policyCopy::synchronizePolicy);
     tasks.startTask("publish-standby", Duration.ZERO, standby::publishNextBatches);
     tasks.startTask("scrub-segments", SCRUB_INTERVAL, this::scrubSegments);
     httpsServer.start();
@@ -123,7 +144,7 @@ public final class SiteNode implements RoleServer {
 
   @Override
   public boolean isReady() {
-    return follower.isReady() && standby.hasStarted();
+    return follower.isReady() && standby.hasStarted() && policyCopy.isSynchronized();
   }
 
   @Override
@@ -158,7 +179,7 @@ public final class SiteNode implements RoleServer {
             secrets.columnMasks(), row -> log.getBatchOfRow(row).entry().getChainedDigest());
     server.register(
         new SiteService(
-            context, control, log, follower, createEncodingSource(), shares, streamExecutor),
+            context, authorizer, log, follower, createEncodingSource(), shares, streamExecutor),
         new AccessPolicy()
             .allow(SiteServiceGrpc.getPullEncodingsMethod(), Role.SHUFFLER)
             .allow(SiteServiceGrpc.getCountStrangersMethod(), Role.SHUFFLER)
@@ -166,7 +187,7 @@ public final class SiteNode implements RoleServer {
     var standbyShares = new StandbyShareSource(secrets.standbyMasks());
     server.register(
         new StandbyChunkService(
-            context, settings.toStandbySettings(), log, follower, standbyShares),
+            context, settings.toStandbySettings(), log, follower, standbyShares, auditLog),
         new AccessPolicy().allow(StandbyChunkServiceGrpc.getReadChunkMethod(), Role.AGGREGATOR));
     server.register(
         store.createService(),

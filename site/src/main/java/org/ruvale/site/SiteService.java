@@ -8,11 +8,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.rpc.Caller;
-import org.ruvale.protocol.site.SitePolicies;
+import org.ruvale.protocol.security.Principal;
 import org.ruvale.protocol.wire.SiteColumnChunk;
 import org.ruvale.protocol.wire.SiteColumnRequest;
 import org.ruvale.protocol.wire.SiteEncodingBlock;
@@ -23,6 +22,7 @@ import org.ruvale.protocol.wire.SiteShareResponse;
 import org.ruvale.protocol.wire.SiteStrangerCounts;
 import org.ruvale.protocol.wire.SiteStrangerRequest;
 import org.ruvale.query.expression.RecordExpression;
+import org.ruvale.site.audit.ShareAuthorizer;
 import org.ruvale.site.columns.ColumnStore;
 import org.ruvale.site.linkage.EncodingSource;
 import org.ruvale.site.log.BatchLog;
@@ -40,7 +40,7 @@ final class SiteService extends SiteServiceGrpc.SiteServiceImplBase {
   private static final int MESSAGE_BYTES = 256 << 10;
 
   private final NodeContext context;
-  private final ControlClient control;
+  private final ShareAuthorizer authorizer;
   private final BatchLog log;
   private final LogFollower follower;
   private final EncodingSource encodings;
@@ -49,14 +49,14 @@ final class SiteService extends SiteServiceGrpc.SiteServiceImplBase {
 
   SiteService(
       NodeContext context,
-      ControlClient control,
+      ShareAuthorizer authorizer,
       BatchLog log,
       LogFollower follower,
       EncodingSource encodings,
       ColumnShareSource shares,
       Executor executor) {
     this.context = context;
-    this.control = control;
+    this.authorizer = authorizer;
     this.log = log;
     this.follower = follower;
     this.encodings = encodings;
@@ -102,21 +102,20 @@ final class SiteService extends SiteServiceGrpc.SiteServiceImplBase {
   @Override
   public void pullColumnShares(
       SiteShareRequest request, StreamObserver<SiteShareResponse> observer) {
-    int operatorIndex =
-        context.network().aggregatorOperators().indexOf(Caller.get().organization());
-    ResponseStreams.sendResponses(
-        observer, executor, sink -> sendShares(request, operatorIndex, sink));
+    Principal caller = Caller.get();
+    ResponseStreams.sendResponses(observer, executor, sink -> sendShares(request, caller, sink));
   }
 
   private void sendShares(
-      SiteShareRequest request, int operatorIndex, Consumer<SiteShareResponse> sink) {
+      SiteShareRequest request, Principal caller, Consumer<SiteShareResponse> sink) {
+    int operatorIndex = context.network().aggregatorOperators().indexOf(caller.organization());
     checkRequest(operatorIndex >= 0, "the caller is not an aggregator operator");
     long watermark = request.getWatermark();
     ColumnStore.Snapshot snapshot =
         follower
             .awaitColumns(watermark, COLUMN_CATCH_UP_TIMEOUT)
             .orElseThrow(() -> createLagException(watermark));
-    checkPolicy(request.getProject());
+    authorizer.authorizeRequest(caller, request);
     List<RecordExpression> columns =
         request.getColumnsList().stream().map(column -> parseColumn(column, snapshot)).toList();
     var message =
@@ -141,15 +140,6 @@ final class SiteService extends SiteServiceGrpc.SiteServiceImplBase {
       }
     }
     sink.accept(message.build());
-  }
-
-  private void checkPolicy(String project) {
-    String site = context.self().organization();
-    if (!SitePolicies.allowsProject(SitePolicies.getPolicy(control.getState(), site), project)) {
-      throw Status.PERMISSION_DENIED
-          .withDescription("Site " + site + " declines project " + project)
-          .asRuntimeException();
-    }
   }
 
   private ByteString getChainedDigest(long watermark) {

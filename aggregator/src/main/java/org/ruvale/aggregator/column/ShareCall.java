@@ -9,8 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.protocol.site.AdmissionTickets;
 import org.ruvale.protocol.site.ColumnSharing;
 import org.ruvale.protocol.site.MaskStreams;
+import org.ruvale.protocol.wire.AggregatorEvaluateRequest;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.SiteColumnChunk;
 import org.ruvale.protocol.wire.SiteColumnChunk.ShareCase;
@@ -37,9 +39,13 @@ final class ShareCall implements ClientResponseObserver<SiteShareRequest, SiteSh
     ranges.forEach(_ -> chunksByRange.add(new ArrayList<>()));
   }
 
-  void start(Channel channel, String project) {
+  void start(Channel channel, AggregatorEvaluateRequest query) {
     var request =
-        SiteShareRequest.newBuilder().setProject(project).setWatermark(watermark.getRowCount());
+        SiteShareRequest.newBuilder()
+            .setProject(query.getProject())
+            .setQueryId(query.getQueryId())
+            .setTicket(AdmissionTickets.selectSite(query.getTicket(), watermark.getSite()))
+            .setWatermark(watermark.getRowCount());
     for (ColumnRange range : ranges) {
       request.addColumns(
           SiteColumnRequest.newBuilder()

@@ -1,19 +1,20 @@
 package org.ruvale.aggregator.column;
 
 import java.util.List;
+import org.ruvale.protocol.wire.AggregatorEvaluateRequest;
 import org.ruvale.protocol.wire.ControlWatermark;
 
 /**
  * The row-order shares that one worker needs.
  *
- * @param project empty when the worker only refreshes its cache
+ * @param query names the project and the query, and has the admission ticket
  * @param watermarks the epoch's watermark of each required site that has rows
  * @param columns columns of which this operator holds a share
  * @param sessionId selects the replica, so that one replica evaluates a column for both holders
  * @param checkActive throws once the shares are no longer needed
  */
 public record ShareRequest(
-    String project,
+    AggregatorEvaluateRequest query,
     List<ControlWatermark> watermarks,
     List<Column> columns,
     long sessionId,

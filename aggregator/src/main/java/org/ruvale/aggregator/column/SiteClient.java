@@ -95,7 +95,7 @@ final class SiteClient implements AutoCloseable {
           ShareCall call = new ShareCall(watermark, ranges);
           calls.put(replica, call);
           var _ = call.getResult().whenComplete((_, _) -> completions.release());
-          call.start(context.channels().getChannel(replica), request.project());
+          call.start(context.channels().getChannel(replica), request.query());
         } else if (giveUp && untriedReplicas.isEmpty()) {
           throw createUnavailable(site, lastError);
         }

@@ -24,11 +24,7 @@ public record LiveContributions(RowShareStore store) {
       Runnable checkActive) {
     return store.requestContributions(
         new ShareRequest(
-            task.request().getProject(),
-            watermarks,
-            heldColumns,
-            task.request().getSessionId(),
-            checkActive));
+            task.request(), watermarks, heldColumns, task.request().getSessionId(), checkActive));
   }
 
   /** Two shares give the value only if they have the same mask, which their chunk ids show. */

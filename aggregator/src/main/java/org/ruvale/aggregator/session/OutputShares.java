@@ -8,6 +8,7 @@ import java.time.Duration;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.control.LedgerJournal;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.wire.AggregatorFailure.Kind;
 import org.ruvale.protocol.wire.ControlQuery;
@@ -27,6 +28,7 @@ public final class OutputShares {
       long[] words) {}
 
   private final ControlClient control;
+  private final LedgerJournal debits;
   private final Cache<Long, HeldShare> sharesBySession =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
@@ -35,7 +37,8 @@ public final class OutputShares {
           .expireAfterWrite(Duration.ofMinutes(2))
           .build();
 
-  public OutputShares(ControlClient control) {
+  public OutputShares(ControlClient control, LedgerJournal debits) {
+    this.debits = debits;
     this.control = control;
   }
 
@@ -73,6 +76,8 @@ public final class OutputShares {
     if (!debit.getProject().equals(share.project())) {
       throw new SessionFailure(Kind.NOT_DEBITED, "The debit belongs to another project");
     }
+    debits.appendQuery(debit, ByteString.EMPTY);
+    debits.awaitDurable();
     Failpoints.hit("aggregator.debit-confirmed");
     sharesBySession.invalidate(sessionId);
     return share.words();

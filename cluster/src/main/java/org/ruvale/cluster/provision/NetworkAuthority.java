@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import org.ruvale.protocol.config.ConfigException;
 import org.ruvale.protocol.config.ConfigFiles;
 import org.ruvale.protocol.config.NetworkConfig;
+import org.ruvale.protocol.config.NetworkValidator;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.security.PemFiles;
 
@@ -37,8 +38,9 @@ public record NetworkAuthority(Path directory) {
 
   /** Writes the next version of the description, which may still lack required members. */
   public void editNetwork(Consumer<NetworkEditor> change) {
-    NetworkEditor editor =
-        new NetworkEditor(ConfigFiles.read(getNetworkFile(), NetworkConfig.class));
+    NetworkConfig current = ConfigFiles.read(getNetworkFile(), NetworkConfig.class);
+    NetworkValidator.validateIncomplete(current);
+    NetworkEditor editor = new NetworkEditor(current);
     change.accept(editor);
     ConfigFiles.write(getNetworkFile(), editor.build());
   }

@@ -59,13 +59,14 @@ public final class NetworkEditor {
 
   public NetworkConfig build() {
     return new NetworkConfig(
-        base.formatVersion(),
+        NetworkConfig.FORMAT_VERSION,
         base.version() + 1,
         base.caCertificate(),
         List.copyOf(revokedCertificates),
         List.copyOf(organizations),
         List.copyOf(sites),
         List.copyOf(aggregatorOperators),
+        NetworkConfig.computeOrderChecksum(sites, aggregatorOperators),
         List.copyOf(nodes),
         base.dictionary(),
         base.privacy(),

@@ -45,24 +45,21 @@ public final class Permissions {
       case WRITE_REGISTERS ->
           mayWriteRegisters(caller, request.getWriteRegisters().getWritesList());
       case GET_REGISTER -> mayReadRegister(caller, request.getGetRegister());
-      case CREATE_PROJECT,
-          RAISE_BUDGET,
-          EXHAUST_BUDGET,
-          ADD_TOKEN,
-          REVOKE_TOKENS,
-          GET_PROJECT,
-          LIST_PROJECTS ->
+      case CREATE_PROJECT, RAISE_BUDGET, EXHAUST_BUDGET, ADD_TOKEN, REVOKE_TOKENS, GET_PROJECT ->
           role == Role.ADMIN;
       case AUTHENTICATE, ADMIT_QUERY, DEBIT_QUERY, REFUND_QUERY, STORE_RESULT ->
           role == Role.GATEWAY;
-      case LIST_QUERIES, LIST_OPEN_QUERIES -> role == Role.GATEWAY || role == Role.ADMIN;
-      case GET_QUERY -> role == Role.GATEWAY || role == Role.AGGREGATOR || role == Role.ADMIN;
+      case LIST_PROJECTS -> role == Role.ADMIN || role == Role.SITE;
+      case LIST_QUERIES -> role == Role.GATEWAY || role == Role.ADMIN || role == Role.SITE;
+      case LIST_OPEN_QUERIES -> role == Role.GATEWAY || role == Role.ADMIN;
+      case GET_QUERY -> role != Role.SHUFFLER;
       case EXPIRE, OPERATION_NOT_SET -> false;
     };
   }
 
   static boolean mayReadRegister(Principal caller, String key) {
     return mayWriteRegister(caller, key)
+        || key.startsWith("network/")
         || (caller.role() == Role.SHUFFLER && key.startsWith(SITES_PREFIX))
         || (WATERMARK_READERS.contains(caller.role()) && SITE_PUBLIC_KEY.matcher(key).matches());
   }

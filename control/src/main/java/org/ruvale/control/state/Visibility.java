@@ -7,6 +7,7 @@ import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.security.Principal;
 import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.protocol.wire.ControlEpoch;
+import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ControlResponse;
 import org.ruvale.protocol.wire.ControlUpdate;
@@ -22,6 +23,12 @@ public record Visibility(Principal caller) {
     response.getEpochsList().forEach(epoch -> filtered.addEpochs(filterEpoch(epoch)));
     if (caller.role() != Role.SITE) {
       filtered.getBatchesBuilderList().forEach(ControlBatch.Builder::clearMetadata);
+    } else {
+      filtered.clearProjects().clearQueries();
+      response
+          .getProjectsList()
+          .forEach(project -> filtered.addProjectsBuilder().setName(project.getName()));
+      response.getQueriesList().forEach(query -> filtered.addQueries(filterQueryForSite(query)));
     }
     if (caller.role() != Role.GATEWAY) {
       filtered.clearResult();
@@ -73,6 +80,16 @@ public record Visibility(Principal caller) {
       update.setLease(after.lease());
     }
     return update;
+  }
+
+  /** Of a query that excludes the site, only the cursor for paging remains. */
+  private ControlQuery filterQueryForSite(ControlQuery query) {
+    return query.getSitesList().contains(caller.organization())
+        ? query
+        : ControlQuery.newBuilder()
+            .setAdmissionIndex(query.getAdmissionIndex())
+            .setSubmittedAtMillis(query.getSubmittedAtMillis())
+            .build();
   }
 
   private ControlEpoch filterEpoch(ControlEpoch epoch) {

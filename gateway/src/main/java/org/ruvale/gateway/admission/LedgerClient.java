@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.site.AdmissionTickets;
 import org.ruvale.protocol.wire.ControlAdmitQuery;
 import org.ruvale.protocol.wire.ControlAttempt;
 import org.ruvale.protocol.wire.ControlCredential;
@@ -20,16 +21,19 @@ import org.ruvale.protocol.wire.ControlRefundQuery;
 import org.ruvale.protocol.wire.ControlRequest;
 import org.ruvale.protocol.wire.ControlResponse;
 import org.ruvale.protocol.wire.ControlStoreResult;
+import org.ruvale.query.CompiledQuery;
 
 /** The gateway's operations on control's ledger. Those that return a response concern one query. */
 public record LedgerClient(ControlClient control) {
-  ControlResponse admitQuery(ControlCredential credential, ControlQuery query, Duration timeout) {
+  ControlResponse admitQuery(
+      ControlCredential credential, ControlQuery query, CompiledQuery compiled, Duration timeout) {
     return control.executeRequest(
         ControlRequest.newBuilder()
             .setAdmitQuery(
                 ControlAdmitQuery.newBuilder()
                     .setCredential(credential)
                     .setQuery(query)
+                    .addAllColumnDigests(AdmissionTickets.listColumns(compiled))
                     .setTimeoutMillis(timeout.toMillis())));
   }
 

@@ -160,7 +160,8 @@ public final class QueryRunner {
             query.getText(),
             query.getEpoch(),
             1 + compiled.estimatedGatesPerRecord(),
-            context.clock().instant().plus(debited ? DEBITED_TIMEOUT : timeout));
+            context.clock().instant().plus(debited ? DEBITED_TIMEOUT : timeout),
+            query.getTicket());
     QueryExecutor.DebitCommitter committer =
         debited
             ? QueryExecutor.DebitCommitter.ALREADY_DEBITED

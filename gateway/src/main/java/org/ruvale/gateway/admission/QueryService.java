@@ -61,7 +61,7 @@ public record QueryService(
             .setCost(new Budget(compiled.epsilon(), compiled.delta()).toMessage())
             .addAllSites(compiled.plan().sites())
             .build();
-    ControlResponse response = ledger.admitQuery(credential, submission, timeout);
+    ControlResponse response = ledger.admitQuery(credential, submission, compiled, timeout);
     Failpoints.hit("gateway.admitted");
     ControlQuery query = response.getQueries(0);
     if (query.getState() == CONTROL_QUERY_RESERVED

@@ -93,6 +93,7 @@ final class Attempt {
             .addAllShards(shards)
             .setSessionId(sessionId)
             .setWeight(query.weight())
+            .setTicket(query.ticket())
             .build();
     callWorkers(
         triples, timeout, stub -> stub.evaluate(request), AggregatorEvaluateResponse::getFailure);

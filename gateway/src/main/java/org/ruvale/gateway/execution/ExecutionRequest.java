@@ -1,6 +1,7 @@
 package org.ruvale.gateway.execution;
 
 import java.time.Instant;
+import org.ruvale.protocol.wire.AdmissionTicket;
 
 /**
  * An admitted query.
@@ -9,6 +10,7 @@ import java.time.Instant;
  * @param canonicalQuery the canonical query text, which every worker compiles for itself
  * @param weight the estimated cost for each record, at least 1
  * @param deadline the time after which the query is refused instead of retried
+ * @param ticket shows the sites that control has admitted the query; empty for an adopted query
  */
 public record ExecutionRequest(
     String project,
@@ -16,4 +18,5 @@ public record ExecutionRequest(
     String canonicalQuery,
     long epoch,
     long weight,
-    Instant deadline) {}
+    Instant deadline,
+    AdmissionTicket ticket) {}

@@ -5,12 +5,12 @@ import com.google.common.base.CaseFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.RecordComponent;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.protocol.file.AtomicFiles;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.MapperFeature;
@@ -21,12 +21,16 @@ import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 import tools.jackson.dataformat.yaml.YAMLWriteFeature;
 
-/** Strict snake_case YAML for configuration records: unknown and missing fields are errors. */
+/**
+ * Strict snake_case YAML for configuration records: unknown, missing and repeated fields are
+ * errors.
+ */
 public final class ConfigFiles {
   private static final YAMLMapper MAPPER =
       YAMLMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
@@ -54,10 +58,9 @@ public final class ConfigFiles {
 
   /** Replaces {@code file} atomically, so that a node never reloads a partial file. */
   public static void write(Path file, Object value) {
-    Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+
     try {
-      Files.writeString(temporaryFile, formatYaml(value));
-      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      AtomicFiles.writeString(file, formatYaml(value));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

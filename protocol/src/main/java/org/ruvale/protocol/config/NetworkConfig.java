@@ -1,11 +1,15 @@
 package org.ruvale.protocol.config;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import com.google.common.net.InetAddresses;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.query.QuerySettings;
 import org.ruvale.query.schema.DataDictionary;
 import tools.jackson.databind.JsonNode;
@@ -18,6 +22,7 @@ import tools.jackson.databind.JsonNode;
  * @param revokedCertificates hexadecimal serial numbers that no node accepts
  * @param sites the site names; a site's index in this append-only list is its position
  * @param aggregatorOperators the three aggregator organizations, in party order
+ * @param orderChecksum detects a manual edit of the two lists; null in format version 1
  * @param settings network-wide settings, by role label
  */
 public record NetworkConfig(
@@ -28,18 +33,27 @@ public record NetworkConfig(
     List<Organization> organizations,
     List<String> sites,
     List<String> aggregatorOperators,
+    @Nullable String orderChecksum,
     List<NodeDescriptor> nodes,
     DataDictionary dictionary,
     PrivacyLimits privacy,
     LinkageSettings linkage,
     Map<String, JsonNode> settings) {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   /** Reads and validates a network description. */
   public static NetworkConfig read(Path file) {
     NetworkConfig network = ConfigFiles.read(file, NetworkConfig.class);
     NetworkValidator.validate(network);
     return network;
+  }
+
+  /** Returns the {@link #orderChecksum} of these lists. */
+  public static String computeOrderChecksum(List<String> sites, List<String> aggregatorOperators) {
+    return Hashing.sha256()
+        .hashString(String.join(",", sites) + ";" + String.join(",", aggregatorOperators), UTF_8)
+        .toString()
+        .substring(0, 16);
   }
 
   public Optional<NodeDescriptor> findNode(String name) {

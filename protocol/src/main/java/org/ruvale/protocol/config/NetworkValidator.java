@@ -27,14 +27,21 @@ public final class NetworkValidator {
   /** Throws {@link ConfigException} unless nodes can run with {@code network}. */
   public static void validate(NetworkConfig network) {
     NetworkValidator validator = new NetworkValidator(network);
+    validator.checkFormat();
     validator.checkNames();
     validator.checkTopology();
     validator.checkTrustBoundaries();
     validator.checkLimits();
-    if (!validator.errors.isEmpty()) {
-      throw new ConfigException(
-          "invalid network description:\n  " + String.join("\n  ", validator.errors));
-    }
+    validator.throwErrors();
+  }
+
+  /** As {@link #validate}, for a description that may still lack required members. */
+  public static void validateIncomplete(NetworkConfig network) {
+    NetworkValidator validator = new NetworkValidator(network);
+    validator.checkFormat();
+    validator.checkNames();
+    validator.checkTrustBoundaries();
+    validator.throwErrors();
   }
 
   /** Throws {@link ConfigException} unless {@code name} is a DNS label, as certificates need. */
@@ -44,6 +51,25 @@ public final class NetworkValidator {
           "name '%s' must have at most 63 lower-case letters, digits and inner hyphens, and start with a letter"
               .formatted(name));
     }
+  }
+
+  private void throwErrors() {
+    if (!errors.isEmpty()) {
+      throw new ConfigException("invalid network description:\n  " + String.join("\n  ", errors));
+    }
+  }
+
+  private void checkFormat() {
+    check(
+        network.formatVersion() >= 1 && network.formatVersion() <= NetworkConfig.FORMAT_VERSION,
+        "format_version is %d, expected 1 to %d",
+        network.formatVersion(),
+        NetworkConfig.FORMAT_VERSION);
+    check(
+        (network.formatVersion() == 1 && network.orderChecksum() == null)
+            || NetworkConfig.computeOrderChecksum(network.sites(), network.aggregatorOperators())
+                .equals(network.orderChecksum()),
+        "sites and aggregator_operators do not match order_checksum. Stored data refers to their order: undo the edit, and add members only with 'ruvale network admit'");
   }
 
   private void checkNames() {
@@ -70,11 +96,7 @@ public final class NetworkValidator {
   }
 
   private void checkTopology() {
-    check(
-        network.formatVersion() == NetworkConfig.FORMAT_VERSION,
-        "format_version is %d, expected %d",
-        network.formatVersion(),
-        NetworkConfig.FORMAT_VERSION);
+
     check(!network.sites().isEmpty(), "sites is empty");
     check(
         getOperators(Role.SITE).equals(Set.copyOf(network.sites())),

@@ -18,6 +18,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.protocol.config.ConfigException;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
@@ -30,6 +31,7 @@ import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.ControlFindBatch;
 import org.ruvale.protocol.wire.ControlLease;
 import org.ruvale.protocol.wire.ControlListBatches;
+import org.ruvale.protocol.wire.ControlPosition;
 import org.ruvale.protocol.wire.ControlPublishEpoch;
 import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.protocol.wire.ControlRegister;
@@ -85,6 +87,13 @@ public final class ControlClient implements AutoCloseable {
             context.channels(),
             context.dataDirectory().resolve("control-position"));
     context.addHealthCheck(ControlException.HISTORY_LOST, client.connection::isHistoryLost);
+    client.addListener(state -> {
+      try {
+        NetworkOrders.checkOrder(context.network(), state);
+      } catch (ConfigException e) {
+        context.reportFatalError(e);
+      }
+    });
     return client;
   }
 
@@ -95,6 +104,11 @@ public final class ControlClient implements AutoCloseable {
         () -> network.get().getNodes(Role.CONTROL).stream().map(NodeDescriptor::name).toList(),
         name -> channels.getChannel(network.get().getNode(name)),
         positionFile);
+  }
+
+  /** Returns the highest position of the log that this client has seen. */
+  public ControlPosition getPosition() {
+    return positions.getPosition();
   }
 
   /** Returns the watched state without blocking: possibly stale, and empty until first contact. */

@@ -1,6 +1,9 @@
 package org.ruvale.protocol.control;
 
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Parser;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -51,6 +54,16 @@ public record NetworkState(
 
   public Optional<ControlRegister> findRegister(String key) {
     return Optional.ofNullable(registers.get(key));
+  }
+
+  /** Returns the message in a register; the default message if the register is absent. */
+  public <T> T parseRegister(String key, Parser<T> parser) {
+    try {
+      return parser.parseFrom(
+          findRegister(key).map(ControlRegister::getValue).orElse(ByteString.EMPTY));
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("The register " + key + " is malformed", e);
+    }
   }
 
   /** Returns the registers whose key starts with {@code prefix}, in key order. */

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -37,6 +38,7 @@ public final class NodeContext {
   private final RpcServer rpcServer;
   private final RpcChannels channels;
   private final Map<String, BooleanSupplier> healthChecks = new ConcurrentHashMap<>();
+  private final CompletableFuture<ConfigException> fatalError = new CompletableFuture<>();
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
 
@@ -136,6 +138,16 @@ public final class NodeContext {
   /** Makes the node report {@code code}, and that it is not ready, while {@code isFailing}. */
   public void addHealthCheck(String code, BooleanSupplier isFailing) {
     healthChecks.put(code, isFailing);
+  }
+
+  /** Ends the node's process, because it would compute wrong results with its configuration. */
+  public void reportFatalError(ConfigException error) {
+    fatalError.complete(error);
+  }
+
+  /** Blocks until {@link #reportFatalError} is called. */
+  public ConfigException awaitFatalError() {
+    return fatalError.join();
   }
 
   List<String> listFailingChecks() {

@@ -2,7 +2,10 @@ package org.ruvale.protocol.site;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Instant;
+import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.SitePolicy;
 
 /** A site's project policy. It is stored in control, so it also applies to an offline site. */
@@ -27,6 +30,18 @@ public final class SitePolicies {
     } catch (InvalidProtocolBufferException e) {
       return SitePolicy.newBuilder().setRestricted(true).build();
     }
+  }
+
+  /** Replaces the policy of {@code site}; fails with {@code CONFLICT} on a concurrent change. */
+  public static void writePolicy(
+      ControlClient control, String site, SitePolicy policy, Instant now) {
+    ControlRegister register = control.readRegister(getRegisterKey(site));
+    long updatedAtMillis =
+        Math.max(now.toEpochMilli(), parsePolicy(register.getValue()).getUpdatedAtMillis() + 1);
+    control.writeRegister(
+        register.getKey(),
+        register.getVersion(),
+        policy.toBuilder().setUpdatedAtMillis(updatedAtMillis).build().toByteString());
   }
 
   public static boolean allowsProject(SitePolicy policy, String project) {

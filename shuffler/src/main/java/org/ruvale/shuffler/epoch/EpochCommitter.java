@@ -96,6 +96,7 @@ final class EpochCommitter {
                 .setConfigurationVersion(context.node().network().version())
                 .setModelVersion(previous.epoch().getModelVersion() + (relinked ? 1 : 0))
                 .setLayout(manifest.toByteString())
+                .setKeyVersion(generation.getKeyVersion())
                 .build(),
             ShufflerState.newBuilder()
                 .setFormatVersion(LinkageRegisters.FORMAT_VERSION)

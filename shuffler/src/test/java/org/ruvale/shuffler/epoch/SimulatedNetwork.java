@@ -68,6 +68,7 @@ final class SimulatedNetwork {
             List.of(),
             sites,
             List.of(),
+            null,
             List.of(),
             DataDictionary.DEFAULT,
             new PrivacyLimits(

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -35,6 +36,7 @@ import org.ruvale.site.ingest.Ingester;
 import org.ruvale.site.input.InputFormat;
 import org.ruvale.site.linkage.LinkageKeys;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.cfg.EnumFeature;
@@ -64,6 +66,7 @@ public record SiteApi(
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .changeDefaultPropertyInclusion(
               inclusion -> inclusion.withValueInclusion(JsonInclude.Include.NON_NULL))
@@ -133,8 +136,7 @@ public record SiteApi(
     } catch (JacksonException | IllegalArgumentException e) {
       throw new IngestRefusedException(INVALID_REQUEST, "Invalid policy: " + e.getMessage());
     }
-    String key = SitePolicies.getRegisterKey(site);
-    control.writeRegister(key, control.readRegister(key).getVersion(), policy.toByteString());
+    SitePolicies.writePolicy(control, site, policy, Instant.now());
     sendPolicy(request, policy);
   }
 

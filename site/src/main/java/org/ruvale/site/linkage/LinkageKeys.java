@@ -35,8 +35,10 @@ import org.ruvale.protocol.wire.SiteKeyVersion;
 public final class LinkageKeys {
   private static final String REGISTER = "sites/keys";
 
-  // A version stays in use until the relink under its successor is published.
+  // These stay although they are unused, so that a retried rotation is recognized.
   private static final int RETAINED_VERSION_COUNT = 4;
+  // Keeps the register below its size limit, with 100 sites too.
+  private static final int MAX_LIVE_VERSION_COUNT = 8;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final String site;
@@ -107,12 +109,31 @@ public final class LinkageKeys {
       }
       addVersion(ring);
       ring.getVersionsBuilder(ring.getVersionsCount() - 1).setRotationId(rotationId);
-      for (int index = 0; index < ring.getVersionsCount() - RETAINED_VERSION_COUNT; index++) {
-        ring.getVersionsBuilder(index).clear();
-      }
+      retireVersions(ring, control.readState().latestEpoch().getKeyVersion());
       if (writeRing(register, ring)) {
         return ring.getVersionsCount();
       }
+    }
+  }
+
+  /**
+   * Erases old versions, but never {@code publishedVersion} or a later one: new batches are encoded
+   * under it until a relink, which needs every site, is published.
+   */
+  static void retireVersions(SiteKeyRing.Builder ring, int publishedVersion) {
+    int retiredCount =
+        Math.min(ring.getVersionsCount() - RETAINED_VERSION_COUNT, publishedVersion - 1);
+    for (int index = 0; index < retiredCount; index++) {
+      ring.getVersionsBuilder(index).clear();
+    }
+    if (ring.getVersionsList().stream()
+            .filter(version -> version.getWrappedLinkageKeysCount() > 0)
+            .count()
+        > MAX_LIVE_VERSION_COUNT) {
+      throw new ControlException(
+          ControlException.INVALID_REQUEST,
+          "The relink under key version %d is not published yet. Rotate again once it is"
+              .formatted(ring.getVersionsCount() - 1));
     }
   }
 

@@ -33,13 +33,16 @@ import org.ruvale.storage.ReplicatedStore;
  */
 public final class BatchLog {
   private final SiteDirectory directory;
+  private final BatchEntries entries;
   private final ReplicatedStore store;
   private final SiteSecrets secrets;
   private final ConcurrentNavigableMap<Long, StoredBatch> batchesByFirstRow =
       new ConcurrentSkipListMap<>();
   private final Map<ByteString, StoredBatch> lastBatchesByUpload = new ConcurrentHashMap<>();
 
-  public BatchLog(SiteDirectory directory, ReplicatedStore store, SiteSecrets secrets) {
+  public BatchLog(
+      SiteDirectory directory, BatchEntries entries, ReplicatedStore store, SiteSecrets secrets) {
+    this.entries = entries;
     this.directory = directory;
     this.store = store;
     this.secrets = secrets;
@@ -66,6 +69,7 @@ public final class BatchLog {
     String name = SiteDirectory.getSegmentName(entry.getDigest());
     try (MappedFile file = mapSegment(entry)) {
       var batch = new StoredBatch(entry, new Segment(store.getLocalStore().getPath(name), file));
+      entries.storeEntry(entry);
       directory.writeBatchOrder(entry.getSequence(), name);
       lastBatchesByUpload.put(entry.getMetadata(), batch);
       batchesByFirstRow.put(entry.getFirstRow(), batch);

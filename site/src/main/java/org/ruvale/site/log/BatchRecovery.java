@@ -22,6 +22,7 @@ public record BatchRecovery(
     String site,
     SiteSecrets secrets,
     SiteDirectory directory,
+    BatchEntries entries,
     ReplicatedStore store,
     ControlClient control) {
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchRecovery.class);
@@ -59,14 +60,18 @@ public record BatchRecovery(
             Segment.FORMAT)) {
       rowCount = new Segment(store.getLocalStore().getPath(name), file).countRows();
     }
+    // Only a batch that was lost before the upgrade from release 0.1.0 has no stored entry.
     control.commitBatch(
-        ControlBatch.newBuilder()
-            .setSite(site)
-            .setSequence(sequence)
-            .setIdempotencyKey(secrets.computeBatchId("recovered " + sequence + " " + name))
-            .setDigest(digest)
-            .setRowCount(rowCount)
-            .build());
+        entries
+            .findEntry(sequence, digest)
+            .orElseGet(() ->
+                ControlBatch.newBuilder()
+                    .setSite(site)
+                    .setSequence(sequence)
+                    .setIdempotencyKey(secrets.computeBatchId("recovered " + sequence + " " + name))
+                    .setDigest(digest)
+                    .setRowCount(rowCount)
+                    .build()));
     LOGGER.warn("Committed batch {} again, because control's log lacked it", sequence);
   }
 }

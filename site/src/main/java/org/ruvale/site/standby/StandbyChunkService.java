@@ -12,6 +12,7 @@ import org.ruvale.protocol.site.StandbyLayout;
 import org.ruvale.protocol.wire.StandbyChunk;
 import org.ruvale.protocol.wire.StandbyChunkRequest;
 import org.ruvale.protocol.wire.StandbyChunkServiceGrpc;
+import org.ruvale.site.audit.AuditLog;
 import org.ruvale.site.columns.ColumnStore;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.LogFollower;
@@ -25,13 +26,16 @@ public final class StandbyChunkService extends StandbyChunkServiceGrpc.StandbyCh
   private final BatchLog log;
   private final LogFollower follower;
   private final StandbyShareSource shares;
+  private final AuditLog auditLog;
 
   public StandbyChunkService(
       NodeContext context,
       StandbySettings settings,
       BatchLog log,
       LogFollower follower,
-      StandbyShareSource shares) {
+      StandbyShareSource shares,
+      AuditLog auditLog) {
+    this.auditLog = auditLog;
     this.context = context;
     this.settings = settings;
     this.log = log;
@@ -58,6 +62,7 @@ public final class StandbyChunkService extends StandbyChunkServiceGrpc.StandbyCh
     if (!settings.enabled() || !layout.getId().equals(request.getLayoutId())) {
       throw createError(Status.FAILED_PRECONDITION, "The replica has other standby settings");
     }
+    auditLog.recordStandbyChunk(Caller.get(), request);
     try {
       observer.onNext(
           shares.shareChunk(

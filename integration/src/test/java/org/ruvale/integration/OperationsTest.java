@@ -1,0 +1,217 @@
+package org.ruvale.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.ruvale.integration.CommandResult.runSuccessfully;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.ruvale.client.GatewayClient;
+import org.ruvale.client.HttpsClients;
+import org.ruvale.client.Profile;
+import org.ruvale.cluster.NodeMonitor;
+import org.ruvale.cluster.NodeProcess;
+import org.ruvale.cluster.provision.NodeDirectory;
+import org.ruvale.protocol.config.ConfigFiles;
+import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.rpc.RpcChannels;
+import org.ruvale.protocol.security.TlsIdentity;
+import org.ruvale.protocol.wire.AdmissionClaims;
+import org.ruvale.protocol.wire.AdmissionTicket;
+import org.ruvale.protocol.wire.ControlQuery;
+import org.ruvale.protocol.wire.SiteColumnRequest;
+import org.ruvale.protocol.wire.SiteServiceGrpc;
+import org.ruvale.protocol.wire.SiteShareRequest;
+import org.ruvale.query.CompiledQuery;
+import org.ruvale.query.QueryCompiler;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * What operators and a site's staff rely on: the audit log, and refusals of a wrong description.
+ */
+class OperationsTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+  private static final String QUERY =
+      """
+      variables: {admitted: {aggregate: exists, where: record_type = 'inpatient'}}
+      cohort: admitted
+      measure: {type: count}
+      epsilon: 1
+      """;
+
+  private static TestCluster cluster;
+  private static GatewayClient researcher;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster =
+        TestCluster.start(
+            "operations",
+            TestCluster.createOptions()
+                .setSites(List.of("north", "south"))
+                .enableStandbyShares("south")
+                .setNodeCount(Role.AGGREGATOR, 1)
+                .setNodeCount(Role.GATEWAY, 1)
+                .setNodeCount(Role.CONTROL, 3));
+    cluster.loadPopulation(2000, 1);
+    researcher = cluster.createProject("study");
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void siteServesOnlyTheColumnsOfAnAdmittedQueryAndLogsEachDecision() throws Exception {
+    String queryId = researcher.runQuery(QUERY).parseBody().path("query_id").asString();
+    String northId =
+        researcher.runQuery(QUERY + "sites: [north]").parseBody().path("query_id").asString();
+    for (NodeProcess replica : cluster.local.getNodes(Role.SITE)) {
+      assertThat(NodeMonitor.fetchMetrics(replica.getDescriptor()))
+          .contains("ruvale_site_ledger_reads_total 0.0");
+    }
+    CompiledQuery compiled =
+        new QueryCompiler(cluster.local.getNetwork().getQuerySettings()).compile(QUERY);
+    String column = compiled.plan().columns().getFirst().text();
+    AdmissionTicket ticket =
+        TestTickets.issueTicket(
+            cluster,
+            ControlQuery.newBuilder().setId(queryId).setProject("study").build(),
+            compiled);
+    ByteString alteredClaims =
+        AdmissionClaims.parseFrom(ticket.getClaims()).toBuilder()
+            .setProject("absent")
+            .build()
+            .toByteString();
+
+    assertThat(pullShares(createRequest("study", queryId, column))).isEqualTo(Status.Code.OK);
+    assertThat(
+            List.of(
+                createRequest("absent", "", column),
+                createRequest("study", "unknown", column),
+                createRequest("study", northId, column),
+                createRequest("study", queryId, "sex = 'F'").setTicket(ticket),
+                createRequest("absent", queryId, column).setTicket(ticket),
+                createRequest("absent", queryId, column)
+                    .setTicket(ticket.toBuilder().setClaims(alteredClaims))))
+        .map(OperationsTest::pullShares)
+        .containsOnly(Status.Code.PERMISSION_DENIED);
+
+    List<JsonNode> entries =
+        runSuccessfully(
+                "site", "audit", "--site", "south", "--cluster", cluster.local.getDirectory())
+            .output()
+            .lines()
+            .map(JsonMapper.shared()::readTree)
+            .toList();
+    assertThat(filterEntries(entries, "query"))
+        .map(entry -> entry.path("query_id").asString())
+        .contains(queryId)
+        .doesNotContain(northId);
+    assertThat(filterEntries(entries, "shares_refused"))
+        .hasSize(6)
+        .first()
+        .satisfies(entry -> {
+          assertThat(entry.path("project").asString()).isEqualTo("absent");
+          assertThat(entry.path("worker").asString()).isEqualTo("aggregator-a-1");
+        });
+    assertThat(filterEntries(entries, "shares_served"))
+        .anySatisfy(entry -> {
+          assertThat(entry.path("query_id").asString()).isEqualTo(queryId);
+          assertThat(entry.path("member").asString()).isEqualTo("admin");
+          assertThat(entry.at("/columns/0").asString()).isEqualTo(column);
+        });
+    assertThat(filterEntries(entries, "standby_shares_served")).isNotEmpty();
+  }
+
+  @Test
+  void policyWithARepeatedFieldIsRefused() throws Exception {
+    Profile profile = cluster.local.getProfile();
+    HttpRequest request =
+        HttpRequest.newBuilder(profile.getSiteReplicas("north").getFirst().resolve("/v1/policy"))
+            .header("Authorization", "Bearer " + profile.readSiteToken("north"))
+            .PUT(
+                HttpRequest.BodyPublishers.ofString(
+                    "{\"denied_projects\": [\"study\"], \"denied_projects\": []}"))
+            .build();
+    HttpResponse<String> response =
+        HttpsClients.create(profile).send(request, HttpResponse.BodyHandlers.ofString());
+    assertThat(response.statusCode()).isEqualTo(400);
+    assertThat(response.body()).contains("Duplicate", "denied_projects");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"sites, aggregator-a-1", "aggregator_operators, north-1"})
+  void nodeWithAnotherOrderStops(String field, String name) throws Exception {
+    NodeProcess node = cluster.local.getNode(name);
+    ObjectNode network = ConfigFiles.convertToTree(cluster.local.getNetwork()).asObject();
+    ArrayNode names = network.withArray(field);
+    names.add(names.remove(0));
+    Path networkFile = cluster.directory.resolve(field + ".yaml");
+    ConfigFiles.write(networkFile, network);
+    assertThat(CommandResult.runCommand("network", "check", networkFile).errorOutput())
+        .contains("order_checksum");
+
+    // A description of release 0.1.0 has no checksum, so only control can show the error.
+    ConfigFiles.write(networkFile, network.put("format_version", 1).without("order_checksum"));
+    Path configFile = node.getDirectory().getConfigFile();
+    ObjectNode config = ConfigFiles.parseTree(Files.readString(configFile)).asObject();
+    Path editedFile = configFile.resolveSibling("edited.yaml");
+    ConfigFiles.write(editedFile, config.put("network", networkFile.toString()));
+    node.kill();
+    CommandResult result = CommandResult.runCommand("node", "--config", editedFile);
+    cluster.startNodes(name);
+
+    assertThat(result.exitStatus()).isOne();
+    assertThat(result.errorOutput())
+        .contains("has the " + field, "the stored data needs the order");
+  }
+
+  private static List<JsonNode> filterEntries(List<JsonNode> entries, String event) {
+    return entries.stream().filter(entry -> entry.path("event").asString().equals(event)).toList();
+  }
+
+  private static SiteShareRequest.Builder createRequest(
+      String project, String queryId, String column) {
+    return SiteShareRequest.newBuilder()
+        .setProject(project)
+        .setQueryId(queryId)
+        .setWatermark(cluster.admin.getControl().readState().getHead("south").getRowCount())
+        .addColumns(SiteColumnRequest.newBuilder().setColumn(column));
+  }
+
+  /** Sends {@code request} to a replica of the site "south", with a worker's certificate. */
+  private static Status.Code pullShares(SiteShareRequest.Builder request) {
+    NodeDirectory worker = cluster.local.getNode("aggregator-a-1").getDirectory();
+    var identity =
+        new TlsIdentity(
+            worker.getCertificateFile(),
+            worker.path().resolve(NodeDirectory.PRIVATE_KEY_FILE),
+            cluster.local::getNetwork);
+    try (RpcChannels channels = new RpcChannels(identity)) {
+      SiteServiceGrpc.newBlockingStub(
+              channels.getChannel(cluster.local.getNetwork().getNode("south-1")))
+          .withDeadlineAfter(TIMEOUT)
+          .pullColumnShares(request.build())
+          .forEachRemaining(_ -> {});
+      return Status.Code.OK;
+    } catch (StatusRuntimeException e) {
+      return e.getStatus().getCode();
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package org.ruvale.site.audit;
+
+import com.google.common.base.Ascii;
+import com.google.protobuf.ByteString;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.micrometer.core.instrument.Counter;
+import java.util.Optional;
+import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.control.QueryStates;
+import org.ruvale.protocol.node.NodeContext;
+import org.ruvale.protocol.security.Principal;
+import org.ruvale.protocol.site.AdmissionTickets;
+import org.ruvale.protocol.site.SitePolicies;
+import org.ruvale.protocol.wire.AdmissionClaims;
+import org.ruvale.protocol.wire.ControlQuery;
+import org.ruvale.protocol.wire.SiteShareRequest;
+import org.ruvale.query.CompiledQuery;
+import org.ruvale.query.InvalidQueryException;
+import org.ruvale.query.QueryCompiler;
+
+/**
+ * Allows a request for shares only if control has admitted its query with these columns and the
+ * site's policy allows the project, and records each decision.
+ */
+public final class ShareAuthorizer {
+  private final NodeContext context;
+  private final String site;
+  private final ControlClient control;
+  private final AuditLog auditLog;
+  private final ByteString ticketKey;
+  private final Counter ledgerReadCount;
+  private final Counter refusalCount;
+
+  public ShareAuthorizer(NodeContext context, ControlClient control, AuditLog auditLog) {
+    this.context = context;
+    this.control = control;
+    this.auditLog = auditLog;
+    site = context.self().organization();
+    ticketKey = ByteString.copyFrom(context.keys().deriveKey("admission ticket"));
+    ledgerReadCount = context.metrics().counter("ruvale.site.ledger.reads");
+    refusalCount = context.metrics().counter("ruvale.site.refused.requests");
+  }
+
+  /** Gives control the key of this site's tickets, unless it has it. */
+  public void publishTicketKey() {
+    String key = AdmissionTickets.getRegisterKey(site);
+    if (control.getState().findRegister(key).isEmpty()) {
+      try {
+        control.writeRegister(key, 0, ticketKey);
+      } catch (ControlException e) {
+        // After a conflict, another replica has written the same key.
+        if (!e.hasCode(ControlException.CONFLICT)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Throws {@code PERMISSION_DENIED} unless {@code caller} may receive the requested shares. */
+  public void authorizeRequest(Principal caller, SiteShareRequest request) {
+    String project = request.getProject();
+    if (!SitePolicies.allowsProject(SitePolicies.getPolicy(control.getState(), site), project)) {
+      throw refuseRequest(caller, request, "Site " + site + " declines project " + project);
+    }
+    AdmissionClaims claims =
+        AdmissionTickets.verifyTicket(
+                request.getTicket(), site, ticketKey, context.clock().instant())
+            .filter(ticket -> coversRequest(ticket, request))
+            .or(() -> readClaims(request.getQueryId()).filter(read -> coversRequest(read, request)))
+            .orElseThrow(() ->
+                refuseRequest(
+                    caller,
+                    request,
+                    "Control has admitted no query '%s' of project '%s' with these columns"
+                        .formatted(request.getQueryId(), project)));
+    auditLog.recordShares(caller, request, claims.getMember());
+  }
+
+  /** Derives the claims from the ledger, for a query without a ticket, such as an adopted one. */
+  private Optional<AdmissionClaims> readClaims(String queryId) {
+    ledgerReadCount.increment();
+    try {
+      ControlQuery query = control.getQuery(queryId);
+      if (!QueryStates.isOpen(query) && !QueryStates.isDebited(query)) {
+        return Optional.empty();
+      }
+      CompiledQuery compiled =
+          new QueryCompiler(context.network().getQuerySettings()).compile(query.getText());
+      return Optional.of(
+          AdmissionTickets.createClaims(
+              query, AdmissionTickets.listColumns(compiled), context.clock().instant()));
+    } catch (ControlException e) {
+      if (e.hasCode(ControlException.NOT_FOUND)) {
+        return Optional.empty();
+      }
+      throw Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException();
+    } catch (InvalidQueryException e) {
+      return Optional.empty();
+    }
+  }
+
+  private static boolean coversRequest(AdmissionClaims claims, SiteShareRequest request) {
+    return claims.getQueryId().equals(request.getQueryId())
+        && claims.getProject().equals(request.getProject())
+        && request.getColumnsList().stream()
+            .map(column -> AdmissionTickets.hashColumn(column.getColumn()))
+            .allMatch(claims.getColumnDigestsList()::contains);
+  }
+
+  private StatusRuntimeException refuseRequest(
+      Principal caller, SiteShareRequest request, String reason) {
+    refusalCount.increment();
+    auditLog.recordRefusal(caller, request, reason);
+    return Status.PERMISSION_DENIED
+        .withDescription(Ascii.truncate(reason, 500, "..."))
+        .asRuntimeException();
+  }
+}

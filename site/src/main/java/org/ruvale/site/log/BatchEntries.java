@@ -1,0 +1,59 @@
+package org.ruvale.site.log;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.ruvale.protocol.file.MessageLog;
+import org.ruvale.protocol.wire.ControlBatch;
+
+/**
+ * The replica's copy of its batches' entries in control, in {@code batch-entries/}. With it, a
+ * batch that control lost keeps its id, so that a retry of its upload is still recognized.
+ */
+public final class BatchEntries {
+  private record Key(long sequence, ByteString digest) {}
+
+  private final MessageLog<ControlBatch> log;
+  private final Map<Key, ControlBatch> entries = new HashMap<>();
+  private boolean loaded;
+
+  public BatchEntries(Path dataDirectory, InstantSource clock) {
+    log = new MessageLog<>(dataDirectory.resolve("batch-entries"), ControlBatch.parser(), clock);
+  }
+
+  /** Stores the fields of {@code batch} that the site has set durably, unless they are stored. */
+  synchronized void storeEntry(ControlBatch batch) throws IOException {
+    if (findEntry(batch.getSequence(), batch.getDigest()).isEmpty()) {
+      ControlBatch entry =
+          batch.toBuilder()
+              .clearFirstRow()
+              .clearChainedDigest()
+              .clearCommittedAtMillis()
+              .clearEpoch()
+              .build();
+      log.appendMessage(entry);
+      log.syncMessages();
+      putEntry(entry);
+    }
+  }
+
+  synchronized Optional<ControlBatch> findEntry(long sequence, ByteString digest)
+      throws IOException {
+    if (!loaded) {
+      try (Stream<ControlBatch> stored = log.readMessages()) {
+        stored.forEach(this::putEntry);
+      }
+      loaded = true;
+    }
+    return Optional.ofNullable(entries.get(new Key(sequence, digest)));
+  }
+
+  private void putEntry(ControlBatch entry) {
+    entries.put(new Key(entry.getSequence(), entry.getDigest()), entry);
+  }
+}
