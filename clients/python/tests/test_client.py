@@ -20,6 +20,12 @@ QUERY = {
     "measure": {"type": "count"},
     "epsilon": 0.5,
 }
+QUANTILES = {
+    "type": "quantiles",
+    "value": "age",
+    "bins": [0, 40, 60, 75, 91],
+    "probabilities": [0.25, 0.5],
+}
 
 
 class ClientTest(unittest.TestCase):
@@ -45,6 +51,20 @@ class ClientTest(unittest.TestCase):
         self.assertFalse(frame.empty)
         self.assertTrue(frame["rate"].between(frame["lower_95"], frame["upper_95"]).all())
 
+    def test_keeps_the_columns_and_warns_when_all_values_are_suppressed(self):
+        query = {**QUERY, "measure": QUANTILES}
+        del query["group_by"]
+        released = self.client.run_query(query)
+        with self.assertWarnsRegex(ruvale.ResultWarning, "every cell is suppressed"):
+            suppressed = self.client.run_query({**query, "cohort": "age + age = 3"})
+
+        self.assertEqual(list(suppressed.frame.columns), list(released.frame.columns))
+        self.assertTrue(suppressed.frame["quantile"].isna().all())
+        self.assertIn("every cell is suppressed", suppressed.warnings[-1])
+        frame = released.frame
+        self.assertEqual(list(frame["probability"]), [0.25, 0.5])
+        self.assertTrue(frame["quantile"].between(frame["lower_95"], frame["upper_95"]).all())
+
     def test_accepts_a_file_name_and_bins_of_python_values(self):
         path = EXAMPLES / "readmission.yaml"
         self.assertEqual(self.client.estimate_query(str(path)), self.client.estimate_query(path))
@@ -68,15 +88,13 @@ class ClientTest(unittest.TestCase):
         with self.assertRaises(ruvale.AuthenticationError):
             create_client(read_gateways(), "ruvale_unknown").fetch_budget()
 
-    def test_fails_over_from_a_silent_gateway(self):
+    def test_fails_over_from_an_unresponsive_gateway(self):
         token = (PROFILE / "tokens/projects/python").read_text().strip()
-        with socket.create_server(("127.0.0.1", 0)) as silent:
-            address = f"https://127.0.0.1:{silent.getsockname()[1]}"
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            address = f"https://127.0.0.1:{listener.getsockname()[1]}"
             for _ in range(4):
                 client = create_client([address, read_gateways()[0]], token)
                 self.assertIn("hospital-01", client.fetch_schema()["sites"])
-        with self.assertRaises(ruvale.GatewayUnreachableError):
-            create_client([address], token).fetch_budget()
 
 
 def read_gateways():

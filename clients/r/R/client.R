@@ -24,21 +24,19 @@ read_query <- function(file) {
 }
 
 run_query <- function(client, query, epoch = NULL, timeout = 60) {
-  path <- paste0(
-    client$project_path, sprintf("/queries?format=rows&timeout=%d", timeout),
-    sprintf("&epoch=%d", epoch)
-  )
-  response <- send_request(client, path, format_query(query))
-  while (response$status == 202) {
-    response <- send_request(client, paste0(response$headers$location, "?format=rows"))
-  }
+  response <- retry_while_overloaded(client, format_query(query), epoch, timeout)
   document <- response$document
+  messages <- as.character(document[["all_warnings"]])
+  for (message in messages) {
+    warning(warningCondition(message, class = "ruvale_result_warning"))
+  }
   newer_epoch <- response$headers[["ruvale-newer-epoch"]]
   structure(
     convert_to_frame(document$rows, unlist(document$columns)),
-    document = document[setdiff(names(document), c("rows", "columns"))],
+    document = document[setdiff(names(document), c("rows", "columns", "all_warnings", "query"))],
     epoch = document$epoch,
-    newer_epoch = if (!is.null(newer_epoch)) as.integer(newer_epoch)
+    newer_epoch = if (!is.null(newer_epoch)) as.integer(newer_epoch),
+    warnings = messages
   )
 }
 
@@ -57,6 +55,35 @@ fetch_latest_epoch <- function(client) {
 
 fetch_schema <- function(client) {
   send_request(client, "/v1/schema")$document
+}
+
+retry_while_overloaded <- function(client, text, epoch, timeout) {
+  deadline <- get_time() + timeout
+  repeat {
+    outcome <- tryCatch(submit_query(client, text, epoch, timeout), ruvale_overloaded = identity)
+    if (!inherits(outcome, "ruvale_overloaded")) {
+      return(outcome)
+    }
+    timeout <- deadline - get_time() - outcome$retry_delay_seconds
+    if (outcome$retry_delay_seconds == 0 || timeout <= 0) {
+      stop(outcome)
+    }
+    Sys.sleep(outcome$retry_delay_seconds)
+  }
+}
+
+submit_query <- function(client, text, epoch, timeout) {
+  deadline <- get_time() + timeout
+  path <- paste0(
+    client$project_path, sprintf("/queries?format=rows&timeout=%d", max(1, floor(timeout))),
+    sprintf("&epoch=%d", epoch)
+  )
+  response <- send_request(client, path, text, timeout)
+  while (response$status == 202) {
+    path <- paste0(response$headers$location, "?format=rows")
+    response <- send_request(client, path, timeout = max(0, deadline - get_time()))
+  }
+  response
 }
 
 format_query <- function(query) {

@@ -1,27 +1,48 @@
-# HTTPS requests that fail over between gateways.
+# HTTPS requests that fail over between gateways, by the rules in docs/researchers.md.
 
 wait_seconds <- 1
 initial_timeout_seconds <- 1.5
+max_timeout_seconds <- 12
 retry_delay_seconds <- 0.2
-attempts_per_gateway <- 4
+response_timeout_seconds <- 20
+max_outage_seconds <- 10
+max_immediate_failure_seconds <- 0.5
+gateway_failure_codes <- c("unavailable", "control_unavailable")
+
+get_time <- function() proc.time()[["elapsed"]]
 
 # POSTs `body`, or GETs without one. Signals the refusal unless the status is 2xx.
-send_request <- function(client, path, body = NULL) {
-  for (round_index in seq_len(attempts_per_gateway) - 1) {
-    Sys.sleep(retry_delay_seconds * round_index)
+# `timeout` is the query's remaining time in seconds, which extends the retries.
+send_request <- function(client, path, body = NULL, timeout = 0) {
+  last_contact <- get_time()
+  deadline <- last_contact + timeout + response_timeout_seconds
+  attempt_timeout <- initial_timeout_seconds
+  repeat {
+    delay <- retry_delay_seconds
     for (gateway in client$gateways) {
-      timeout <- initial_timeout_seconds * 2^round_index
-      outcome <- tryCatch(send_to_gateway(client, gateway, path, body, timeout), error = identity)
+      start <- get_time()
+      seconds <- max(0.01, min(attempt_timeout, deadline - start))
+      outcome <- tryCatch(send_to_gateway(client, gateway, path, body, seconds), error = identity)
       if (!inherits(outcome, "error")) {
         return(outcome)
       }
-      if (inherits(outcome, "ruvale_refusal") && outcome$code != "control_unavailable") {
+      is_refusal <- inherits(outcome, "ruvale_refusal")
+      if (is_refusal && !outcome$code %in% gateway_failure_codes) {
         stop(outcome)
       }
+      if (is_refusal || get_time() - start > max_immediate_failure_seconds) {
+        last_contact <- get_time()
+      }
+      delay <- max(delay, outcome$retry_delay_seconds)
       client$gateways <- c(setdiff(client$gateways, gateway), gateway)
     }
+    if (get_time() + delay > deadline || get_time() > last_contact + max_outage_seconds) {
+      break
+    }
+    Sys.sleep(delay)
+    attempt_timeout <- min(2 * attempt_timeout, max_timeout_seconds)
   }
-  if (inherits(outcome, "ruvale_refusal")) {
+  if (is_refusal) {
     stop(outcome)
   }
   stop(errorCondition(
@@ -31,7 +52,7 @@ send_request <- function(client, path, body = NULL) {
 }
 
 send_to_gateway <- function(client, gateway, path, body, timeout) {
-  handle <- curl::new_handle(cainfo = client$ca_certificate, timeout_ms = timeout * 1000)
+  handle <- curl::new_handle(cainfo = client$ca_certificate, timeout_ms = ceiling(timeout * 1000))
   curl::handle_setopt(handle, followlocation = FALSE)
   curl::handle_setheaders(
     handle,
@@ -46,18 +67,19 @@ send_to_gateway <- function(client, gateway, path, body, timeout) {
   text <- rawToChar(response$content)
   Encoding(text) <- "UTF-8"
   document <- jsonlite::parse_json(text)
-  if (response$status_code >= 300) {
-    stop(create_refusal(document))
-  }
   headers <- curl::parse_headers_list(response$headers)
+  if (response$status_code >= 300) {
+    stop(create_refusal(document, headers[["retry-after"]]))
+  }
   list(status = response$status_code, headers = headers, document = document)
 }
 
-create_refusal <- function(problem) {
+create_refusal <- function(problem, retry_after) {
   errorCondition(
     paste0(problem$code, ": ", problem$detail),
     code = problem$code,
     retryable = isTRUE(problem$retryable),
+    retry_delay_seconds = max(0, strtoi(retry_after, base = 10), na.rm = TRUE),
     site = problem[["site"]],
     problem = problem,
     class = c(paste0("ruvale_", problem$code), "ruvale_refusal", "ruvale_error")

@@ -10,7 +10,8 @@
 \alias{fetch_schema}
 \title{Run cohort queries on a Ruvale network}
 \description{
-  Requests fail over between gateways. Repeating a call after any failure never debits a query
+  Requests fail over between gateways, and honour \env{HTTPS_PROXY} and \env{NO_PROXY}.
+  Repeating a call after any failure never debits a query
   twice. \code{estimate_query} validates a query and returns its cost and noise for free.
 }
 \usage{
@@ -35,11 +36,13 @@ fetch_schema(client)
     \code{list(x)}.}
   \item{epoch}{The epoch to run on. By default a stored result is returned, and a new query uses
     the newest epoch.}
-  \item{timeout}{The seconds after which a query that waits for a site is refused.}
+  \item{timeout}{The seconds after which a query that waits for a site or for capacity is refused.}
 }
 \value{
-  \code{run_query} returns a data frame with one row for each cell, survival interval or regression
-  term, and the attributes \code{epoch}, \code{newer_epoch} and \code{document} (the whole result).
+  \code{run_query} returns a data frame with one row for each cell, survival interval, quantile or
+  regression term, and the attributes \code{epoch}, \code{newer_epoch}, \code{warnings} and
+  \code{document} (the whole result). Each of the \code{warnings} is also signalled, with the class
+  \code{ruvale_result_warning}.
 
   A refusal is an error of the classes \code{ruvale_CODE} (such as \code{ruvale_budget_exceeded}),
   \code{ruvale_refusal} and \code{ruvale_error}, with the fields \code{code}, \code{retryable} and

@@ -27,6 +27,23 @@ stopifnot(
     get_error_classes(run_query(client, modifyList(query, list(epsilon = 1000))))
 )
 
+query$group_by <- NULL
+query$measure <- list(
+  type = "quantiles", value = "age", bins = c(0, 40, 60, 75, 91), probabilities = c(0.25, 0.5)
+)
+quantiles <- run_query(client, query)
+query$cohort <- "age + age = 3"
+suppressed <- suppressWarnings(run_query(client, query))
+stopifnot(
+  identical(quantiles$probability, c(0.25, 0.5)),
+  quantiles$lower_95 <= quantiles$quantile,
+  quantiles$quantile <= quantiles$upper_95,
+  identical(names(suppressed), names(quantiles)),
+  is.na(suppressed$quantile),
+  any(grepl("every cell is suppressed", attr(suppressed, "warnings"))),
+  inherits(tryCatch(run_query(client, query), warning = identity), "ruvale_result_warning")
+)
+
 # A gateway's monitoring port is open, but speaks no TLS.
 gateway <- client$gateways[[1]]
 broken_gateway <- paste0("https://127.0.0.1:", as.integer(sub(".*:", "", gateway)) + 1)

@@ -9,6 +9,7 @@ from ruvale.errors import (
     InvalidQueryError,
     OverloadedError,
     RefusalError,
+    ResultWarning,
     RuvaleError,
     SiteUnavailableError,
 )
@@ -23,6 +24,7 @@ __all__ = [
     "OverloadedError",
     "RefusalError",
     "Result",
+    "ResultWarning",
     "RuvaleError",
     "SiteUnavailableError",
 ]

@@ -4,6 +4,8 @@ import datetime
 import json
 import os
 import re
+import time
+import warnings
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from http import HTTPStatus
@@ -13,8 +15,8 @@ from urllib.parse import quote, urlencode
 
 import pandas as pd
 
-from ruvale.errors import RuvaleError
-from ruvale.transport import Transport
+from ruvale.errors import OverloadedError, ResultWarning, RuvaleError
+from ruvale.transport import Response, Transport
 
 Query = str | os.PathLike[str] | Mapping[str, Any]
 """A query as YAML or JSON text, as the path of a file, or as a mapping."""
@@ -25,13 +27,16 @@ class Result:
     """A released result."""
 
     frame: pd.DataFrame
-    """One row for each cell, survival interval or regression term."""
+    """One row for each cell, survival interval, quantile or regression term."""
 
     document: dict[str, Any]
     """The result as the gateway stores it, with regression matrices."""
 
     epoch: int
     newer_epoch: int | None
+
+    warnings: tuple[str, ...] = ()
+    """Why estimates are null or may be biased. Each is also issued as a `ResultWarning`."""
 
 
 class Client:
@@ -66,20 +71,17 @@ class Client:
     def run_query(self, query: Query, *, epoch: int | None = None, timeout: int = 60) -> Result:
         """Return the stored result of `query`, or run it on `epoch` (default: the newest).
 
-        A query that waits longer than `timeout` seconds for a site is refused.
+        A query that waits longer than `timeout` seconds for a site or for capacity is refused.
         """
-        parameters: dict[str, object] = {"format": "rows", "timeout": timeout}
-        if epoch is not None:
-            parameters["epoch"] = epoch
-        response = self._transport.send_request(
-            f"{self._project_path}/queries?{urlencode(parameters)}", _format_query(query)
-        )
-        while response.status == HTTPStatus.ACCEPTED:
-            response = self._transport.send_request(f"{response.headers['Location']}?format=rows")
+        response = self._retry_while_overloaded(_format_query(query), epoch, timeout)
         document = response.document
         frame = pd.DataFrame(document.pop("rows"), columns=document.pop("columns"))
-        newer_epoch = response.headers["Ruvale-Newer-Epoch"]
-        return Result(frame, document, document["epoch"], int(newer_epoch) if newer_epoch else None)
+        messages = tuple(document.pop("all_warnings", ()))
+        document.pop("query", None)
+        for message in messages:
+            warnings.warn(message, ResultWarning, stacklevel=2)
+        header = response.headers["Ruvale-Newer-Epoch"]
+        return Result(frame, document, document["epoch"], int(header) if header else None, messages)
 
     def estimate_query(self, query: Query) -> dict[str, Any]:
         """Validate `query` and return its cost and noise. This spends no budget."""
@@ -95,6 +97,29 @@ class Client:
     def fetch_schema(self) -> dict[str, Any]:
         """Return the network's sites, columns and limits."""
         return self._transport.send_request("/v1/schema").document
+
+    def _retry_while_overloaded(self, text: str, epoch: int | None, timeout: float) -> Response:
+        deadline = time.monotonic() + timeout
+        while True:
+            try:
+                return self._submit_query(text, epoch, timeout)
+            except OverloadedError as refusal:
+                timeout = deadline - time.monotonic() - refusal.retry_delay_seconds
+                if refusal.retry_delay_seconds == 0 or timeout <= 0:
+                    raise
+                time.sleep(refusal.retry_delay_seconds)
+
+    def _submit_query(self, text: str, epoch: int | None, timeout: float) -> Response:
+        deadline = time.monotonic() + timeout
+        parameters: dict[str, object] = {"format": "rows", "timeout": max(1, int(timeout))}
+        if epoch is not None:
+            parameters["epoch"] = epoch
+        path = f"{self._project_path}/queries?{urlencode(parameters)}"
+        response = self._transport.send_request(path, text, timeout)
+        while response.status == HTTPStatus.ACCEPTED:
+            path = f"{response.headers['Location']}?format=rows"
+            response = self._transport.send_request(path, None, max(0, deadline - time.monotonic()))
+        return response
 
 
 def _format_query(query: Query) -> str:

@@ -1,6 +1,10 @@
-"""The errors that the client raises."""
+"""The errors and warnings that the client raises."""
 
 from typing import Any
+
+
+class ResultWarning(UserWarning):
+    """A released result has a null estimate, or may be biased; the message says why."""
 
 
 class RuvaleError(Exception):
@@ -14,8 +18,9 @@ class GatewayUnreachableError(RuvaleError):
 class RefusalError(RuvaleError):
     """An RFC 9457 problem document from a gateway."""
 
-    def __init__(self, problem: dict[str, Any]) -> None:
-        super().__init__(problem)
+    def __init__(self, problem: dict[str, Any], retry_delay_seconds: int = 0) -> None:
+        super().__init__(problem, retry_delay_seconds)
+        self.retry_delay_seconds = retry_delay_seconds
         self.problem = problem
         self.code: str = problem["code"]
         self.retryable: bool = problem.get("retryable", False)
@@ -46,7 +51,7 @@ class EpochExpiredError(RefusalError):
 
 
 class OverloadedError(RefusalError):
-    """The queues are full."""
+    """The queues stayed full until the timeout."""
 
 
 _CLASSES_BY_CODE: dict[str, type[RefusalError]] = {
@@ -59,6 +64,6 @@ _CLASSES_BY_CODE: dict[str, type[RefusalError]] = {
 }
 
 
-def create_refusal(problem: dict[str, Any]) -> RefusalError:
+def create_refusal(problem: dict[str, Any], retry_delay_seconds: int) -> RefusalError:
     """Return the most specific error for the `code` of `problem`."""
-    return _CLASSES_BY_CODE.get(problem["code"], RefusalError)(problem)
+    return _CLASSES_BY_CODE.get(problem["code"], RefusalError)(problem, retry_delay_seconds)

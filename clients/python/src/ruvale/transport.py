@@ -1,21 +1,25 @@
-"""HTTPS requests that fail over between gateways."""
+"""HTTPS requests that fail over between gateways, by the rules in docs/researchers.md."""
 
 import http.client
 import json
 import random
 import ssl
 import time
+import urllib.request
 from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
-from urllib.parse import urlsplit
 
 from ruvale.errors import GatewayUnreachableError, RefusalError, create_refusal
 
 _WAIT_SECONDS = 1
 _INITIAL_SOCKET_TIMEOUT_SECONDS = 1.5
+_MAX_SOCKET_TIMEOUT_SECONDS = 12
 _RETRY_DELAY_SECONDS = 0.2
-_ATTEMPTS_PER_GATEWAY = 4
+_RESPONSE_TIMEOUT_SECONDS = 20
+_MAX_OUTAGE_SECONDS = 10
+_MAX_IMMEDIATE_FAILURE_SECONDS = 0.5
+_GATEWAY_FAILURE_CODES = ("unavailable", "control_unavailable")
 
 
 @dataclass(frozen=True)
@@ -26,33 +30,57 @@ class Response:
 
 
 class Transport:
-    """Sends idempotent requests. A silent gateway is abandoned after a short socket timeout."""
+    """Sends idempotent requests. An unresponsive gateway is abandoned after a socket timeout."""
 
     def __init__(self, gateways: Sequence[str], token: str, ca_certificate: str) -> None:
         self._gateways = random.sample(list(gateways), len(gateways))
-        self._tls = ssl.create_default_context(cafile=ca_certificate)
+        # Without the default handlers, no redirect is followed and no status is an exception.
+        self._opener = urllib.request.OpenerDirector()
+        self._opener.add_handler(urllib.request.ProxyHandler())
+        tls = ssl.create_default_context(cafile=ca_certificate)
+        self._opener.add_handler(urllib.request.HTTPSHandler(context=tls))
+        self._opener.add_handler(urllib.request.UnknownHandler())
         self._headers = {
             "Authorization": f"Bearer {token}",
             "Content-Type": "application/yaml",
             "Prefer": f"wait={_WAIT_SECONDS}",
         }
 
-    def send_request(self, path: str, body: str | None = None) -> Response:
-        """POST `body`, or GET without one. Raise the refusal unless the status is 2xx."""
+    def send_request(self, path: str, body: str | None = None, timeout: float = 0) -> Response:
+        """POST `body`, or GET without one. Raise the refusal unless the status is 2xx.
+
+        `timeout` is the query's remaining time in seconds, which extends the retries.
+        """
+        last_contact = time.monotonic()
+        deadline = last_contact + timeout + _RESPONSE_TIMEOUT_SECONDS
+        socket_timeout = _INITIAL_SOCKET_TIMEOUT_SECONDS
         failure: Exception | None = None
-        for round_index in range(_ATTEMPTS_PER_GATEWAY):
-            time.sleep(_RETRY_DELAY_SECONDS * round_index)
-            timeout = _INITIAL_SOCKET_TIMEOUT_SECONDS * 2**round_index
+        while True:
+            delay = _RETRY_DELAY_SECONDS
             for gateway in self._gateways:
+                start = time.monotonic()
+                if start >= deadline:
+                    break
                 try:
-                    return self._send_to_gateway(gateway, path, body, timeout)
+                    return self._send_to_gateway(
+                        gateway, path, body, min(socket_timeout, deadline - start)
+                    )
                 except RefusalError as refusal:
-                    if refusal.code != "control_unavailable":
+                    if refusal.code not in _GATEWAY_FAILURE_CODES:
                         raise
                     failure = refusal
+                    delay = max(delay, refusal.retry_delay_seconds)
+                    last_contact = time.monotonic()
                 except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
                     failure = error
+                    if time.monotonic() - start > _MAX_IMMEDIATE_FAILURE_SECONDS:
+                        last_contact = time.monotonic()
                 self._gateways = sorted(self._gateways, key=gateway.__eq__)
+            now = time.monotonic()
+            if now + delay > deadline or now > last_contact + _MAX_OUTAGE_SECONDS:
+                break
+            time.sleep(delay)
+            socket_timeout = min(2 * socket_timeout, _MAX_SOCKET_TIMEOUT_SECONDS)
         if isinstance(failure, RefusalError):
             raise failure
         raise GatewayUnreachableError(f"no answer from {self._gateways}: {failure}") from failure
@@ -60,18 +88,11 @@ class Transport:
     def _send_to_gateway(
         self, gateway: str, path: str, body: str | None, timeout: float
     ) -> Response:
-        connection = http.client.HTTPSConnection(
-            urlsplit(gateway).netloc, timeout=timeout, context=self._tls
-        )
-        try:
-            if body is None:
-                connection.request("GET", path, headers=self._headers)
-            else:
-                connection.request("POST", path, body.encode(), self._headers)
-            response = connection.getresponse()
+        data = None if body is None else body.encode()
+        request = urllib.request.Request(gateway.rstrip("/") + path, data, self._headers)
+        with self._opener.open(request, timeout=timeout) as response:
             document = json.load(response)
-        finally:
-            connection.close()
         if response.status >= http.HTTPStatus.MULTIPLE_CHOICES:
-            raise create_refusal(document)
+            retry_after = response.headers.get("Retry-After", "")
+            raise create_refusal(document, int(retry_after) if retry_after.isdecimal() else 0)
         return Response(response.status, response.headers, document)

@@ -10,6 +10,7 @@ import org.ruvale.client.GatewayClient;
 import org.ruvale.client.QueryOptions;
 import org.ruvale.client.QueryResponse;
 import org.ruvale.query.result.ResultTable;
+import org.ruvale.query.result.ResultWarnings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -61,15 +62,19 @@ final class QueryCommand implements Callable<Integer> {
             ? new EpochRefresher(profileOption.readProfile(), project, client)
                 .runQuery(query, options, QueryCommand::reportProgress)
             : client.runQuery(query, options, QueryCommand::reportProgress);
+    JsonNode document = response.parseBody();
     if (json) {
       System.out.write(response.body());
       System.out.println();
     } else if (dryRun) {
-      System.out.println(Tables.formatDocument(response.parseBody()));
+      System.out.println(Tables.formatDocument(document));
     } else if (csv) {
-      System.out.print(ResultTable.flattenResult(response.parseBody()).formatCsv());
+      System.out.print(fetchTable(client, document).formatCsv());
     } else {
-      printResult(response.parseBody());
+      System.out.println(ResultText.formatResult(document, fetchTable(client, document)));
+    }
+    for (String warning : ResultWarnings.listWarnings(document)) {
+      System.err.println("Warning: " + Tables.escapeControlCharacters(warning));
     }
     response
         .newerEpoch()
@@ -81,22 +86,20 @@ final class QueryCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static void printResult(JsonNode result) {
-    System.out.println(Tables.formatTable(ResultTable.flattenResult(result).rows()));
-    System.out.printf(
-        "%nepoch %s, %d sites, epsilon %s, delta %s, query %s%n",
-        result.path("epoch"),
-        result.path("sites").size(),
-        result.path("epsilon"),
-        result.path("delta"),
-        result.path("query_id").asString());
-    if (result.path("cells").valueStream().allMatch(cell -> cell.path("suppressed").asBoolean())) {
-      System.err.println("Every cell is suppressed. --dry-run shows the counts that a cell needs.");
-    }
+  private static ResultTable fetchTable(GatewayClient client, JsonNode result)
+      throws IOException, InterruptedException {
+    JsonNode table = client.fetchResultRows(result.path("query_id").asString());
+    return new ResultTable(
+        table.path("columns").valueStream().map(JsonNode::asString).toList(),
+        table.path("rows").valueStream().map(JsonNode::asObject).toList());
   }
 
   private static void reportProgress(JsonNode progress) {
     JsonNode sites = progress.path("unavailable_sites");
-    System.err.println(sites.isEmpty() ? "Running..." : "Waiting for sites " + sites + "...");
+    if (progress.has("code")) {
+      System.err.println("The network is overloaded; retrying...");
+    } else {
+      System.err.println(sites.isEmpty() ? "Running..." : "Waiting for sites " + sites + "...");
+    }
   }
 }

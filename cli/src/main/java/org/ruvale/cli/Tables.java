@@ -41,7 +41,10 @@ final class Tables {
 
   /** Formats one line for each object; numeric columns are right-aligned. */
   static String formatTable(List<? extends JsonNode> rows) {
-    List<String> columns = listColumns(rows);
+    return formatTable(listColumns(rows), rows);
+  }
+
+  static String formatTable(List<String> columns, List<? extends JsonNode> rows) {
     List<List<String>> lines = new ArrayList<>();
     lines.add(columns.stream().map(Tables::escapeControlCharacters).toList());
     rows.forEach(

@@ -1,7 +1,7 @@
 package org.ruvale.client;
 
 import java.io.IOException;
-import java.net.ConnectException;
+import java.net.Proxy;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * Sends idempotent requests to one of several equivalent servers. A paused server keeps its sockets
  * open, so while a response is pending the server is probed, and abandoned when a probe times out.
+ * The Python and R clients follow the same retry rules, which docs/researchers.md states.
  */
 final class FailoverTransport {
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);
@@ -27,8 +28,10 @@ final class FailoverTransport {
   private static final Duration MAX_PROBE_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
-  /** How long to retry while every server refuses connections. */
+  /** How long to retry while every attempt fails at once, as with a closed port or a wrong CA. */
   private static final Duration MAX_OUTAGE = Duration.ofSeconds(10);
+
+  private static final Duration MAX_IMMEDIATE_FAILURE_TIME = Duration.ofMillis(500);
 
   /** Refusals that describe the server that sent them, not the request. */
   private static final Set<String> SERVER_FAILURE_CODES =
@@ -49,9 +52,11 @@ final class FailoverTransport {
       throws IOException, InterruptedException {
     Duration probeTimeout = INITIAL_PROBE_TIMEOUT;
     Instant lastContact = Instant.now();
+    Instant nextRoundStart = lastContact;
     int index = preferredIndex.get();
     for (int attempt = 1; ; attempt++) {
       URI server = servers.get(index);
+      Instant attemptStart = Instant.now();
       try {
         HttpResponse<byte[]> response =
             sendWithProbes(request.uri(server.resolve(path)).build(), probeTimeout, deadline);
@@ -65,24 +70,45 @@ final class FailoverTransport {
           throw failure;
         }
         Instant now = Instant.now();
-        lastContact = failure instanceof ConnectException ? lastContact : now;
-        if (now.isAfter(deadline) || now.isAfter(lastContact.plus(MAX_OUTAGE))) {
-          throw failure instanceof RefusalException
-              ? failure
-              : new IOException("no answer from " + servers + ": " + failure, failure);
+        if (failure instanceof RefusalException refusal) {
+          lastContact = now;
+          nextRoundStart = getLater(nextRoundStart, now.plus(refusal.getRetryDelay()));
+        } else if (now.isAfter(attemptStart.plus(MAX_IMMEDIATE_FAILURE_TIME))) {
+          lastContact = now;
         }
+        Instant nextAttemptStart = now;
+        if (attempt % servers.size() == 0) {
+          nextAttemptStart = getLater(nextRoundStart, now.plus(RETRY_DELAY));
+        }
+        if (nextAttemptStart.isAfter(deadline) || now.isAfter(lastContact.plus(MAX_OUTAGE))) {
+          throw failure instanceof RefusalException ? failure : describeOutage(server, failure);
+        }
+        Thread.sleep(Duration.between(now, nextAttemptStart));
       }
       int nextIndex = (index + 1) % servers.size();
       preferredIndex.compareAndSet(index, nextIndex);
       index = nextIndex;
       if (attempt % servers.size() == 0) {
-        Thread.sleep(RETRY_DELAY);
         probeTimeout =
             probeTimeout.compareTo(MAX_PROBE_TIMEOUT) < 0
                 ? probeTimeout.multipliedBy(2)
                 : probeTimeout;
       }
     }
+  }
+
+  private static Instant getLater(Instant first, Instant second) {
+    return first.isAfter(second) ? first : second;
+  }
+
+  private IOException describeOutage(URI server, IOException failure) {
+    boolean isProxied =
+        http.proxy().stream()
+            .flatMap(selector -> selector.select(server).stream())
+            .anyMatch(proxy -> proxy.type() != Proxy.Type.DIRECT);
+    return new IOException(
+        "no answer from " + servers + (isProxied ? " through HTTPS_PROXY: " : ": ") + failure,
+        failure);
   }
 
   private HttpResponse<byte[]> sendWithProbes(

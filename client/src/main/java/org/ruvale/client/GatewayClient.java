@@ -49,8 +49,32 @@ public final class GatewayClient {
     return runQuery(query, QueryOptions.DEFAULT, _ -> {});
   }
 
-  /** Submits a YAML or JSON query and waits; {@code reportProgress} gets each progress document. */
+  /**
+   * Submits a YAML or JSON query and waits. {@code reportProgress} gets each progress document, and
+   * each {@code overloaded} refusal that is retried.
+   */
   public QueryResponse runQuery(
+      String query, QueryOptions options, Consumer<JsonNode> reportProgress)
+      throws IOException, InterruptedException {
+    Instant deadline = Instant.now().plus(options.timeout());
+    Duration timeout = options.timeout();
+    while (true) {
+      try {
+        return submitQuery(query, options.withTimeout(timeout), reportProgress);
+      } catch (RefusalException refusal) {
+        Duration delay = refusal.getRetryDelay();
+        timeout = Duration.between(Instant.now(), deadline).minus(delay);
+        boolean isOverloaded = refusal.getCode().equals("overloaded") && delay.isPositive();
+        if (!isOverloaded || !options.retryOverloaded() || !timeout.isPositive()) {
+          throw refusal;
+        }
+        reportProgress.accept(refusal.getProblem());
+        Thread.sleep(delay);
+      }
+    }
+  }
+
+  private QueryResponse submitQuery(
       String query, QueryOptions options, Consumer<JsonNode> reportProgress)
       throws IOException, InterruptedException {
     Instant deadline = Instant.now().plus(options.timeout()).plus(RESPONSE_TIMEOUT);
@@ -75,6 +99,13 @@ public final class GatewayClient {
     }
     return new QueryResponse(
         response.body(), response.headers().firstValueAsLong("Ruvale-Newer-Epoch"));
+  }
+
+  /**
+   * Returns a stored result with its table: {@code columns}, {@code rows}, {@code all_warnings}.
+   */
+  public JsonNode fetchResultRows(String queryId) throws IOException, InterruptedException {
+    return fetchDocument(projectPath + "/queries/" + queryId + "?format=rows");
   }
 
   /** Returns the project's budget. */

@@ -10,7 +10,10 @@ import java.security.cert.CertificateFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
-/** Creates HTTP clients that trust only the network's certificate authority. */
+/**
+ * Creates HTTP clients that trust only the network's certificate authority, and honour {@code
+ * HTTPS_PROXY}.
+ */
 public final class HttpsClients {
   private HttpsClients() {}
 
@@ -24,7 +27,10 @@ public final class HttpsClients {
       trust.init(authorities);
       SSLContext tls = SSLContext.getInstance("TLSv1.3");
       tls.init(null, trust.getTrustManagers(), null);
-      return HttpClient.newBuilder().sslContext(tls).version(HttpClient.Version.HTTP_1_1).build();
+      HttpClient.Builder builder =
+          HttpClient.newBuilder().sslContext(tls).version(HttpClient.Version.HTTP_1_1);
+      EnvironmentProxy.read(System.getenv()).ifPresent(proxy -> proxy.configureClient(builder));
+      return builder.build();
     } catch (GeneralSecurityException e) {
       throw new IOException("invalid CA certificate " + profile.getCaCertificateFile(), e);
     }

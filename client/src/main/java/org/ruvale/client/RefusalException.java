@@ -2,6 +2,7 @@ package org.ruvale.client;
 
 import java.io.IOException;
 import java.net.http.HttpResponse;
+import java.time.Duration;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -9,19 +10,29 @@ import tools.jackson.databind.json.JsonMapper;
 /** An RFC 9457 problem document from a gateway or a site. */
 public final class RefusalException extends IOException {
   private final int httpStatus;
+  private final Duration retryDelay;
   private final transient JsonNode problem;
 
-  private RefusalException(int httpStatus, JsonNode problem) {
+  private RefusalException(int httpStatus, Duration retryDelay, JsonNode problem) {
     super(problem.path("code").asString("error") + ": " + problem.path("detail").asString(""));
     this.httpStatus = httpStatus;
+    this.retryDelay = retryDelay;
     this.problem = problem;
   }
 
   /** Returns the refusal in {@code response}, or a plain error when its body is not JSON. */
   static IOException fromResponse(HttpResponse<byte[]> response) {
+    String retrySeconds =
+        response
+            .headers()
+            .firstValue("Retry-After")
+            .filter(value -> value.matches("\\d{1,9}"))
+            .orElse("0");
     try {
       return new RefusalException(
-          response.statusCode(), JsonMapper.shared().readTree(response.body()));
+          response.statusCode(),
+          Duration.ofSeconds(Long.parseLong(retrySeconds)),
+          JsonMapper.shared().readTree(response.body()));
     } catch (JacksonException e) {
       return new IOException(
           response.uri() + " answered with HTTP status " + response.statusCode(), e);
@@ -39,6 +50,11 @@ public final class RefusalException extends IOException {
 
   public boolean isRetryable() {
     return problem.path("retryable").asBoolean(false);
+  }
+
+  /** Returns the header {@code Retry-After}, or zero without it. */
+  public Duration getRetryDelay() {
+    return retryDelay;
   }
 
   public JsonNode getProblem() {

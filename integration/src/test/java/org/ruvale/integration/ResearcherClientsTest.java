@@ -1,27 +1,60 @@
 package org.ruvale.integration;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.ruvale.client.Profile;
 
-/** Installs the Python and R packages, and runs their own tests against a loaded cluster. */
+/**
+ * Installs the Python and R packages, and runs their own tests against a loaded cluster. The rules
+ * for proxies and retries are tested on them and on the command line alike.
+ */
 class ResearcherClientsTest {
   private static final Path CLIENTS = Path.of("../clients").toAbsolutePath().normalize();
+  private static final String PROJECT = "shared";
+  private static final int QUERY_TIMEOUT_SECONDS = 9;
   private static TestCluster cluster;
 
-  @TempDir Path directory;
+  @TempDir static Path directory;
+
+  private enum Client {
+    COMMAND_LINE,
+    PYTHON,
+    R
+  }
+
+  private interface ClientCheck {
+    void checkClient(Client client) throws Exception;
+  }
 
   @BeforeAll
-  static void startCluster() throws Exception {
+  static void startClusterAndInstallPackages() throws Exception {
     cluster = TestCluster.start("clients", TestCluster.createOptions());
     cluster.loadPopulation(20_000, 11);
+    cluster.createProject(PROJECT, BigDecimal.TEN);
+    Files.writeString(
+        directory.resolve("query.yaml"),
+        "{variables: {seen: {aggregate: exists}}, measure: {type: count}, epsilon: 1}");
+    // pip builds inside the source directory, so it gets a copy.
+    runProgram("cp", "-R", CLIENTS + "/python", "source");
+    runProgram(
+        "python3 -m pip install --no-index --no-deps --no-build-isolation --target python ./source"
+            .split(" ", -1));
+    Path library = Files.createDirectory(directory.resolve("r"));
+    runProgram("R", "CMD", "INSTALL", "--library=" + library, CLIENTS + "/r");
   }
 
   @AfterAll
@@ -32,55 +65,138 @@ class ResearcherClientsTest {
   @Test
   void pythonPackagePassesItsTests() throws Exception {
     cluster.createProject("python", BigDecimal.TEN);
-    // pip builds inside the source directory, so it gets a copy.
-    runProgram("cp", "-R", CLIENTS + "/python", "source");
-    runProgram(
-        "python3",
-        "-m",
-        "pip",
-        "install",
-        "--no-index",
-        "--no-deps",
-        "--no-build-isolation",
-        "--target",
-        "library",
-        "./source");
 
     assertThat(
             runProgram(
                 "python3", "-B", "-m", "unittest", "discover", "-s", CLIENTS + "/python/tests"))
-        .contains("Ran 5 tests")
+        .contains("Ran 6 tests")
         .endsWith("OK\n");
   }
 
   @Test
   void rPackagePassesItsTests() throws Exception {
     cluster.createProject("r", BigDecimal.TEN);
-    runProgram(
-        "R",
-        "CMD",
-        "INSTALL",
-        "--library=" + Files.createDirectory(directory.resolve("library")),
-        CLIENTS + "/r");
 
     runProgram("Rscript", CLIENTS + "/r/tests/client.R");
   }
 
-  private String runProgram(String... command) throws Exception {
-    ProcessBuilder builder = new ProcessBuilder(command).directory(directory.toFile());
-    String library = directory.resolve("library").toString();
-    builder
-        .environment()
-        .putAll(
-            Map.of(
-                "RUVALE_PROFILE",
-                cluster.local.getDirectory().toString(),
-                "PYTHONPATH",
-                library,
-                "R_LIBS",
-                library,
-                "LC_ALL",
-                "C.UTF-8"));
-    return CommandResult.runProgram(builder);
+  @Test
+  void clientsUseTheProxyUnlessTheHostIsExcluded() throws Exception {
+    checkEveryClient(client -> {
+      Path profile = cluster.local.getDirectory();
+      try (var proxy = new TunnelProxy(cluster.local.getProfile().gateways())) {
+        assertThat(
+                runQuery(
+                    client,
+                    profile,
+                    Map.of("HTTPS_PROXY", proxy.getUrl(), "NO_PROXY", "127.0.0.1")))
+            .contains("suppressed", "count");
+        assertThat(proxy.tunnelCount).hasValue(0);
+        assertThat(runQuery(client, profile, Map.of("HTTPS_PROXY", proxy.getUrl())))
+            .contains("suppressed", "count");
+        assertThat(proxy.tunnelCount).hasPositiveValue();
+      }
+    });
+  }
+
+  @Test
+  void clientsWaitForRetryAfter() throws Exception {
+    checkEveryClient(client ->
+        assertThat(
+                listRetryIntervals(
+                    client,
+                    "site_unavailable: scripted",
+                    "unavailable",
+                    "overloaded",
+                    "site_unavailable"))
+            .hasSize(2)
+            .allMatch(interval -> interval.compareTo(ScriptedGateway.RETRY_AFTER) >= 0));
+  }
+
+  @Test
+  void clientsRetryAnOverloadedQueryUntilItsTimeout() throws Exception {
+    checkEveryClient(client ->
+        assertThat(listRetryIntervals(client, "overloaded: scripted", "overloaded"))
+            .hasSizeBetween(2, QUERY_TIMEOUT_SECONDS / 2));
+  }
+
+  @Test
+  void clientsRetryFailedConnectionsForTenSeconds() throws Exception {
+    checkEveryClient(client ->
+        assertThat(
+                listRetryIntervals(client, "no answer from", ScriptedGateway.DISCONNECT).stream()
+                    .reduce(Duration.ZERO, Duration::plus))
+            .isBetween(Duration.ofSeconds(9), Duration.ofSeconds(QUERY_TIMEOUT_SECONDS + 15)));
+  }
+
+  private static void checkEveryClient(ClientCheck check) throws Exception {
+    List<Callable<Client>> tasks =
+        Stream.of(Client.values())
+            .<Callable<Client>>map(client ->
+                () -> {
+                  try {
+                    check.checkClient(client);
+                  } catch (AssertionError e) {
+                    throw new AssertionError(client + ": " + e.getMessage(), e);
+                  }
+                  return client;
+                })
+            .toList();
+    try (var executor = Executors.newCachedThreadPool()) {
+      for (var outcome : executor.invokeAll(tasks)) {
+        outcome.get();
+      }
+    }
+  }
+
+  /** Runs a query at a gateway that refuses with {@code codes}, until {@code expectedError}. */
+  private static List<Duration> listRetryIntervals(
+      Client client, String expectedError, String... codes) throws Exception {
+    try (var gateway = new ScriptedGateway(cluster.local.getNode("gateway-1"), codes)) {
+      Profile profile =
+          Profile.write(
+              Files.createTempDirectory(directory, "profile"), List.of(gateway.getUri()), Map.of());
+      profile.saveProjectToken(PROJECT, "token");
+      Files.copy(cluster.local.getProfile().getCaCertificateFile(), profile.getCaCertificateFile());
+      assertThat(runQuery(client, profile.directory(), Map.of())).contains(expectedError);
+      return gateway.listRequestIntervals();
+    }
+  }
+
+  /** Returns the standard output and error of {@code client}, which may fail. */
+  private static String runQuery(Client client, Path profile, Map<String, String> variables)
+      throws Exception {
+    String python =
+        "import ruvale; print(ruvale.Client.from_profile('%s').run_query('query.yaml', timeout=%d).frame)"
+            .formatted(PROJECT, QUERY_TIMEOUT_SECONDS);
+    String r =
+        "library(ruvale); run_query(read_profile('%s'), read_query('query.yaml'), timeout = %d)"
+            .formatted(PROJECT, QUERY_TIMEOUT_SECONDS);
+    ProcessBuilder builder =
+        switch (client) {
+          case COMMAND_LINE ->
+              CommandResult.createProcessBuilder(
+                  "query", "--project", PROJECT, "--timeout", QUERY_TIMEOUT_SECONDS, "query.yaml");
+          case PYTHON -> new ProcessBuilder("python3", "-c", python);
+          case R -> new ProcessBuilder("Rscript", "-e", r);
+        };
+    configureProcess(builder, profile).environment().putAll(variables);
+    Process process = builder.redirectErrorStream(true).start();
+    return new String(process.getInputStream().readAllBytes(), UTF_8);
+  }
+
+  private static String runProgram(String... command) throws Exception {
+    return CommandResult.runProgram(
+        configureProcess(new ProcessBuilder(command), cluster.local.getDirectory()));
+  }
+
+  private static ProcessBuilder configureProcess(ProcessBuilder builder, Path profile) {
+    Map<String, String> environment = builder.environment();
+    environment.keySet().removeIf(name -> name.matches("(?i).*_proxy"));
+    environment.put("RUVALE_PROFILE", profile.toString());
+    environment.put("PYTHONPATH", directory.resolve("python").toString());
+    environment.put("R_LIBS", directory.resolve("r").toString());
+    environment.put("LC_ALL", "C.UTF-8");
+    return builder.directory(directory.toFile());
   }
 }

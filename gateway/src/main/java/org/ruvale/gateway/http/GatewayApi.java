@@ -142,7 +142,7 @@ public final class GatewayApi {
     } else if (query.hasRefusal()) {
       Problem.fromError(query.getRefusal()).addQuery(query.getId(), false).sendTo(http);
     } else {
-      format.sendResult(http, LedgerClient.decodeResult(response));
+      format.sendResult(http, LedgerClient.decodeResult(response), query.getText());
     }
   }
 

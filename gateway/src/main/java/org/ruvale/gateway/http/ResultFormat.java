@@ -6,6 +6,8 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.Objects;
 import org.ruvale.query.result.ResultTable;
+import org.ruvale.query.result.ResultWarnings;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -13,7 +15,7 @@ import tools.jackson.databind.node.ObjectNode;
 enum ResultFormat {
   /** The stored bytes. */
   JSON,
-  /** The stored document with the {@code columns} and {@code rows} of its table. */
+  /** The stored document with its table, its warnings and its query. */
   ROWS,
   CSV;
 
@@ -26,16 +28,18 @@ enum ResultFormat {
     };
   }
 
-  void sendResult(Context http, byte[] storedResult) throws IOException {
+  void sendResult(Context http, byte[] storedResult, String queryText) throws IOException {
     if (this == JSON) {
       http.contentType(ContentType.APPLICATION_JSON).result(storedResult);
       return;
     }
     ObjectNode result = JsonMapper.shared().readTree(storedResult).asObject();
-    ResultTable table = ResultTable.flattenResult(result);
+    JsonNode query = JsonMapper.shared().readTree(queryText);
+    ResultTable table = ResultTable.flattenResult(result, query);
     if (this == CSV) {
       http.contentType("text/csv; charset=utf-8").result(table.formatCsv());
     } else {
+      result.putPOJO("all_warnings", ResultWarnings.listWarnings(result)).set("query", query);
       result.putPOJO("columns", table.columns()).putArray("rows").addAll(table.rows());
       http.contentType(ContentType.APPLICATION_JSON).result(Documents.toBytes(result));
     }

@@ -4,7 +4,6 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -16,23 +15,53 @@ import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * A result as one row for each cell, survival interval or regression term.
+ * A result as one row for each cell, survival interval, quantile or regression term.
  *
- * @param columns the group columns, followed by every field that some row has; a warning last
+ * @param columns the group columns, {@code suppressed}, the measure's fields and {@code warning};
+ *     they do not depend on which values are suppressed
+ * @param rows omit the fields that have no value
  */
 public record ResultTable(List<String> columns, List<ObjectNode> rows) {
-  private static final List<String> TERM_VECTORS =
-      List.of("coefficients", "standard_errors", "confidence_intervals", "odds_ratios");
+  private static final String TERM_COLUMNS = "term coefficient standard_error lower_95 upper_95";
+
+  /** The space-separated columns of each measure type. */
+  private static final Map<String, String> MEASURE_COLUMNS =
+      Map.of(
+          "count", "count",
+          "rate", "count events rate lower_95 upper_95",
+          "mean", "count mean standard_deviation lower_95 upper_95",
+          "quantiles", "count probability quantile lower_95 upper_95",
+          "incidence", "count events person_years rate lower_95 upper_95",
+          "survival",
+              "suppressed_counts from to at_risk events censored survival lower_95 upper_95",
+          "linear_regression", "count yty " + TERM_COLUMNS,
+          "logistic_regression",
+              "count suppressed_counts "
+                  + TERM_COLUMNS
+                  + " odds_ratio odds_ratio_lower_95 odds_ratio_upper_95");
+
+  /** A cell's arrays that have one element for each row, and the name of an element. */
+  private static final Map<String, String> VECTOR_ELEMENTS =
+      Map.of(
+          "quantiles", "quantile",
+          "coefficients", "coefficient",
+          "standard_errors", "standard_error",
+          "confidence_intervals", "confidence_interval",
+          "odds_ratios", "odds_ratio");
+
   private static final String FORMULA_PREFIXES = "=+-@\t\r";
 
-  /** Flattens a document of {@link ResultBuilder#buildResult}. */
-  public static ResultTable flattenResult(JsonNode result) {
+  /**
+   * Flattens a document of {@link ResultBuilder#buildResult}.
+   *
+   * @param query the canonical form of the query that {@code result} answers
+   */
+  public static ResultTable flattenResult(JsonNode result, JsonNode query) {
+    JsonNode measure = query.path("measure");
     List<JsonNode> cells = result.path("cells").valueStream().toList();
     List<List<ObjectNode>> fieldsByCell =
-        cells.stream().map(cell -> flattenCell(cell, result.path("terms"))).toList();
-    Set<String> fieldNames = new LinkedHashSet<>();
-    fieldsByCell.forEach(
-        cellRows -> cellRows.forEach(row -> fieldNames.addAll(row.propertyNames())));
+        cells.stream().map(cell -> flattenCell(cell, result.path("terms"), measure)).toList();
+    Set<String> fieldNames = listFieldNames(measure, fieldsByCell);
     Map<String, String> groupColumns = nameGroupColumns(result.at("/cells/0/group"), fieldNames);
 
     List<ObjectNode> rows = new ArrayList<>();
@@ -45,7 +74,7 @@ public record ResultTable(List<String> columns, List<ObjectNode> rows) {
       }
     }
     List<String> columns = new ArrayList<>(groupColumns.values());
-    fieldNames.stream().sorted(Comparator.comparing("warning"::equals)).forEach(columns::add);
+    columns.addAll(fieldNames);
     return new ResultTable(columns, rows);
   }
 
@@ -61,6 +90,15 @@ public record ResultTable(List<String> columns, List<ObjectNode> rows) {
     return text.toString();
   }
 
+  /** Lists the columns of {@code measure}, and then any other field that some row has. */
+  private static Set<String> listFieldNames(JsonNode measure, List<List<ObjectNode>> fieldsByCell) {
+    String columns = MEASURE_COLUMNS.getOrDefault(measure.path("type").asString(""), "count");
+    var names = new LinkedHashSet<>(List.of(("suppressed " + columns).split(" ", -1)));
+    fieldsByCell.forEach(rows -> rows.forEach(row -> names.addAll(row.propertyNames())));
+    names.addLast("warning");
+    return names;
+  }
+
   /** A group's name gets a prefix where it would hide a field. */
   private static Map<String, String> nameGroupColumns(JsonNode group, Set<String> fieldNames) {
     Map<String, String> columns = new LinkedHashMap<>();
@@ -74,42 +112,41 @@ public record ResultTable(List<String> columns, List<ObjectNode> rows) {
     return columns;
   }
 
-  private static List<ObjectNode> flattenCell(JsonNode cell, JsonNode terms) {
-    ObjectNode fields = copyFields(cell, JsonNodeFactory.instance.objectNode());
+  private static List<ObjectNode> flattenCell(JsonNode cell, JsonNode terms, JsonNode measure) {
+    List<JsonNode> parts = List.of();
     if (cell.path("intervals").isArray()) {
-      return cell.path("intervals")
-          .valueStream()
-          .map(interval -> copyFields(interval, fields.deepCopy()))
-          .toList();
+      parts = cell.path("intervals").valueStream().toList();
+    } else if (cell.path("quantiles").isArray()) {
+      parts = transposeVectors(cell, "probability", measure.path("probabilities"));
+    } else if (cell.path("coefficients").isArray()) {
+      parts = transposeVectors(cell, "term", terms);
     }
-    if (cell.path("coefficients").isArray()) {
-      return IntStream.range(0, terms.size())
-          .mapToObj(index -> copyFields(selectTerm(cell, terms, index), fields.deepCopy()))
-          .toList();
-    }
-    return List.of(fields);
+    ObjectNode fields = copyFields(cell, JsonNodeFactory.instance.objectNode());
+    return parts.isEmpty()
+        ? List.of(fields)
+        : parts.stream().map(part -> copyFields(part, fields.deepCopy())).toList();
   }
 
-  /** Returns element {@code index} of each vector, under the vector's name in the singular. */
-  private static JsonNode selectTerm(JsonNode cell, JsonNode terms, int index) {
-    ObjectNode term = JsonNodeFactory.instance.objectNode().set("term", terms.get(index));
-    TERM_VECTORS.forEach(
-        vector -> term.set(vector.substring(0, vector.length() - 1), cell.path(vector).get(index)));
-    if (term.hasNonNull("odds_ratio")) {
-      JsonNode interval = term.path("confidence_interval");
-      term.put("odds_ratio_lower_95", StrictMath.exp(interval.path(0).asDouble()))
-          .put("odds_ratio_upper_95", StrictMath.exp(interval.path(1).asDouble()));
-    }
-    return term;
+  /** Returns an object for each of {@code keys}, with its element of each vector of the cell. */
+  private static List<JsonNode> transposeVectors(JsonNode cell, String keyName, JsonNode keys) {
+    return IntStream.range(0, keys.size())
+        .<JsonNode>mapToObj(index -> {
+          ObjectNode part = JsonNodeFactory.instance.objectNode().set(keyName, keys.get(index));
+          VECTOR_ELEMENTS.forEach((vector, name) -> part.set(name, cell.path(vector).get(index)));
+          if (part.hasNonNull("odds_ratio")) {
+            JsonNode interval = part.path("confidence_interval");
+            part.put("odds_ratio_lower_95", StrictMath.exp(interval.path(0).asDouble()))
+                .put("odds_ratio_upper_95", StrictMath.exp(interval.path(1).asDouble()));
+          }
+          return part;
+        })
+        .toList();
   }
 
   private static ObjectNode copyFields(JsonNode source, ObjectNode row) {
     source.forEachEntry((name, value) -> {
       if (name.equals("confidence_interval") && value.isArray()) {
         row.set("lower_95", value.get(0)).set("upper_95", value.get(1));
-      } else if (name.equals("quantiles")) {
-        IntStream.range(0, value.size())
-            .forEach(index -> row.set("quantile_" + (index + 1), value.get(index)));
       } else if (value.isValueNode() && !value.isNull()) {
         row.set(name, value);
       }

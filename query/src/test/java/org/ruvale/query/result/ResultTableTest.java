@@ -2,6 +2,7 @@ package org.ruvale.query.result;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -10,13 +11,39 @@ class ResultTableTest {
   void keepsLabelsTextAndApartFromFields() throws Exception {
     String result =
         """
-        {"cells": [{"group": {"count": "=1+1"}, "suppressed": false, "count": 12, "confidence_interval": [-1, 2]},
+        {"cells": [{"group": {"count": "=1+1"}, "suppressed": false, "count": 12},
                    {"group": {"count": null}, "suppressed": true}]}
         """;
 
-    assertThat(formatCsv(result).lines())
+    assertThat(formatCsv(result, "{'type': 'count'}"))
+        .containsExactly("group_count,suppressed,count,warning", "'=1+1,false,12,", ",true,,");
+  }
+
+  @Test
+  void keepsItsColumnsWhenEveryCellIsSuppressed() throws Exception {
+    String result =
+        """
+        {"cells": [{"group": {"rate": "x"}, "suppressed": true}]}
+        """;
+
+    assertThat(formatCsv(result, "{'type': 'rate'}"))
         .containsExactly(
-            "group_count,suppressed,count,lower_95,upper_95", "'=1+1,false,12,-1,2", ",true,,,");
+            "group_rate,suppressed,count,events,rate,lower_95,upper_95,warning", "x,true,,,,,,");
+  }
+
+  @Test
+  void givesOneRowForEachQuantile() throws Exception {
+    String result =
+        """
+        {"cells": [{"group": {}, "suppressed": false, "count": 99, "quantiles": [3, null],
+                    "confidence_intervals": [[2, 4], [8, null]], "warning": "w"}]}
+        """;
+
+    assertThat(formatCsv(result, "{'type': 'quantiles', 'probabilities': [0.5, 0.99]}"))
+        .containsExactly(
+            "suppressed,count,probability,quantile,lower_95,upper_95,warning",
+            "false,99,0.5,3,2,4,w",
+            "false,99,0.99,,8,,w");
   }
 
   @Test
@@ -28,11 +55,11 @@ class ResultTableTest {
                     "standard_errors": [5, 6], "confidence_intervals": [[1, 7], [2, 8]]}]}
         """;
 
-    assertThat(formatCsv(result).lines())
+    assertThat(formatCsv(result, "{'type': 'linear_regression'}"))
         .containsExactly(
-            "suppressed,term,coefficient,standard_error,lower_95,upper_95",
-            "false,intercept,3,5,1,7",
-            "false,x,4,6,2,8");
+            "suppressed,count,yty,term,coefficient,standard_error,lower_95,upper_95,warning",
+            "false,,,intercept,3,5,1,7,",
+            "false,,,x,4,6,2,8,");
   }
 
   @Test
@@ -44,13 +71,34 @@ class ResultTableTest {
                     "confidence_intervals": [[0, 0]]}]}
         """;
 
-    assertThat(formatCsv(result).lines())
-        .containsExactly(
-            "term,coefficient,lower_95,upper_95,odds_ratio,odds_ratio_lower_95,odds_ratio_upper_95,warning",
-            "x,0,0,0,1,1.0,1.0,w");
+    List<String> lines = formatCsv(result, "{'type': 'logistic_regression'}");
+
+    assertThat(lines.get(0))
+        .endsWith(",odds_ratio,odds_ratio_lower_95,odds_ratio_upper_95,warning");
+    assertThat(lines.get(1)).endsWith(",1,1.0,1.0,w");
   }
 
-  private static String formatCsv(String result) throws Exception {
-    return ResultTable.flattenResult(JsonMapper.shared().readTree(result)).formatCsv();
+  @Test
+  void listsEachWarningOnceWithItsGroups() {
+    String result =
+        """
+        {"linkage": {"warning": "links"},
+         "cells": [{"group": {"warning": "a"}, "warning": "w"}, {"group": {"warning": null}, "warning": "w"},
+                   {"group": {"warning": "b"}, "intervals": [{"warning": "v"}, {"warning": "v"}]},
+                   {"group": {"warning": "c"}, "warning": "w"}, {"group": {"warning": "d"}, "warning": "w"}]}
+        """;
+
+    assertThat(ResultWarnings.listWarnings(JsonMapper.shared().readTree(result)))
+        .containsExactly(
+            "links", "w (warning=a; warning=null; warning=c; 1 more)", "v (warning=b)");
+  }
+
+  private static List<String> formatCsv(String result, String measure) throws Exception {
+    String query = "{'measure': %s}".formatted(measure).replace('\'', '"');
+    return ResultTable.flattenResult(
+            JsonMapper.shared().readTree(result), JsonMapper.shared().readTree(query))
+        .formatCsv()
+        .lines()
+        .toList();
   }
 }

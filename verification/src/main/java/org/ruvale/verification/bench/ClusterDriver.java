@@ -18,6 +18,7 @@ import org.ruvale.client.GatewayClient;
 import org.ruvale.client.HttpsClients;
 import org.ruvale.client.IngestOptions;
 import org.ruvale.client.Profile;
+import org.ruvale.client.QueryOptions;
 import org.ruvale.client.QueryResponse;
 import org.ruvale.client.RefusalException;
 import org.ruvale.client.SiteClient;
@@ -68,7 +69,10 @@ final class ClusterDriver {
   /** Submits a query whose wait began at {@code startNanos}. */
   Answer submitQuery(Traffic.Request request, long startNanos) throws InterruptedException {
     try {
-      QueryResponse response = projects.get(request.projectIndex()).runQuery(request.query());
+      QueryResponse response =
+          projects
+              .get(request.projectIndex())
+              .runQuery(request.query(), QueryOptions.DEFAULT.withoutOverloadRetries(), _ -> {});
       return new Answer(
           request,
           Tasks.getSecondsSince(startNanos),

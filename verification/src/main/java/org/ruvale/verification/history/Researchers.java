@@ -176,7 +176,8 @@ final class Researchers {
   /** Records one attempt, and returns whether its answer is final. */
   private boolean submitQuery(Submission submission, Duration timeout) throws InterruptedException {
     QueryOptions options =
-        new QueryOptions(submission.epoch() == 0 ? null : submission.epoch(), false, timeout);
+        new QueryOptions(submission.epoch() == 0 ? null : submission.epoch(), false, timeout)
+            .withoutOverloadRetries();
     long start = history.getTime();
     try {
       QueryResponse response =
