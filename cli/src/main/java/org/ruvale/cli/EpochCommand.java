@@ -2,11 +2,9 @@ package org.ruvale.cli;
 
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.Comparator;
 import java.util.Map;
 import org.ruvale.cluster.AdminClient;
-import org.ruvale.protocol.site.MixWait;
+import org.ruvale.protocol.control.EpochSchedule;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -19,12 +17,17 @@ final class EpochCommand {
       @Mixin PublicationTimeoutOption timeoutOption)
       throws IOException {
     try (AdminClient admin = profile.connectAdmin()) {
-      Map<String, MixWait> waits = admin.listMixWaits();
-      waits.forEach((site, wait) -> System.err.println(site + ": " + wait.formatExplanation(site)));
-      Instant now = Instant.now();
-      Instant mixEnd =
-          waits.values().stream().map(MixWait::end).max(Comparator.naturalOrder()).orElse(now);
-      Duration timeout = Duration.between(now, timeoutOption.computeDeadline(now, mixEnd));
+      EpochSchedule schedule = admin.readSchedule();
+      schedule
+          .findPostponement()
+          .ifPresent(postponement -> System.err.println(postponement.detail()));
+      // A bulk batch is expected by the second scheduled time.
+      Duration timeout =
+          timeoutOption.isExplicit()
+              ? timeoutOption.getTimeout()
+              : timeoutOption
+                  .getTimeout()
+                  .plus(schedule.network().getEpochInterval().multipliedBy(2));
       output.printDocument(Map.of("epoch", admin.waitUntilPublished(timeout)));
     }
   }

@@ -25,7 +25,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     description =
-        "Ingest files at a site, one batch for each, and wait until an epoch contains them.")
+        "Ingest files at a site, one batch for each, and wait until they are acknowledged.")
 final class IngestCommand implements Callable<Integer> {
   @Mixin ProfileOption profileOption;
   @Mixin OutputOption output;
@@ -46,7 +46,7 @@ final class IngestCommand implements Callable<Integer> {
 
   @Option(
       names = "--no-wait",
-      description = "Return once the batches are durable, before they are linked.")
+      description = "Return once the batches are durable, before they are acknowledged.")
   boolean noWait;
 
   @Option(names = "--dry-run", description = "Validate and summarize; ingest nothing.")
@@ -91,18 +91,16 @@ final class IngestCommand implements Callable<Integer> {
       }
     }
     for (int index = 0; index < files.size(); index++) {
-      if (!noWait && batches.get(index).has("detail")) {
-        System.err.println(files.get(index) + ": " + batches.get(index).path("detail").asString());
-      }
-    }
-    for (int index = 0; index < files.size(); index++) {
+      Path file = files.get(index);
       JsonNode batch = batches.get(index);
       if (!noWait) {
-        Instant deadline =
-            timeoutOption.computeDeadline(Instant.now(), SiteClient.getMixEnd(batch));
-        batch = client.waitUntilAcknowledged(batch, deadline);
+        batch =
+            timeoutOption.isExplicit()
+                ? client.waitUntilAcknowledged(batch, Instant.now().plus(timeout))
+                : client.waitUntilAcknowledged(
+                    batch, timeout, detail -> System.err.println(file + ": " + detail));
       }
-      ObjectNode report = batch.asObject().objectNode().put("file", files.get(index).toString());
+      ObjectNode report = batch.asObject().objectNode().put("file", file.toString());
       output.printDocument(report.setAll(batch.asObject()));
     }
     return 0;

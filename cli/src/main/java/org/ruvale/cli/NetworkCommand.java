@@ -42,7 +42,7 @@ final class NetworkCommand {
   void initializeNetwork(@Mixin AuthorityOption authority, @Mixin NetworkOptions networkOptions)
       throws IOException {
     ClusterOptions options =
-        new ClusterOptions().setCoverPeriod(PrivacyLimits.DEFAULT_COVER_PERIOD);
+        new ClusterOptions().setEpochInterval(PrivacyLimits.DEFAULT_EPOCH_INTERVAL);
     networkOptions.applyTo(options);
     ConfigFiles.write(
         authority.open().getNetworkFile(),

@@ -37,11 +37,11 @@ final class NetworkOptions {
   int minCellSize = PrivacyLimits.DEFAULT.minCellSize();
 
   @Option(
-      names = "--mix-delay",
-      paramLabel = "S",
+      names = "--epoch-interval",
+      paramLabel = "SECONDS",
       description =
-          "Seconds after which a site's rows are mixed even without other sites' rows, unless it sets its own (default: never; 0 in a local cluster).")
-  @Nullable Long mixDelaySeconds;
+          "The time between epochs; with 0 they start at once, which shows the linkers each batch's site (default: 86400; 0 in a local cluster).")
+  @Nullable Long epochIntervalSeconds;
 
   @Option(
       names = "--expected-people",
@@ -89,8 +89,8 @@ final class NetworkOptions {
         .setExpectedPeople(expectedPeople)
         .setNameTable(nameTable)
         .setExtraIdentifiers(extraIdentifiers, householdIdentifiers);
-    if (mixDelaySeconds != null) {
-      options.setMixDelay(Duration.ofSeconds(mixDelaySeconds));
+    if (epochIntervalSeconds != null) {
+      options.setEpochInterval(Duration.ofSeconds(epochIntervalSeconds));
     }
     if (dictionaryFile != null) {
       DataDictionary added = ConfigFiles.read(dictionaryFile, DataDictionary.class);

@@ -1,17 +1,16 @@
 package org.ruvale.cli;
 
 import java.time.Duration;
-import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.client.IngestOptions;
 import picocli.CommandLine.Option;
 
-/** How long a command waits for an epoch. */
+/** How long a command waits for an acknowledgement or an epoch. */
 final class PublicationTimeoutOption {
   @Option(
       names = "--timeout",
       paramLabel = "S",
-      description = "Seconds to wait (default: 3600 beyond the cover period or mix delay).")
+      description = "Seconds to wait (default: 3600 beyond the expected time).")
   @Nullable Long timeoutSeconds;
 
   Duration getTimeout() {
@@ -20,8 +19,8 @@ final class PublicationTimeoutOption {
         : Duration.ofSeconds(timeoutSeconds);
   }
 
-  /** Returns when to stop waiting for a batch whose mix delay or cover period ends at mixEnd. */
-  Instant computeDeadline(Instant now, Instant mixEnd) {
-    return (timeoutSeconds == null && mixEnd.isAfter(now) ? mixEnd : now).plus(getTimeout());
+  /** Returns whether the timeout runs from now, not from the expected time. */
+  boolean isExplicit() {
+    return timeoutSeconds != null;
   }
 }

@@ -63,12 +63,11 @@ final class SiteCommand {
               names = "--mix-delay",
               paramLabel = "S",
               description =
-                  "Seconds after which rows are mixed even without other sites' rows, which shows the linkers their site.")
+                  "Seconds after which the site accepts an epoch that shows the linkers which encodings are its own.")
           @Nullable Integer mixDelaySeconds,
       @Option(
               names = "--network-mix-delay",
-              description =
-                  "Follow the network again, which by default never mixes a site's rows alone.")
+              description = "Remove the mix delay, so that no epoch singles out the site.")
           boolean useNetworkMixDelay)
       throws IOException, InterruptedException {
     if (mixDelaySeconds != null && useNetworkMixDelay) {

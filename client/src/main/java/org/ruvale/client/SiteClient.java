@@ -1,6 +1,7 @@
 package org.ruvale.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.net.URI;
@@ -12,13 +13,14 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
-import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The client of a site's staff. It is thread-safe and fails over between replicas, which is safe
@@ -29,7 +31,7 @@ public final class SiteClient {
   private static final int WAIT_SECONDS = 10;
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
   private static final List<String> PROGRESS_FIELDS =
-      List.of("status", "epoch", "mix_deadline", "cover_period_end", "detail");
+      List.of("status", "epoch", "next_epoch_at", "expected_by", "postponement", "detail");
 
   private final FailoverTransport transport;
   private final String token;
@@ -69,41 +71,85 @@ public final class SiteClient {
           .append(URLEncoder.encode(parameter.getValue(), UTF_8));
     }
     JsonNode batch = parseBody(transport.send(path.toString(), request, deadline));
-    return options.waitForEpoch()
-        ? waitUntilAcknowledged(batch, getMixEnd(batch).plus(options.timeout()))
+    return options.waitForAcknowledgement()
+        ? waitUntilAcknowledged(batch, options.timeout(), _ -> {})
         : batch;
   }
 
-  /** Returns the end of the mix delay or cover period of {@code batch}, or now if that is later. */
-  public static Instant getMixEnd(JsonNode batch) {
-    Instant now = Instant.now();
-    JsonNode end = batch.path(batch.has("mix_deadline") ? "mix_deadline" : "cover_period_end");
-    return end.isString() ? Collections.max(List.of(now, Instant.parse(end.asString()))) : now;
-  }
-
   /**
-   * Returns {@code batch}, a document from {@link #ingestBatch}, with its epoch once it has one.
+   * Returns {@code batch}, a document from {@link #ingestBatch}, once it is acknowledged or
+   * published.
    */
   public JsonNode waitUntilAcknowledged(JsonNode batch, Instant deadline)
       throws IOException, InterruptedException {
-    String batchId = batch.path("batch_id").asString("");
-    ObjectNode status = batch.deepCopy().asObject();
-    while (status.path("status").asString("").equals("committed")) {
+    return waitWhileCommitted(batch, _ -> deadline);
+  }
+
+  /**
+   * Waits likewise, for {@code timeout} beyond the time by which a bulk batch is expected.
+   *
+   * @param onDeferred receives the explanation, once, if the batch waits for a relink
+   */
+  public JsonNode waitUntilAcknowledged(
+      JsonNode batch, Duration timeout, Consumer<String> onDeferred)
+      throws IOException, InterruptedException {
+    Instant start = Instant.now();
+    AtomicReference<Instant> expectedBy = new AtomicReference<>(start);
+    return waitWhileCommitted(
+        batch,
+        receipt -> {
+          if (receipt.has("expected_by")
+              && expectedBy.compareAndSet(
+                  start, Instant.parse(receipt.path("expected_by").asString()))) {
+            onDeferred.accept(receipt.path("detail").asString());
+          }
+          return requireNonNull(expectedBy.get()).plus(timeout);
+        });
+  }
+
+  /** Returns the current receipt of {@code batch}, a document from {@link #ingestBatch}. */
+  public JsonNode fetchReceipt(JsonNode batch) throws IOException, InterruptedException {
+    return updateReceipt(batch, Instant.now());
+  }
+
+  private JsonNode waitWhileCommitted(JsonNode batch, Function<JsonNode, Instant> getDeadline)
+      throws IOException, InterruptedException {
+    JsonNode receipt = batch;
+    while (receipt.path("status").asString("").equals("committed")) {
+      Instant deadline = getDeadline.apply(receipt);
       if (Instant.now().isAfter(deadline)) {
         throw new IOException(
             "timeout: batch "
-                + batchId
-                + " is committed, but no published epoch contains it yet"
-                + (status.has("detail") ? ". " + status.path("detail").asString() : ""));
+                + receipt.path("batch_id").asString("")
+                + " is committed, but not acknowledged yet"
+                + (receipt.has("detail") ? ". " + receipt.path("detail").asString() : ""));
       }
-      HttpRequest.Builder request =
-          createRequest().header("Prefer", "wait=" + WAIT_SECONDS).timeout(RESPONSE_TIMEOUT);
-      JsonNode update =
-          parseBody(
-              transport.send("/v1/batches/" + batchId, request, deadline.plus(RESPONSE_TIMEOUT)));
-      status.remove(PROGRESS_FIELDS).setAll(update.asObject().retain(PROGRESS_FIELDS));
+      receipt = updateReceipt(receipt, deadline);
     }
-    return status;
+    return receipt;
+  }
+
+  /** The site holds the request of a committed batch, but not beyond {@code deadline}. */
+  private JsonNode updateReceipt(JsonNode receipt, Instant deadline)
+      throws IOException, InterruptedException {
+    long waitSeconds =
+        Math.clamp(
+            Math.ceilDiv(Duration.between(Instant.now(), deadline).toMillis(), 1000),
+            0,
+            WAIT_SECONDS);
+    HttpRequest.Builder request =
+        createRequest().header("Prefer", "wait=" + waitSeconds).timeout(RESPONSE_TIMEOUT);
+    JsonNode update =
+        parseBody(
+            transport.send(
+                "/v1/batches/" + receipt.path("batch_id").asString(""),
+                request,
+                deadline.plus(RESPONSE_TIMEOUT)));
+    return receipt
+        .deepCopy()
+        .asObject()
+        .remove(PROGRESS_FIELDS)
+        .setAll(update.asObject().retain(PROGRESS_FIELDS));
   }
 
   public JsonNode fetchPolicy() throws IOException, InterruptedException {

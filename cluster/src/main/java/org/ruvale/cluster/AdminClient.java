@@ -5,9 +5,6 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.Map;
-import java.util.TreeMap;
 import org.ruvale.client.Profile;
 import org.ruvale.cluster.provision.NodeDirectory;
 import org.ruvale.cluster.provision.Profiles;
@@ -15,12 +12,11 @@ import org.ruvale.protocol.config.ConfigException;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.control.EpochSchedule;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.control.ProjectClient;
 import org.ruvale.protocol.rpc.RpcChannels;
 import org.ruvale.protocol.security.TlsIdentity;
-import org.ruvale.protocol.site.MixDelays;
-import org.ruvale.protocol.site.MixWait;
 
 /**
  * A connection to the network with the administrator's certificate of a profile or local cluster.
@@ -75,18 +71,8 @@ public final class AdminClient implements AutoCloseable {
     profile.saveProjectToken(project, getProjects().createToken(project, "admin"));
   }
 
-  /** Returns the wait of the newest batch of each site that may still wait for others. */
-  public Map<String, MixWait> listMixWaits() {
-    NetworkState state = control.readState();
-    Map<String, MixWait> waits = new TreeMap<>();
-    state
-        .heads()
-        .forEach((site, head) ->
-            MixDelays.findWait(network, state, site, head.getCommittedAtMillis())
-                .filter(_ -> state.countUnpublishedBatches(site) > 0)
-                .filter(wait -> wait.requiresCover() || wait.end().isAfter(Instant.now()))
-                .ifPresent(wait -> waits.put(site, wait)));
-    return waits;
+  public EpochSchedule readSchedule() {
+    return new EpochSchedule(network, control.readState());
   }
 
   /** Waits until an epoch contains every batch committed so far, and returns its number. */
@@ -96,7 +82,13 @@ public final class AdminClient implements AutoCloseable {
         .awaitState(state -> containsHeads(state, committed), timeout)
         .orElseThrow(() ->
             new IOException(
-                "committed batches are unpublished after " + timeout.toSeconds() + " s"))
+                "committed batches are unpublished after "
+                    + timeout.toSeconds()
+                    + " s"
+                    + readSchedule()
+                        .findPostponement()
+                        .map(cause -> ". " + cause.detail())
+                        .orElse("")))
         .latestEpoch()
         .getNumber();
   }

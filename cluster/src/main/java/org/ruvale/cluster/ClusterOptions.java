@@ -54,8 +54,7 @@ public final class ClusterOptions {
   @Nullable BigDecimal periodEpsilonCap;
 
   // One user holds every role's keys and files in a local cluster, so waiting protects nothing.
-  @Nullable Long mixDelaySeconds = 0L;
-  @Nullable Long coverPeriodSeconds;
+  long epochIntervalSeconds = 0;
 
   long expectedPeople = LinkageSettings.DEFAULT.expectedPeople();
   @Nullable Path nameTable;
@@ -94,18 +93,10 @@ public final class ClusterOptions {
     return this;
   }
 
-  /** Sets the mix delay of the sites that set none of their own. */
-  public ClusterOptions setMixDelay(Duration mixDelay) {
-    PrivacyLimits.checkMixDelay(mixDelay.toSeconds());
-    mixDelaySeconds = mixDelay.toSeconds();
-    coverPeriodSeconds = null;
-    return this;
-  }
-
-  /** Removes the network's mix delay, so that rows are never mixed without cover. */
-  public ClusterOptions setCoverPeriod(Duration coverPeriod) {
-    mixDelaySeconds = null;
-    coverPeriodSeconds = coverPeriod.toSeconds();
+  /** Sets the time between epochs; with zero they start at once. */
+  public ClusterOptions setEpochInterval(Duration epochInterval) {
+    PrivacyLimits.checkDelay("epoch_interval_seconds", epochInterval.toSeconds());
+    epochIntervalSeconds = epochInterval.toSeconds();
     return this;
   }
 
@@ -192,8 +183,7 @@ public final class ClusterOptions {
             minCellSize,
             periodEpsilonCap,
             PrivacyLimits.DEFAULT.periodDays(),
-            mixDelaySeconds,
-            coverPeriodSeconds),
+            epochIntervalSeconds),
         new LinkageSettings(
             expectedPeople,
             nameTable == null ? null : NAME_TABLE_FILE,

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -53,27 +54,28 @@ class ClusterInitializerTest {
   }
 
   @Test
-  void descriptionWithoutMixDelayHasADayUnlessItIsOnLoopback() throws Exception {
+  void descriptionWithoutEpochIntervalHasADayUnlessItIsOnLoopback() throws Exception {
     LocalCluster.initialize(directory, createOptions().setPeriodEpsilonCap(BigDecimal.TEN));
     Path file = directory.resolve("network.yaml");
-    String field = "  mix_delay_seconds: 0\n";
+    String field = "  epoch_interval_seconds: 0\n";
     String local = Files.readString(file);
     String remote = local.replace("127.0.0.1", "node.example");
 
-    assertThat(NetworkConfig.read(Files.writeString(file, remote)).getMixDelay()).isZero();
-    assertThat(NetworkConfig.read(Files.writeString(file, remote.replace(field, ""))).getMixDelay())
-        .hasHours(24);
-    assertThat(NetworkConfig.read(file).requiresCover()).isTrue();
-    Files.writeString(file, remote.replace(field, "  mix_delay_seconds: 86400\n"));
-    assertThat(NetworkConfig.read(file).requiresCover()).isFalse();
-    Files.writeString(file, remote.replace(field, "  cover_period_seconds: 0\n"));
-    assertThatThrownBy(() -> NetworkConfig.read(file))
-        .hasMessageContaining("privacy.cover_period_seconds is 0");
-    assertThat(NetworkConfig.read(Files.writeString(file, local.replace(field, ""))).getMixDelay())
-        .isZero();
-    Files.writeString(file, local.replace(field, "  mix_delay_seconds: -1\n"));
-    assertThatThrownBy(() -> NetworkConfig.read(file))
-        .hasMessageContaining("privacy.mix_delay_seconds is -1");
+    assertThat(readEpochInterval(remote)).isZero();
+    assertThat(readEpochInterval(remote.replace(field, ""))).hasHours(24);
+    assertThat(readEpochInterval(local.replace(field, ""))).isZero();
+    // The fields of release 0.1.0.
+    assertThat(readEpochInterval(remote.replace(field, "  mix_delay_seconds: 3600\n"))).hasHours(1);
+    assertThat(readEpochInterval(remote.replace(field, "  cover_period_seconds: 7200\n")))
+        .hasHours(2);
+    assertThatThrownBy(
+            () -> readEpochInterval(local.replace(field, "  epoch_interval_seconds: -1\n")))
+        .hasMessageContaining("privacy.epoch_interval_seconds is -1");
+  }
+
+  private Duration readEpochInterval(String description) throws Exception {
+    return NetworkConfig.read(Files.writeString(directory.resolve("network.yaml"), description))
+        .getEpochInterval();
   }
 
   @Test

@@ -224,7 +224,7 @@ class EpochFailoverTest {
         replica.resume();
       }
     }
-    assertThat(upload.get().path("status").asString()).isEqualTo("acknowledged");
+    assertThat(upload.get().path("status").asString()).isEqualTo("published");
   }
 
   @Test

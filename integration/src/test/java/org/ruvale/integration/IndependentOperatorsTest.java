@@ -55,7 +55,9 @@ class IndependentOperatorsTest {
         "--max-query-epsilon",
         "1000",
         "--expected-people",
-        "1000");
+        "1000",
+        "--epoch-interval",
+        "2");
     addNodes("coordinator", "control", 3);
     addNodes("coordinator", "gateway", 1);
     addNodes("mixing", "shuffler", 2);
@@ -94,8 +96,8 @@ class IndependentOperatorsTest {
     addNodes("north", "aggregator", 1);
     admitAddedNodes();
     distributeNetworkAndStartNodes();
-    disableMixDelay("clinic");
-    disableMixDelay("registry");
+    setZeroMixDelay("clinic");
+    setZeroMixDelay("registry");
     ingestPatients("registry", 20, 45);
     assertThat(countPersons(researcher)).isEqualTo(45);
 
@@ -247,10 +249,7 @@ class IndependentOperatorsTest {
     return profile;
   }
 
-  /**
-   * Ingests one record for each person number in {@code [first, end)}; all persons differ clearly.
-   */
-  private void disableMixDelay(String site) throws Exception {
+  private void setZeroMixDelay(String site) throws Exception {
     CommandResult policy =
         runSuccessfully(
             "site",
@@ -262,8 +261,7 @@ class IndependentOperatorsTest {
             "--mix-delay",
             "0",
             "--json");
-    assertThat(policy.parseOutput().path("network_mix_delay_seconds").isNull()).isTrue();
-    assertThat(policy.parseOutput().path("network_cover_period_seconds").asInt()).isEqualTo(86_400);
+    assertThat(policy.parseOutput().path("epoch_interval_seconds").asInt()).isEqualTo(2);
   }
 
   private Path createStaffProfile(String site) throws Exception {
@@ -274,6 +272,9 @@ class IndependentOperatorsTest {
     return createProfile(site + "-staff", "--site", site, token);
   }
 
+  /**
+   * Ingests one record for each person number in {@code [first, end)}; all persons differ clearly.
+   */
   private void ingestPatients(String site, int first, int end) throws Exception {
     Path profile = createStaffProfile(site);
     List<String> lines =
@@ -311,6 +312,7 @@ class IndependentOperatorsTest {
         "--timeout",
         "120",
         Files.write(profile.resolve("batch.csv"), lines));
+    runSuccessfully("epoch", "wait", "--profile", root.resolve("admin"), "--timeout", "120");
   }
 
   private static int countPersons(Path profile) throws Exception {

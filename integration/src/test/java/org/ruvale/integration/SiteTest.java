@@ -137,7 +137,7 @@ class SiteTest {
     assertThat(dryRun.at("/quality/identifier_problems/missing_address").asInt()).isEqualTo(12);
     assertThat(countPersons("has_code(procedures, 'FB')")).isZero();
 
-    assertThat(runIngest(OTHER_SITE, localFile).output()).contains("acknowledged");
+    assertThat(runIngest(OTHER_SITE, localFile).output()).contains("published");
     String values = " AND hba1c = 7.5 AND month(start_date) = 2 AND age BETWEEN 48 AND 81";
     assertThat(countPersons("has_code(procedures, 'FB')" + values)).isEqualTo(12);
     assertThat(countPersons("has_code(procedures, 'FA', 'FB')")).isEqualTo(12);
@@ -315,7 +315,7 @@ class SiteTest {
         token, "profile", "token", "--profile", cluster.local.getDirectory(), "--site", OTHER_SITE);
 
     assertThat(runIngest(OTHER_SITE, writeFile("token.csv", "record_id\ntoken\n", UTF_8)).output())
-        .contains("acknowledged");
+        .contains("published");
   }
 
   @Test

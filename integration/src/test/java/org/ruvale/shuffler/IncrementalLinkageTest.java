@@ -31,7 +31,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.ruvale.linkage.ComponentLinker;
 import org.ruvale.linkage.LinkageModel;
 import org.ruvale.protocol.site.StrangerEstimate;
-import org.ruvale.shuffler.epoch.EpochBuilder;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.RecordLedger;
@@ -39,6 +38,7 @@ import org.ruvale.shuffler.linkers.ClusterSet;
 import org.ruvale.shuffler.linkers.LinkJob;
 import org.ruvale.shuffler.linkers.LinkerFleet;
 import org.ruvale.shuffler.linkers.View;
+import org.ruvale.shuffler.mix.Mixer;
 
 /**
  * The published persons are a function of the live encodings and the model, whatever came before.
@@ -136,7 +136,7 @@ class IncrementalLinkageTest {
           appendRows(random, 60, 600, 0.5);
           linkage.publishDraft(linkage.linkNewRows());
         }
-        linkage.publishDraft(linkage.builder.catchUp(task.call(), linkage.generation));
+        linkage.publishDraft(linkage.catchUp(task.call()));
         assertThat(linkage.readPersons().keySet()).isEqualTo(relinkFromScratch(linkage));
       }
       assertThat(linkage.generation.state().getKeyVersion()).isEqualTo(4);
@@ -179,7 +179,7 @@ class IncrementalLinkageTest {
       assertThat(linkage.generation.state().getBlocks().getHiddenRelativeShare()).isEqualTo(1);
       appendRows(random, 200, 600, 0);
       linkage.publishDraft(linkage.linkNewRows());
-      linkage.publishDraft(linkage.builder.catchUp(coarseRelink, linkage.generation));
+      linkage.publishDraft(linkage.catchUp(coarseRelink));
       assertThat(linkage.generation.hasOutgrownEncodings(700)).isTrue();
 
       linkage.publishDraft(linkage.prepareRelink(2).call());
@@ -245,10 +245,10 @@ class IncrementalLinkageTest {
   void repeatsTheMixesOfAPlanAndFencesAFormerLeaseHolder() throws Exception {
     appendRows(new Random(13), 900, 100_000, 0);
     try (TestLinkage linkage = new TestLinkage(directory, sites, 2, 300)) {
-      ByteString nonce = EpochBuilder.createNonce();
+      ByteString nonce = Mixer.createNonce();
       List<Long> order = mixRows(linkage, nonce);
       assertThat(mixRows(linkage, nonce)).isEqualTo(order);
-      assertThat(mixRows(linkage, EpochBuilder.createNonce()))
+      assertThat(mixRows(linkage, Mixer.createNonce()))
           .isNotEqualTo(order)
           .containsExactlyInAnyOrderElementsOf(order);
       // With three equal sites, a third of all adjacent serials share a site.
@@ -271,18 +271,18 @@ class IncrementalLinkageTest {
     appendRows(new Random(14), 900, 100_000, 0);
     try (TestLinkage linkage = new TestLinkage(directory, sites, 2, 300)) {
       AtomicInteger callCount = new AtomicInteger();
-      var mixer = linkage.builder.mixer().withFirstMixCallback(callCount::incrementAndGet);
-      ByteString nonce = EpochBuilder.createNonce();
+      var mixer = linkage.builder.mixer().withSource(sites, callCount::incrementAndGet);
+      ByteString nonce = Mixer.createNonce();
       List<Integer> missingRows = List.of(10_000, 0, 0);
       Generation base = Generation.createEmpty(1, 1);
       Generation beyondTheLog =
           new Generation(
               base.state().toBuilder().addAllRowCounts(List.of(9_999, 0, 0)).build(),
               base.ledger());
-      assertThatThrownBy(() -> mixer.mixRows(beyondTheLog, missingRows, nonce, _ -> true))
+      assertThatThrownBy(() -> mixer.mixRows(beyondTheLog, missingRows, nonce))
           .hasStackTraceContaining("IndexOutOfBoundsException");
       assertThat(callCount).hasValue(0);
-      mixer.mixRows(base, sites.getRowCounts(), nonce, _ -> true);
+      mixer.mixRows(base, sites.getRowCounts(), nonce);
       assertThat(callCount).hasValue(1);
     }
   }
@@ -292,7 +292,7 @@ class IncrementalLinkageTest {
         linkage
             .builder
             .mixer()
-            .mixRows(Generation.createEmpty(1, 1), sites.getRowCounts(), nonce, _ -> true)
+            .mixRows(Generation.createEmpty(1, 1), sites.getRowCounts(), nonce)
             .ledger();
     return Stream.iterate(0, s -> s < ledger.getSerialCount(), s -> s + 1)
         .map(ledger::getRowId)
@@ -343,11 +343,7 @@ class IncrementalLinkageTest {
         linkage
             .builder
             .mixer()
-            .mixRows(
-                Generation.createEmpty(2, 1),
-                sites.getRowCounts(),
-                EpochBuilder.createNonce(),
-                _ -> true)
+            .mixRows(Generation.createEmpty(2, 1), sites.getRowCounts(), Mixer.createNonce())
             .withModelOf(linkage.generation.state());
     ClusterSet clusters = LinkJob.computeClusters(linkage.fleet, View.createComplete(generation));
     Set<List<Long>> persons = new HashSet<>();

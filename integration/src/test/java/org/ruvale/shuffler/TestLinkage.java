@@ -1,6 +1,7 @@
 package org.ruvale.shuffler;
 
 import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
 import io.grpc.Channel;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.ruvale.linker.InProcessLinker;
 import org.ruvale.protocol.layout.LayoutReader;
@@ -34,6 +36,7 @@ import org.ruvale.shuffler.linkers.LinkerFleet;
 import org.ruvale.shuffler.linkers.ShardRepairer;
 import org.ruvale.shuffler.linkers.Shards;
 import org.ruvale.shuffler.mix.Mixer;
+import org.ruvale.shuffler.mix.RowRange;
 import org.ruvale.shuffler.runtime.HealthMonitor;
 import org.ruvale.storage.FileStore;
 import org.ruvale.storage.ReplicatedStore;
@@ -77,7 +80,13 @@ final class TestLinkage implements AutoCloseable {
     LinkageStatus status = new LinkageStatus(new SimpleMeterRegistry());
     builder =
         new EpochBuilder(
-            new Mixer(sites, fleet, new byte[32], maxMixRows),
+            new Mixer(
+                sites,
+                fleet,
+                ByteString.copyFrom(new byte[32]),
+                maxMixRows,
+                directory.resolve("scratch"),
+                () -> {}),
             fleet,
             new ModelSelector(fleet, status),
             status);
@@ -114,8 +123,10 @@ final class TestLinkage implements AutoCloseable {
   }
 
   Draft linkNewRows() throws Exception {
-    return builder.linkNewRows(
-        generation, viewId, sites.getRowCounts(), EpochBuilder.createNonce());
+    return builder.linkMixedRows(
+        generation,
+        viewId,
+        builder.mixer().mixRows(generation, sites.getRowCounts(), Mixer.createNonce()));
   }
 
   void publishDraft(Draft draft) throws Exception {
@@ -141,10 +152,17 @@ final class TestLinkage implements AutoCloseable {
   }
 
   Callable<Draft> prepareRelink(int keyVersion) {
-    return builder.prepareRelink(
-        generation.createSuccessor(EpochBuilder.createGenerationId(), keyVersion),
-        generation,
-        editor.createLiveRowFilter());
+    RowRange range =
+        new RowRange(
+            generation.createSuccessor(
+                EpochBuilder.createGenerationId(), keyVersion, generation.countRows()),
+            generation.state().getRowCountsList());
+    LongPredicate isLive = editor.createLiveRowFilter();
+    return () -> builder.relinkRows(range, isLive);
+  }
+
+  Draft catchUp(Draft result) throws Exception {
+    return builder.catchUp(result, generation, generation.state().getRowCountsList());
   }
 
   /** Returns each published person's id by its rows, as an aggregator reads them. */

@@ -14,6 +14,8 @@ import org.ruvale.protocol.layout.RowIds;
 import org.ruvale.protocol.site.TransportCipher;
 import org.ruvale.protocol.wire.SiteEncodingBlock;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
+import org.ruvale.protocol.wire.SiteStrangerCounts;
+import org.ruvale.protocol.wire.SiteStrangerRequest;
 import org.ruvale.shuffler.mix.EncodingSource;
 
 /** The rows of three sites, in memory. A record's site follows from its id. */
@@ -86,6 +88,11 @@ final class TestSites implements EncodingSource {
             .setCiphertexts(ByteString.copyFrom(ciphertexts))
             .setWithdrawals(ByteString.copyFrom(withdrawals.toByteArray()))
             .build());
+  }
+
+  @Override
+  public SiteStrangerCounts countStrangers(int siteIndex, SiteStrangerRequest request) {
+    return SiteStrangerCounts.getDefaultInstance();
   }
 
   @Override

@@ -1,9 +1,12 @@
 package org.ruvale.shuffler;
 
 import com.google.common.collect.Maps;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.grpc.Channel;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +20,10 @@ import org.ruvale.protocol.wire.StorageServiceGrpc;
 import org.ruvale.shuffler.epoch.FileKeeper;
 import org.ruvale.shuffler.epoch.LinkageStatus;
 import org.ruvale.shuffler.epoch.ShufflerContext;
+import org.ruvale.shuffler.epoch.UnpublishedBatches;
 import org.ruvale.shuffler.files.LayoutService;
 import org.ruvale.shuffler.files.ShufflerFiles;
+import org.ruvale.shuffler.mix.SiteClient;
 import org.ruvale.shuffler.runtime.HealthMonitor;
 import org.ruvale.storage.FileStore;
 import org.ruvale.storage.ReplicatedStore;
@@ -51,21 +56,28 @@ public final class ShufflerNode implements RoleServer {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    ControlClient control = ControlClient.create(node);
     context =
         new ShufflerContext(
             node,
-            ControlClient.create(node),
+            control,
             new ShufflerFiles(store),
             health,
+            new SiteClient(node::network, control::getState, health),
+            new UnpublishedBatches(control::listBatches),
             new LinkageStatus(node.metrics()));
     fileKeeper = new FileKeeper(context);
     leaseKeeper = new LeaseKeeper(context);
   }
 
   @Override
-  public void start() {
+  public void start() throws IOException {
     NodeContext node = context.node();
     var _ = context.getSettings();
+    if (Files.exists(context.getScratchDirectory())) {
+      MoreFiles.deleteRecursively(
+          context.getScratchDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+    }
     node.rpcServer()
         .register(
             new LayoutService(context.files()),
@@ -83,6 +95,7 @@ public final class ShufflerNode implements RoleServer {
     // The first query of a node's health starts its pings.
     context.health().filterLiveNodes(context.listNodes(Role.SHUFFLER));
     context.health().filterLiveNodes(context.listNodes(Role.LINKER));
+    context.health().filterLiveNodes(context.listNodes(Role.SITE));
     threads.add(startLoop("file-keeper", fileKeeper::keepFiles));
     threads.add(startLoop("lease-keeper", leaseKeeper::keepLease));
   }

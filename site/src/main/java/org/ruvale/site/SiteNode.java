@@ -12,7 +12,6 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -24,13 +23,13 @@ import org.ruvale.protocol.config.LinkageSettings;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.control.EpochSchedule;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.control.ProjectClient;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.node.RoleServer;
 import org.ruvale.protocol.rpc.AccessPolicy;
 import org.ruvale.protocol.rpc.RpcServer;
-import org.ruvale.protocol.site.MixWait;
 import org.ruvale.protocol.wire.SiteServiceGrpc;
 import org.ruvale.protocol.wire.StandbyChunkServiceGrpc;
 import org.ruvale.protocol.wire.StorageServiceGrpc;
@@ -40,7 +39,6 @@ import org.ruvale.site.audit.ShareAuthorizer;
 import org.ruvale.site.http.SiteApi;
 import org.ruvale.site.ingest.BatchCommitter;
 import org.ruvale.site.ingest.Ingester;
-import org.ruvale.site.ingest.PublicationStatus;
 import org.ruvale.site.ingest.RecordSchema;
 import org.ruvale.site.input.InputFormat;
 import org.ruvale.site.linkage.EncodingSource;
@@ -128,9 +126,10 @@ public final class SiteNode implements RoleServer {
     Gauge.builder("ruvale.site.rows", log::getRowCount).register(context.metrics());
     Gauge.builder("ruvale.site.batches", log::getBatchCount).register(context.metrics());
     Gauge.builder(
-            "ruvale.site.unpublished.batches", () -> getPublicationStatus().unpublishedBatchCount())
+            "ruvale.site.unpublished.batches",
+            () -> getSchedule().state().countUnpublishedBatches(site))
         .register(context.metrics());
-    Gauge.builder("ruvale.site.overdue.seconds", () -> getPublicationStatus().overdueSeconds())
+    Gauge.builder("ruvale.site.overdue.seconds", this::getOverdueSeconds)
         .register(context.metrics());
     tasks.startTask("follow-log", Duration.ZERO, follower::applyNextBatches);
     tasks.startTask("distribute-keys", KEY_CHECK_INTERVAL, keys::distributeKeys);
@@ -149,19 +148,26 @@ public final class SiteNode implements RoleServer {
 
   @Override
   public Map<String, Object> getStatusDetails() {
-    PublicationStatus publication = getPublicationStatus();
-    Optional<MixWait> wait = publication.mixWait();
+    EpochSchedule schedule = getSchedule();
     return Map.of(
-        "batch_count", log.getBatchCount(),
-        "unpublished_batch_count", publication.unpublishedBatchCount(),
-        "mix_deadline", wait.flatMap(MixWait::findDeadline).map(Instant::toString).orElse(""),
-        "cover_period_end",
-            wait.flatMap(MixWait::findCoverPeriodEnd).map(Instant::toString).orElse(""),
-        "overdue_seconds", publication.overdueSeconds(),
-        "row_count", log.getRowCount(),
-        "standby_row_count", standby.getDurableRowCount(),
-        "key_version", keys.getLatestVersion(),
-        "failures", tasks.getFailures());
+        "batch_count",
+        log.getBatchCount(),
+        "unpublished_batch_count",
+        schedule.state().countUnpublishedBatches(site),
+        "acknowledged_batch_count",
+        schedule.countWaitingBatches(site),
+        "postponement",
+        schedule.findPostponement().map(EpochSchedule.Postponement::detail).orElse(""),
+        "overdue_seconds",
+        getOverdueSeconds(),
+        "row_count",
+        log.getRowCount(),
+        "standby_row_count",
+        standby.getDurableRowCount(),
+        "key_version",
+        keys.getLatestVersion(),
+        "failures",
+        tasks.getFailures());
   }
 
   @Override
@@ -209,12 +215,23 @@ public final class SiteNode implements RoleServer {
         .collect(toMap(NodeDescriptor::name, context.channels()::getChannel));
   }
 
-  private PublicationStatus getPublicationStatus() {
-    return PublicationStatus.computeStatus(
-        context.network(),
-        control.findState().orElse(NetworkState.EMPTY),
-        site,
-        context.clock().instant());
+  private EpochSchedule getSchedule() {
+    return new EpochSchedule(context.network(), control.findState().orElse(NetworkState.EMPTY));
+  }
+
+  /**
+   * Returns how long the oldest unpublished batch is past the first scheduled time after its
+   * commit.
+   */
+  private long getOverdueSeconds() {
+    EpochSchedule schedule = getSchedule();
+    if (schedule.state().countUnpublishedBatches(site) <= 0) {
+      return 0;
+    }
+    Instant committedAt =
+        Instant.ofEpochMilli(schedule.state().getHead(site).getUnpublishedSinceMillis());
+    Instant dueAt = schedule.findNextCut(committedAt).orElse(committedAt);
+    return Math.max(0, Duration.between(dueAt, context.clock().instant()).toSeconds());
   }
 
   private Ingester createIngester() {
@@ -222,6 +239,7 @@ public final class SiteNode implements RoleServer {
         new Ingester.Environment(
             site,
             context::network,
+            context.clock(),
             () ->
                 new RecordSchema(
                     context.network().dictionary(),

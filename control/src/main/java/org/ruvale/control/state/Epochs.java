@@ -8,9 +8,11 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.ruvale.protocol.control.ControlDigests;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.control.EpochSchedule;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.ControlLogEntry;
+import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ControlUpdate;
 import org.ruvale.protocol.wire.ControlWatermark;
 
@@ -53,6 +55,7 @@ record Epochs(Transaction transaction) {
           before.getSite(),
           before.getBatchCount());
     }
+    checkAcknowledgedBatches(proposal);
     BatchLog batches = new BatchLog(transaction);
     ControlEpoch.Builder builder = proposal.toBuilder().clearWatermarks();
     Set<String> sites = new HashSet<>();
@@ -148,6 +151,22 @@ record Epochs(Transaction transaction) {
       putIndex(retained.build());
     }
     return deleted || start > oldStart;
+  }
+
+  private void checkAcknowledgedBatches(ControlEpoch proposal) {
+    for (ControlRegister register :
+        new Registers(transaction).listRegisters(EpochSchedule.REGISTER_PREFIX)) {
+      String site = register.getKey().substring(EpochSchedule.REGISTER_PREFIX.length());
+      long batchCount = NetworkState.getWatermark(proposal, site).getBatchCount();
+      long acknowledgedCount = EpochSchedule.parseStatus(register).getAcknowledgedBatchCount();
+      Checks.checkState(
+          batchCount >= acknowledgedCount,
+          ControlException.CONFLICT,
+          "The epoch has %d batches of %s, but %d are acknowledged",
+          batchCount,
+          site,
+          acknowledgedCount);
+    }
   }
 
   private long getWindowStart() {

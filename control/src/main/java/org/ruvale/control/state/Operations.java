@@ -114,7 +114,7 @@ record Operations(Transaction transaction) {
     return new Epochs(transaction)
         .getIndex().toBuilder()
             .addAllHeads(new BatchLog(transaction).listHeads())
-            .addAllRegisters(new Registers(transaction).listRegisters())
+            .addAllRegisters(new Registers(transaction).listRegisters(""))
             .setLease(new LinkageLease(transaction).getLease());
   }
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.control.EpochSchedule;
 import org.ruvale.protocol.security.Principal;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ControlRequest;
@@ -61,7 +62,15 @@ public final class Permissions {
     return mayWriteRegister(caller, key)
         || key.startsWith("network/")
         || (caller.role() == Role.SHUFFLER && key.startsWith(SITES_PREFIX))
+        || mayReadSiteStatus(caller, key)
         || (WATERMARK_READERS.contains(caller.role()) && SITE_PUBLIC_KEY.matcher(key).matches());
+  }
+
+  private static boolean mayReadSiteStatus(Principal caller, String key) {
+    return key.startsWith(EpochSchedule.REGISTER_PREFIX)
+        && (caller.role() == Role.GATEWAY
+            || caller.role() == Role.ADMIN
+            || isReplicaOf(caller, key.substring(EpochSchedule.REGISTER_PREFIX.length())));
   }
 
   static boolean isReplicaOf(Principal caller, String site) {

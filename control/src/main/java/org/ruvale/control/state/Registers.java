@@ -18,8 +18,8 @@ record Registers(Transaction transaction) {
         .orElseGet(() -> ControlRegister.newBuilder().setKey(key).build());
   }
 
-  List<ControlRegister> listRegisters() {
-    return transaction.scanMessages(PREFIX, ControlRegister.parser());
+  List<ControlRegister> listRegisters(String keyPrefix) {
+    return transaction.scanMessages(PREFIX + keyPrefix, ControlRegister.parser());
   }
 
   List<ControlRegister> writeRegisters(

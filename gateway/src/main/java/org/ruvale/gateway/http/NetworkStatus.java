@@ -2,6 +2,7 @@ package org.ruvale.gateway.http;
 
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -14,6 +15,7 @@ import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.control.EpochSchedule;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.wire.ControlQuery;
@@ -60,6 +62,8 @@ public record NetworkStatus(
             .put("epoch", state.latestEpoch().getNumber())
             .put("epoch_lag_seconds", computeLagMillis(state) / 1000.0)
             .put("running_queries", openQueries.size());
+    EpochSchedule schedule = new EpochSchedule(network, state);
+    describeSchedule(schedule, document);
     ArrayNode blockingSites = document.putArray("blocking_sites");
     ArrayNode sites = document.putArray("sites");
     for (String site : network.sites()) {
@@ -76,6 +80,8 @@ public record NetworkStatus(
           .put("replicas", network.getNodes(Role.SITE, site).size())
           .put("ready_replicas", readyReplicas.count(site))
           .put("unpublished_batches", state.countUnpublishedBatches(site))
+          .put("acknowledged_batches", schedule.countWaitingBatches(site))
+          .put("deferred", schedule.getStatus(site).getDeferred())
           .put("waiting_queries", waitingCount);
     }
     ArrayNode operators = document.putArray("operators");
@@ -87,6 +93,28 @@ public record NetworkStatus(
           .put("ready_workers", readyWorkers.count(operator));
     }
     return document;
+  }
+
+  private void describeSchedule(EpochSchedule schedule, ObjectNode document) {
+    document
+        .put("epoch_interval_seconds", schedule.network().getEpochInterval().toSeconds())
+        .put(
+            "next_epoch_at",
+            schedule.findNextCut(context.clock().instant()).map(Instant::toString).orElse(null))
+        .putNull("postponement");
+    schedule
+        .findPostponement()
+        .ifPresent(postponement ->
+            postponement
+                .sites()
+                .forEach(
+                    document
+                            .putObject("postponement")
+                            .put("cause", postponement.cause())
+                            .put("since", postponement.since().toString())
+                            .put("detail", postponement.detail())
+                            .putArray("sites")
+                        ::add));
   }
 
   /** Returns the age of the oldest batch that is committed and in no epoch. */

@@ -99,21 +99,13 @@ public record NetworkConfig(
             InetAddresses.isInetAddress(host) && InetAddresses.forString(host).isLoopbackAddress());
   }
 
-  /** Returns the mix delay of the sites that have not set their own, or else their cover period. */
-  public Duration getMixDelay() {
-    Long seconds =
-        privacy.mixDelaySeconds() == null
-            ? privacy.coverPeriodSeconds()
-            : privacy.mixDelaySeconds();
+  /** Returns the time between epochs; zero if they start at once. */
+  public Duration getEpochInterval() {
+    Long seconds = privacy.epochIntervalSeconds();
     if (seconds != null) {
       return Duration.ofSeconds(seconds);
     }
-    return isOnLoopback() ? Duration.ZERO : PrivacyLimits.DEFAULT_COVER_PERIOD;
-  }
-
-  /** Returns whether the sites without their own mix delay are never mixed without cover. */
-  public boolean requiresCover() {
-    return privacy.mixDelaySeconds() == null && getMixDelay().isPositive();
+    return isOnLoopback() ? Duration.ZERO : PrivacyLimits.DEFAULT_EPOCH_INTERVAL;
   }
 
   /** Returns the settings under which gateways and aggregators compile a query to one plan. */

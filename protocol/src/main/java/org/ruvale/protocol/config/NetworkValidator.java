@@ -1,7 +1,5 @@
 package org.ruvale.protocol.config;
 
-import static java.util.Objects.requireNonNullElse;
-
 import com.google.errorprone.annotations.FormatMethod;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -163,16 +161,11 @@ public final class NetworkValidator {
         privacy.periodEpsilonCap() != null || network.isOnLoopback(),
         "privacy.period_epsilon_cap is required unless all nodes are on loopback");
     try {
-      PrivacyLimits.checkMixDelay(requireNonNullElse(privacy.mixDelaySeconds(), 0L));
+      PrivacyLimits.checkDelay("epoch_interval_seconds", network.getEpochInterval().toSeconds());
     } catch (IllegalArgumentException e) {
       errors.add("privacy." + e.getMessage());
     }
-    long coverPeriodSeconds = requireNonNullElse(privacy.coverPeriodSeconds(), 1L);
-    check(
-        coverPeriodSeconds > 0 && coverPeriodSeconds <= PrivacyLimits.MAX_MIX_DELAY.toSeconds(),
-        "privacy.cover_period_seconds is %s; expected 1 to %s",
-        coverPeriodSeconds,
-        PrivacyLimits.MAX_MIX_DELAY.toSeconds());
+
     check(network.linkage().expectedPeople() > 0, "linkage.expected_people must be positive");
     check(
         network.linkage().extraIdentifiers().size() <= LinkageSettings.MAX_EXTRA_IDENTIFIERS,

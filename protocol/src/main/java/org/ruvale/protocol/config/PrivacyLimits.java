@@ -1,5 +1,8 @@
 package org.ruvale.protocol.config;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.fasterxml.jackson.annotation.JsonAlias;
 import java.math.BigDecimal;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -12,10 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param minCellSize the smallest true count of persons in a released cell; at least 10
  * @param periodEpsilonCap the most epsilon granted to all projects in {@code periodDays}; only a
  *     network on loopback addresses may leave it out
- * @param mixDelaySeconds the time after which rows are mixed without cover, at each site that has
- *     not set its own; null if they never are
- * @param coverPeriodSeconds without a mix delay, the time in which the required cover falls to its
- *     minimum; for null, see {@link NetworkConfig#getMixDelay}
+ * @param epochIntervalSeconds the time between epochs, or 0 if they start at once; for null, see
+ *     {@link NetworkConfig#getEpochInterval}. Descriptions of release 0.1.0 have it under its
+ *     aliases.
  */
 public record PrivacyLimits(
     BigDecimal maxQueryEpsilon,
@@ -23,20 +25,22 @@ public record PrivacyLimits(
     int minCellSize,
     @Nullable BigDecimal periodEpsilonCap,
     int periodDays,
-    @Nullable Long mixDelaySeconds,
-    @Nullable Long coverPeriodSeconds) {
-  public static final Duration DEFAULT_COVER_PERIOD = Duration.ofHours(24);
-  public static final Duration MAX_MIX_DELAY = Duration.ofDays(7);
+    @JsonAlias({"mix_delay_seconds", "cover_period_seconds"}) @Nullable Long epochIntervalSeconds) {
+  public static final Duration DEFAULT_EPOCH_INTERVAL = Duration.ofHours(24);
+  public static final Duration MAX_DELAY = Duration.ofDays(7);
 
   public static final PrivacyLimits DEFAULT =
-      new PrivacyLimits(new BigDecimal("2"), new BigDecimal("1e-9"), 10, null, 365, null, null);
+      new PrivacyLimits(new BigDecimal("2"), new BigDecimal("1e-9"), 10, null, 365, null);
 
-  /** Throws {@link IllegalArgumentException} if a mix delay is out of range. */
-  public static void checkMixDelay(long seconds) {
-    if (seconds < 0 || seconds > MAX_MIX_DELAY.toSeconds()) {
-      throw new IllegalArgumentException(
-          "mix_delay_seconds is %d; expected 0 to %d"
-              .formatted(seconds, MAX_MIX_DELAY.toSeconds()));
-    }
+  /**
+   * Throws {@link IllegalArgumentException} if the interval or delay {@code name} is out of range.
+   */
+  public static void checkDelay(String name, long seconds) {
+    checkArgument(
+        seconds >= 0 && seconds <= MAX_DELAY.toSeconds(),
+        "%s is %s; expected 0 to %s",
+        name,
+        seconds,
+        MAX_DELAY.toSeconds());
   }
 }

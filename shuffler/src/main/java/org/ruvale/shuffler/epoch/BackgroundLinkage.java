@@ -7,10 +7,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.protocol.layout.RowIds;
+import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.protocol.wire.ShufflerPostponement;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.linkers.View;
+import org.ruvale.shuffler.mix.Mixer;
+import org.ruvale.shuffler.mix.RowRange;
 import org.ruvale.shuffler.mix.SiteClient;
 import org.ruvale.shuffler.runtime.TaskGroup;
 import org.slf4j.Logger;
@@ -30,6 +36,9 @@ final class BackgroundLinkage implements AutoCloseable {
   /** Leaves the other workers to epochs, while epochs do not wait for the task. */
   private static final double WORKER_FRACTION = 0.2;
 
+  /** A finished task, which can catch up with {@code watermarks} and be published. */
+  record Result(Draft draft, List<ControlWatermark> watermarks) {}
+
   private final ShufflerContext context;
   private final EpochBuilder urgentBuilder;
   private final EpochBuilder builder;
@@ -37,14 +46,19 @@ final class BackgroundLinkage implements AutoCloseable {
   private final TaskGroup tasks = new TaskGroup();
   private @Nullable Future<Optional<Draft>> task;
   private Set<Long> unpublishedGenerations = Set.of();
+
+  /** The batches of the current relink. */
+  private List<ControlWatermark> relinkedWatermarks = List.of();
+
+  private boolean hidesBatches;
   private long surveyedEpoch;
   private long nextStartNanos = System.nanoTime();
 
-  BackgroundLinkage(ShufflerContext context, EpochBuilder builder, SiteClient sites) {
+  BackgroundLinkage(ShufflerContext context, EpochBuilder builder) {
     this.context = context;
     this.urgentBuilder = builder;
     this.builder = builder.withWorkerFraction(WORKER_FRACTION);
-    this.sites = sites;
+    sites = context.sites();
   }
 
   /** Returns the generation of a relink that has not been published yet, if there is one. */
@@ -52,43 +66,112 @@ final class BackgroundLinkage implements AutoCloseable {
     return unpublishedGenerations;
   }
 
-  /** Returns the result of a task that has finished, once; or throws what the task threw. */
-  Optional<Draft> takeResult() throws IOException, InterruptedException {
+  /**
+   * Returns the result of a finished relink or refit once it can be the next epoch, which must have
+   * all acknowledged batches. Throws what the task threw.
+   */
+  Optional<Result> takeResult(EpochPlanner planner, boolean usable)
+      throws IOException, InterruptedException {
     Future<Optional<Draft>> finishedTask = task;
     if (finishedTask == null || !finishedTask.isDone()) {
       return Optional.empty();
     }
-    task = null;
-    unpublishedGenerations = Set.of();
-    if (finishedTask.state() != Future.State.SUCCESS) {
-      nextStartNanos = System.nanoTime() + RETRY_INTERVAL.toNanos();
+    if (finishedTask.state() != Future.State.SUCCESS || finishedTask.resultNow().isEmpty()) {
+      endTask();
+      if (finishedTask.state() != Future.State.SUCCESS) {
+        nextStartNanos = System.nanoTime() + RETRY_INTERVAL.toNanos();
+      }
+      return TaskGroup.awaitResult(finishedTask).flatMap(_ -> Optional.empty());
     }
+    Draft draft = finishedTask.resultNow().orElseThrow();
+    return hidesBatches
+        ? takeHidingRelink(draft, planner, usable)
+        : takeOtherResult(draft, planner, usable);
+  }
+
+  /**
+   * Without new rows, a result waits until a scheduled epoch has taken the acknowledged batches.
+   */
+  private Optional<Result> takeOtherResult(Draft draft, EpochPlanner planner, boolean usable) {
+    Backlog backlog = planner.backlog();
+    List<ControlWatermark> watermarks = backlog.listWatermarks(backlog::getPublished);
+    if (backlog.hasAllAcknowledged(watermarks) && canCatchUp(draft, planner, watermarks)) {
+      endTask();
+      return Optional.of(new Result(draft, watermarks));
+    }
+    // No such epoch will come, so the next task hides those batches instead.
+    if (!backlog.hasAllAcknowledged(watermarks)
+        && (!usable || backlog.schedule().findStoredPostponement().isPresent())) {
+      endTask();
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * The rows that came during the relink form one more mix, to which the schedule and the policy
+   * apply.
+   */
+  private Optional<Result> takeHidingRelink(Draft draft, EpochPlanner planner, boolean usable)
+      throws IOException, InterruptedException {
+    Backlog backlog = planner.backlog();
+    if (backlog.hasAllAcknowledged(relinkedWatermarks)) {
+      endTask();
+      return Optional.of(new Result(draft, relinkedWatermarks));
+    }
+    List<ControlWatermark> watermarks =
+        backlog.listWatermarks(site -> {
+          ControlWatermark end =
+              Backlog.getLater(
+                  Backlog.findWatermark(relinkedWatermarks, site), backlog.getAcknowledged(site));
+          return sites.isAvailable(site) ? backlog.getUsualEnd(end) : end;
+        });
+    boolean isEarly =
+        usable && !backlog.schedule().listWaitingSites().isEmpty() && !planner.isCutDue();
+    if (isEarly || !canCatchUp(draft, planner, watermarks)) {
+      return Optional.empty();
+    }
+    endTask();
+    List<String> singledOutSites =
+        planner.listSingledOutSites(
+            new RowRange(draft.generation(), Generation.listRowCounts(watermarks)), sites);
+    if (!singledOutSites.isEmpty()) {
+      LOGGER.info(
+          "Repeating the relink, because the rows since its start single out {}", singledOutSites);
+      return Optional.empty();
+    }
+    return Optional.of(new Result(draft, watermarks));
+  }
+
+  private boolean canCatchUp(Draft draft, EpochPlanner planner, List<ControlWatermark> watermarks) {
+    return draft.generation().getPosition().getGeneration()
+            == planner.base().getPosition().getGeneration()
+        || new RowRange(draft.generation(), Generation.listRowCounts(watermarks))
+            .filterSites(planner.backlog().listSites()).stream().allMatch(sites::isAvailable);
+  }
+
+  private void endTask() {
+    task = null;
+    hidesBatches = false;
+    unpublishedGenerations = Set.of();
     context.status().setValue("relinking", 0);
-    return TaskGroup.awaitResult(finishedTask);
   }
 
   /** Starts the most urgent task; {@code usable} is false if the generation cannot be continued. */
-  void startDueTask(PublishedState published, boolean usable) {
+  void startDueTask(PublishedState published, Backlog backlog, boolean usable) throws IOException {
     if (task != null || System.nanoTime() - nextStartNanos < 0) {
       return;
     }
     Generation generation = published.generation();
     int modelRevision = context.getSettings().modelRevision();
-    int recordCount = generation.countLiveRecords();
-    if (!usable) {
-      startRelink(published, urgentBuilder, "the linkage state is lost");
-    } else if (sites.getNewestKeyVersion() > generation.state().getKeyVersion()) {
-      startRelink(published, builder, "a site has rotated the keys");
-    } else if (generation.hasOutgrownEncodings(generation.countRows())) {
-      startRelink(published, builder, "the network now uses other blocks");
-    } else if (generation.state().getRemovalCount()
-        > Math.max(MIN_PURGED_RECORD_COUNT, recordCount / 4)) {
-      startRelink(published, builder, "a fifth of the stored encodings are removed");
-    }
+
+    boolean isPostponed = backlog.schedule().findStoredPostponement().isPresent();
+    Optional<String> reason =
+        usable ? findRelinkReason(generation, backlog) : Optional.of("the linkage state is lost");
+    reason.ifPresent(text -> startRelink(published, backlog, usable, text));
     if (task != null || !usable) {
       return;
     }
-    if (modelRevision > generation.state().getModelRevision()) {
+    if (modelRevision > generation.state().getModelRevision() && !isPostponed) {
       LOGGER.info("Refitting the model for model_revision {}", modelRevision);
       startLinkage(builder.prepareRefit(generation, modelRevision));
     } else if (isSurveyDue(published)) {
@@ -111,20 +194,77 @@ final class BackgroundLinkage implements AutoCloseable {
         || (status.hasImplausibleClusters() && published.epoch().getNumber() > surveyedEpoch);
   }
 
-  /** Starts a relink, if all sites that have rows are available. */
-  private void startRelink(PublishedState published, EpochBuilder relinkBuilder, String reason) {
-    List<Integer> rowCounts = published.generation().state().getRowCountsList();
-    if (!sites.areAvailable(rowCounts)) {
+  private Optional<String> findRelinkReason(Generation generation, Backlog backlog)
+      throws IOException {
+    if (sites.getNewestKeyVersion() > generation.state().getKeyVersion()) {
+      return Optional.of("a site has rotated the keys");
+    }
+    if (backlog.listSites().stream()
+        .anyMatch(site -> backlog.hasBulkBatch(site) && sites.isLive(site))) {
+      return Optional.of("a bulk batch needs to be hidden");
+    }
+    Optional<ShufflerPostponement> postponement = backlog.schedule().findStoredPostponement();
+    if (postponement.isPresent() && backlog.isScheduled()) {
+      long intervalCount =
+          (backlog.nowMillis() - postponement.get().getSinceMillis())
+              / backlog.schedule().network().getEpochInterval().toMillis();
+      if (backlog.getPolicy().isRelinkDue(backlog.listWaitingRowCounts(), intervalCount)) {
+        return Optional.of("a postponed mix needs to be hidden");
+      }
+    }
+    if (generation.hasOutgrownEncodings(generation.countRows())) {
+      return Optional.of("the network now uses other blocks");
+    }
+    if (generation.state().getRemovalCount()
+        > Math.max(MIN_PURGED_RECORD_COUNT, generation.countLiveRecords() / 4)) {
+      return Optional.of("a fifth of the stored encodings are removed");
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Starts a relink, if all sites with rows in it are live. It hides the batches that no scheduled
+   * epoch will take. For those, and for a new key, it gets a new salt: linkers then recognize no
+   * record.
+   */
+  private void startRelink(
+      PublishedState published, Backlog backlog, boolean usable, String reason) {
+    boolean takesAcknowledged = !usable || backlog.schedule().findStoredPostponement().isPresent();
+    List<ControlWatermark> watermarks =
+        backlog.listWatermarks(site -> {
+          if (backlog.hasBulkBatch(site) && sites.isLive(site)) {
+            return backlog.getHead(site);
+          }
+          return takesAcknowledged ? backlog.getAcknowledged(site) : backlog.getPublished(site);
+        });
+    Generation old = published.generation();
+    boolean hasNewBatches = backlog.hasNewBatches(watermarks);
+    int keyVersion = sites.getNewestKeyVersion();
+    boolean isRotation = keyVersion > old.state().getKeyVersion();
+
+    if (!watermarks.stream()
+        .allMatch(end -> end.getRowCount() == 0 || sites.isLive(end.getSite()))) {
       return;
     }
     LOGGER.info("Relinking all records from the sites, because {}", reason);
-    long generationId = EpochBuilder.createGenerationId();
-    unpublishedGenerations = Set.of(generationId);
-    startLinkage(
-        relinkBuilder.prepareRelink(
-            published.generation().createSuccessor(generationId, sites.getNewestKeyVersion()),
-            published.generation(),
-            published.hasLayout() ? published.editor().createLiveRowFilter() : _ -> true));
+    List<Integer> rowCounts = Generation.listRowCounts(watermarks);
+    Generation empty =
+        old.createSuccessor(
+                EpochBuilder.createGenerationId(), keyVersion, Generation.sumRowCounts(rowCounts))
+            .withSalt(hasNewBatches || isRotation ? Mixer.createNonce() : old.state().getSalt());
+    LongPredicate isLive =
+        published.hasLayout() ? published.editor().createLiveRowFilter() : _ -> true;
+    LongPredicate isNew =
+        rowId -> RowIds.getRowIndex(rowId) >= old.getRowCount(RowIds.getSiteIndex(rowId));
+    unpublishedGenerations = Set.of(empty.getPosition().getGeneration());
+    relinkedWatermarks = watermarks;
+    hidesBatches = hasNewBatches;
+    startLinkage(() -> {
+      Generation base =
+          hasNewBatches ? EpochBuilder.selectBlocks(new RowRange(empty, rowCounts), sites) : empty;
+      return (usable ? builder : urgentBuilder)
+          .relinkRows(new RowRange(base, rowCounts), isLive.or(isNew));
+    });
   }
 
   private void startLinkage(Callable<Draft> linkage) {

@@ -1,6 +1,5 @@
 package org.ruvale.shuffler.epoch;
 
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -13,8 +12,9 @@ import org.ruvale.shuffler.linkers.ClusterSet;
 import org.ruvale.shuffler.linkers.LinkJob;
 import org.ruvale.shuffler.linkers.LinkerFleet;
 import org.ruvale.shuffler.linkers.View;
-import org.ruvale.shuffler.mix.MixBoundaries;
+import org.ruvale.shuffler.mix.EncodingSource;
 import org.ruvale.shuffler.mix.Mixer;
+import org.ruvale.shuffler.mix.RowRange;
 
 /** Computes the clusters of the next epoch: incrementally, or from scratch in the background. */
 public record EpochBuilder(
@@ -31,18 +31,8 @@ public record EpochBuilder(
   public record Draft(
       Generation generation, ClusterSet clusters, int[] removedSerials, long viewId) {}
 
-  public static ByteString createNonce() {
-    byte[] nonce = new byte[16];
-    RANDOM.nextBytes(nonce);
-    return ByteString.copyFrom(nonce);
-  }
-
   public static long createGenerationId() {
     return RANDOM.nextLong();
-  }
-
-  EpochBuilder withFirstMixCallback(Runnable callback) {
-    return new EpochBuilder(mixer.withFirstMixCallback(callback), linkers, models, status);
   }
 
   /** Returns a builder whose jobs use only a fraction of the linkers' workers. */
@@ -53,26 +43,33 @@ public record EpochBuilder(
 
   /**
    * Mixes the rows of a small network again, as a new generation of a network that has grown to
-   * {@code networkRowCount} rows. It has no model, so {@link #linkNewRows} clusters all of it.
+   * {@code networkRowCount} rows. It has no model, so {@link #linkMixedRows} clusters all of it.
    */
   public Generation replaceEncodings(
       Generation small, LongPredicate isIncluded, long networkRowCount)
       throws IOException, InterruptedException {
     Generation empty =
         Generation.createEmpty(createGenerationId(), small.state().getKeyVersion())
-            .withBlocks(small.state().getBlocks());
-    MixBoundaries boundaries = mixer.planReplay(empty, small).withNetworkRowCount(networkRowCount);
-    return mixer.sendMixes(empty, boundaries, createNonce(), isIncluded);
+            .withBlocks(small.state().getBlocks())
+            .withSalt(small.state().getSalt());
+    return mixer.remixRows(
+        new RowRange(empty, small.state().getRowCountsList(), networkRowCount), isIncluded);
   }
 
-  /** Mixes the rows up to {@code rowCounts}, and links the records that they touch. */
-  public Draft linkNewRows(
-      Generation base, long baseViewId, List<Integer> rowCounts, ByteString nonce)
+  /** Returns the base of {@code range}, with the blocks that a small network needs at its end. */
+  static Generation selectBlocks(RowRange range, EncodingSource source)
+      throws IOException, InterruptedException {
+    Generation base = range.base();
+    return base.usesCoarseBlocks() || ModelSelector.isModelOutgrown(base, range.networkRowCount())
+        ? range.estimateStrangers(source).map(base::withBlocksFor).orElse(base)
+        : base;
+  }
+
+  /** Links the records that the mixes from {@code base} up to {@code mixed} touch. */
+  public Draft linkMixedRows(Generation base, long baseViewId, Generation mixed)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    Generation next = mixer.mixRows(base, rowCounts, nonce, _ -> true);
-    status.recordPhase("mix", startNanos);
-    startNanos = System.nanoTime();
+    Generation next = mixed;
     View view = View.createIncremental(next, base.state(), baseViewId);
     if (ModelSelector.isModelOutgrown(next, next.countRows())) {
       View completeView = View.createComplete(next);
@@ -91,20 +88,25 @@ public record EpochBuilder(
   }
 
   /**
-   * Returns a task that links the rows of {@code published} from scratch in an empty generation. It
-   * keeps the model, so recovering lost state changes no person.
+   * Links the rows of {@code range} from scratch, in its empty generation. That keeps its model
+   * unless the rows outgrow it, so recovering lost state changes no person.
    *
    * @param isIncluded can leave out the rows that are known to be replaced or withdrawn
    */
-  public Callable<Draft> prepareRelink(
-      Generation empty, Generation published, LongPredicate isIncluded) {
-    MixBoundaries boundaries = mixer.planReplay(empty, published);
-    return () -> {
-      Generation generation = mixer.sendMixes(empty, boundaries, createNonce(), isIncluded);
-      Failpoints.hit("shuffler.relink-mixed");
-      ClusterSet clusters = LinkJob.computeClusters(linkers, View.createComplete(generation));
-      return new Draft(generation, clusters, new int[0], 0);
-    };
+  public Draft relinkRows(RowRange range, LongPredicate isIncluded)
+      throws IOException, InterruptedException {
+    Generation generation = mixer.remixRows(range, isIncluded);
+    Failpoints.hit("shuffler.relink-mixed");
+    if (ModelSelector.isModelOutgrown(generation, generation.countRows())) {
+      generation =
+          generation.withModelOf(
+              models.selectModel(
+                  generation,
+                  View.createComplete(generation),
+                  generation.state().getModelRevision()));
+    }
+    ClusterSet clusters = LinkJob.computeClusters(linkers, View.createComplete(generation));
+    return new Draft(generation, clusters, new int[0], 0);
   }
 
   /** Returns a task that clusters all records under a new model. It does not use the ledger. */
@@ -118,18 +120,21 @@ public record EpochBuilder(
     };
   }
 
-  /** Brings the result of a relink or refit up to the rows of the {@code published} generation. */
-  public Draft catchUp(Draft result, Generation published)
+  /**
+   * Brings the result of a relink up to {@code rowCounts}, or that of a refit up to {@code
+   * published}.
+   */
+  public Draft catchUp(Draft result, Generation published, List<Integer> rowCounts)
       throws IOException, InterruptedException {
     Generation base = result.generation();
+    Generation withBlocks =
+        published.state().getBlocks().getNarrow()
+            ? base.withBlocks(published.state().getBlocks())
+            : base;
     Generation next =
         base.getPosition().getGeneration() == published.getPosition().getGeneration()
             ? published.withModelOf(base.state())
-            : mixer.sendMixes(
-                base.withBlocks(published.state().getBlocks()),
-                mixer.planReplay(base, published),
-                createNonce(),
-                _ -> true);
+            : mixer.remixRows(new RowRange(withBlocks, rowCounts), _ -> true);
     next.rollBackLedger();
     View view = View.createIncremental(next, base.state(), 0);
     ClusterSet clusters = LinkJob.computeClusters(linkers, view);

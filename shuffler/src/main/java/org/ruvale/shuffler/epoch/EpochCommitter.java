@@ -2,22 +2,18 @@ package org.ruvale.shuffler.epoch;
 
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
-import io.grpc.StatusRuntimeException;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Future;
-import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.wire.ControlEpoch;
-import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.LayoutManifest;
 import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.protocol.wire.ShufflerLedgerFile;
+import org.ruvale.protocol.wire.ShufflerPlan;
 import org.ruvale.protocol.wire.ShufflerState;
 import org.ruvale.shuffler.layout.LayoutEditor;
 import org.ruvale.shuffler.layout.StoredSegment;
@@ -25,6 +21,7 @@ import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.LedgerFiles;
 import org.ruvale.shuffler.ledger.RecordLedger;
 import org.ruvale.shuffler.runtime.TaskGroup;
+import org.ruvale.storage.StoredFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,7 +51,10 @@ final class EpochCommitter {
 
   /** Publishes the epoch after {@code previous}, which is unusable afterwards, even on failure. */
   PublishedState publishDraft(
-      PublishedState previous, EpochBuilder.Draft draft, List<ControlWatermark> watermarks)
+      PublishedState previous,
+      EpochBuilder.Draft draft,
+      ShufflerPlan plan,
+      List<Double> recentRowCounts)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     LayoutEditor editor = previous.editor();
@@ -66,6 +66,11 @@ final class EpochCommitter {
           tasks.startTask(() ->
               LedgerFiles.writeLedger(
                   ledger, draft.generation().state().getLedgerFilesList(), context.files()));
+      if (draft.generation().getPosition().getGeneration()
+              != previous.generation().getPosition().getGeneration()
+          && draft.generation().countRows() > previous.generation().countRows()) {
+        editor.maskAbsentPersons(draft.clusters(), ledger);
+      }
       manifest = editor.applyClusters(draft.clusters(), draft.removedSerials(), ledger);
       generation.clearLedgerFiles().addAllLedgerFiles(TaskGroup.awaitResult(writing));
     }
@@ -92,7 +97,8 @@ final class EpochCommitter {
         publishEpoch(
             ControlEpoch.newBuilder()
                 .setNumber(previous.epoch().getNumber() + 1)
-                .addAllWatermarks(watermarks)
+                .addAllWatermarks(plan.getWatermarksList())
+                .setCutAtMillis(plan.getPlannedAtMillis())
                 .setConfigurationVersion(context.node().network().version())
                 .setModelVersion(previous.epoch().getModelVersion() + (relinked ? 1 : 0))
                 .setLayout(manifest.toByteString())
@@ -102,6 +108,7 @@ final class EpochCommitter {
                 .setFormatVersion(LinkageRegisters.FORMAT_VERSION)
                 .setGeneration(generation)
                 .setNextPersonId(editor.getNextPersonId())
+                .addAllRecentRowCounts(recentRowCounts)
                 .build());
     context.status().recordPhase("publish", startNanos);
     Failpoints.hit("shuffler.epoch-published");
@@ -125,30 +132,18 @@ final class EpochCommitter {
    * them.
    */
   private void replicateFiles() throws IOException, InterruptedException {
-    for (String peer : context.health().filterLiveNodes(context.listNodes(Role.SHUFFLER))) {
-      try (TaskGroup tasks = new TaskGroup()) {
-        List<Future<ByteString>> copies = new ArrayList<>();
-        for (ByteString digest : uncopiedDigests) {
-          copies.add(
-              tasks.startTask(() ->
-                  context.health().callWhileLive(Set.of(peer), () -> copyFile(digest, peer))));
-        }
-        TaskGroup.awaitResults(copies);
-        uncopiedDigests.clear();
-        return;
-      } catch (StatusRuntimeException e) {
-        LOGGER.warn("Copying the epoch's files to {} failed: {}", peer, e.getMessage());
-      }
+    List<StoredFile> files;
+    try (TaskGroup tasks = new TaskGroup()) {
+      files =
+          TaskGroup.awaitResults(
+              uncopiedDigests.stream()
+                  .map(digest -> tasks.startTask(() -> context.files().verifyFile(digest)))
+                  .toList());
     }
-    LOGGER.warn("No other shuffler has a copy of the epoch's files");
-  }
-
-  private ByteString copyFile(ByteString digest, String peer) {
-    try {
-      context.files().copyToPeer(digest, context.health().getChannel(peer));
-      return digest;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    if (context.copyToPeer(files)) {
+      uncopiedDigests.clear();
+    } else {
+      LOGGER.warn("No other shuffler has a copy of the epoch's files");
     }
   }
 }

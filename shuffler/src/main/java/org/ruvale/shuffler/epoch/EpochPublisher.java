@@ -1,5 +1,6 @@
 package org.ruvale.shuffler.epoch;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -11,7 +12,6 @@ import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.node.Failpoints;
-import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.protocol.wire.ShufflerPlan;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
@@ -20,6 +20,7 @@ import org.ruvale.shuffler.linkers.LinkerFleet;
 import org.ruvale.shuffler.linkers.ShardRepairer;
 import org.ruvale.shuffler.linkers.Shards;
 import org.ruvale.shuffler.mix.Mixer;
+import org.ruvale.shuffler.mix.RowRange;
 import org.ruvale.shuffler.mix.SiteClient;
 import org.ruvale.shuffler.mix.SiteUnavailableException;
 import org.slf4j.Logger;
@@ -32,6 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class EpochPublisher {
   private static final Logger LOGGER = LoggerFactory.getLogger(EpochPublisher.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration TRANSFER_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration REPAIR_INTERVAL = Duration.ofSeconds(1);
 
   /** After failing for so many leases the holder resigns: its own links or disk may be at fault. */
@@ -41,7 +43,7 @@ public final class EpochPublisher {
   private final ControlClient control;
   private final long leaseToken;
   private final SiteClient sites;
-  private final PendingRecords pendingRecords;
+  private final Acknowledger acknowledger;
   private final EpochBuilder builder;
   private final EpochCommitter committer;
   private final ShardRepairer repairer;
@@ -57,27 +59,34 @@ public final class EpochPublisher {
     this.context = context;
     this.leaseToken = leaseToken;
     control = context.control();
-    sites = new SiteClient(context.node()::network, control::getState, context.health());
-    pendingRecords = new PendingRecords(sites::pullTokens);
+    sites = context.sites();
+    acknowledger = new Acknowledger(context, leaseToken);
     LinkerFleet linkers =
         new LinkerFleet(() -> context.listNodes(Role.LINKER), context.health(), leaseToken);
-    byte[] mixKey = context.node().keys().deriveKey("mix permutation");
+    ByteString mixKey = ByteString.copyFrom(context.node().keys().deriveKey("mix permutation"));
     builder =
         new EpochBuilder(
-            new Mixer(sites, linkers, mixKey, Mixer.DEFAULT_MAX_MIX_ROWS),
+            new Mixer(
+                sites,
+                linkers,
+                mixKey,
+                Mixer.DEFAULT_MAX_MIX_ROWS,
+                context.getScratchDirectory(),
+                () -> {}),
             linkers,
             new ModelSelector(linkers, context.status()),
             context.status());
     committer = new EpochCommitter(context, leaseToken);
     repairer =
         new ShardRepairer(linkers, Duration.ofSeconds(context.getSettings().linkerGraceSeconds()));
-    background = new BackgroundLinkage(context, builder, sites);
+    background = new BackgroundLinkage(context, builder);
   }
 
   /** Runs until the thread is interrupted, the lease is lost, or failures persist. */
   public void publishEpochs() throws InterruptedException {
     try (repairer;
-        background) {
+        background;
+        acknowledger) {
       Long failingSinceNanos = null;
       while (true) {
         try {
@@ -109,101 +118,143 @@ public final class EpochPublisher {
       current = PublishedState.loadLatest(context);
       setPublished(current);
     }
-    Optional<Draft> result = background.takeResult();
-    if (result.isPresent()) {
-      Draft draft = builder.catchUp(result.get(), current.generation());
-      publishDraft(current, draft, current.epoch().getWatermarksList());
-      clustersInconsistent = false;
-      lastRepairNanos -= REPAIR_INTERVAL.toNanos();
-      return;
-    }
     repairShards(current.generation());
     boolean usable =
         current.hasLedger()
             && !clustersInconsistent
             && (shardsAvailable || !context.isLost(Role.LINKER, shardsSeenNanos));
-    if (!usable || (shardsAvailable && current.generation().getPosition().getMixCount() > 0)) {
-      background.startDueTask(current, usable);
-    }
     NetworkState state = control.getState();
-    Optional<ShufflerPlan> plan =
-        usable && shardsAvailable ? planEpoch(current, state) : Optional.empty();
-    if (plan.isPresent()) {
-      publishPlan(current, plan.get(), state);
-    } else {
-      control.awaitState(newer -> !newer.heads().equals(state.heads()), POLL_INTERVAL);
-      if (Thread.interrupted()) {
-        throw new InterruptedException();
+    Backlog backlog = context.createBacklog(state);
+    Generation base = current.generation().withInitialKey(sites.getNewestKeyVersion());
+    EpochPlanner planner =
+        new EpochPlanner(
+            backlog, base, sites, context.openAcknowledgedCiphertexts(base.state(), backlog));
+    context.status().reportSchedule(backlog.schedule(), context.node().clock().instant());
+
+    Optional<BackgroundLinkage.Result> result = background.takeResult(planner, usable);
+    if (result.isPresent()) {
+      publishRelink(current, result.get(), backlog);
+      return;
+    }
+    switch (usable && shardsAvailable ? planner.planEpoch() : new EpochPlanner.Wait()) {
+      case EpochPlanner.Cut cut -> {
+        // Epochs that start at once can follow each other without a pause.
+        if (!backlog.isScheduled()) {
+          startBackgroundTask(current, backlog, usable);
+        }
+        buildEpoch(current, planner, cut);
+      }
+      case EpochPlanner.Postpone postponement ->
+          acknowledger.recordPostponement(backlog, postponement);
+      case EpochPlanner.Wait _ -> {
+        startBackgroundTask(current, backlog, usable);
+        // Without linkers, an unfinished epoch is still the next one, and takes no more batches.
+        if (backlog.isScheduled()
+            && usable
+            && base.state().getKeyVersion() > 0
+            && (shardsAvailable || !planner.hasUnfinishedPlan())) {
+          acknowledger.acknowledgeBatches(backlog, base.state());
+        }
+        control.awaitState(
+            newer -> newer.index() > state.index(),
+            acknowledger.isTransferring() ? TRANSFER_POLL_INTERVAL : POLL_INTERVAL);
+        if (Thread.interrupted()) {
+          throw new InterruptedException();
+        }
       }
     }
   }
 
-  private Optional<ShufflerPlan> planEpoch(PublishedState current, NetworkState state)
-      throws IOException, InterruptedException {
-    Generation base = current.generation().withInitialKey(sites.getNewestKeyVersion());
-    EpochPlanner planner =
-        new EpochPlanner(
-            context.node().network(),
-            state,
-            sites::isAvailable,
-            context.getSettings().abandonedSites(),
-            context.node().clock().millis());
-    context.status().reportBlockingSites(planner.listBlockingSites());
-    return planner.planEpoch(
-        (siteIndex, endRow) -> pendingRecords.countRecords(base, siteIndex, endRow),
-        control::listBatches);
-  }
-
-  /** Records that linkers may know the mixes of {@code plan}; until then it is freely replaced. */
-  private void recordPlan(ShufflerPlan plan, NetworkState state, ShufflerPlan recordedPlan) {
-    if (!plan.equals(recordedPlan)) {
-      control.writeRegisters(
-          leaseToken,
-          List.of(LinkageRegisters.createWrite(state, LinkageRegisters.PLAN_KEY, plan)));
+  private void startBackgroundTask(PublishedState current, Backlog backlog, boolean usable)
+      throws IOException {
+    boolean hasRecords =
+        current.generation().getPosition().getMixCount() > 0
+            || backlog.listSites().stream().anyMatch(backlog::hasBulkBatch);
+    if (!usable || (shardsAvailable && hasRecords)) {
+      background.startDueTask(current, backlog, usable);
     }
-    Failpoints.hit("shuffler.plan-recorded");
   }
 
-  private void publishPlan(PublishedState current, ShufflerPlan plan, NetworkState state)
+  /** Runs the steps after the plan: mix, link, layout and publish. */
+  private void buildEpoch(PublishedState current, EpochPlanner planner, EpochPlanner.Cut cut)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    ShufflerPlan recordedPlan = LinkageRegisters.parsePlan(state);
-    Generation base = current.generation().withInitialKey(sites.getNewestKeyVersion());
-    List<Integer> rowCounts =
-        plan.getWatermarksList().stream()
-            .map(watermark -> Math.toIntExact(watermark.getRowCount()))
-            .toList();
-    long rowCount = Generation.sumRowCounts(rowCounts);
-    boolean isRelinkDue = base.hasOutgrownEncodings(base.countRows());
-    if (plan.hasBlocks()) {
-      base = base.withBlocks(plan.getBlocks());
-    } else if (base.usesCoarseBlocks() || ModelSelector.isModelOutgrown(base, rowCount)) {
-      base = sites.estimateStrangers(base, rowCounts).map(base::withBlocksFor).orElse(base);
-    }
-    ShufflerPlan surveyedPlan = plan.toBuilder().setBlocks(base.state().getBlocks()).build();
-    // While the old rows are few. Without all sites, a background relink does this later.
-    if (base.hasOutgrownEncodings(rowCount)
-        && !isRelinkDue
-        && sites.areAvailable(base.state().getRowCountsList())) {
-      base = builder.replaceEncodings(base, current.editor().createLiveRowFilter(), rowCount);
-    }
-    Draft draft =
+    Generation base = prepareEncodings(current, planner, cut);
+    ShufflerPlan plan = cut.plan().toBuilder().setBlocks(base.state().getBlocks()).build();
+
+    long mixStartNanos = System.nanoTime();
+    Mixer mixer =
         builder
-            .withFirstMixCallback(() -> recordPlan(surveyedPlan, state, recordedPlan))
-            .linkNewRows(base, current.viewId(), rowCounts, plan.getNonce());
-    publishDraft(current, draft, plan.getWatermarksList());
+            .mixer()
+            .withSource(cut.source(), () -> recordPlan(plan, planner.backlog().getState()));
+    Generation mixed =
+        mixer.mixRows(base, Generation.listRowCounts(plan.getWatermarksList()), plan.getNonce());
+    context.status().recordPhase("mix", mixStartNanos);
+
+    Draft draft = builder.linkMixedRows(base, current.viewId(), mixed);
+
+    publishDraft(current, draft, plan, planner.backlog());
     LOGGER.info(
         "Published epoch {} with {} new records in {} ms",
-        plan.getEpochNumber(),
-        draft.generation().getPosition().getSerialCount() - base.getPosition().getSerialCount(),
+        current.epoch().getNumber() + 1,
+        mixed.getPosition().getSerialCount() - base.getPosition().getSerialCount(),
         context.status().recordPhase("epoch", startNanos));
   }
 
-  private void publishDraft(PublishedState current, Draft draft, List<ControlWatermark> watermarks)
+  /** Returns the generation to continue, with the blocks that the network's new size needs. */
+  private Generation prepareEncodings(
+      PublishedState current, EpochPlanner planner, EpochPlanner.Cut cut)
+      throws IOException, InterruptedException {
+    RowRange range =
+        new RowRange(planner.base(), Generation.listRowCounts(cut.plan().getWatermarksList()));
+    Generation base =
+        cut.plan().hasBlocks()
+            ? planner.base().withBlocks(cut.plan().getBlocks())
+            : EpochBuilder.selectBlocks(range, cut.source());
+    // While the old rows are few. Without all sites, a background relink does this later.
+    if (base.hasOutgrownEncodings(range.networkRowCount())
+        && !planner.base().hasOutgrownEncodings(base.countRows())
+        && current.epoch().getWatermarksList().stream()
+            .allMatch(end -> end.getRowCount() == 0 || sites.isAvailable(end.getSite()))) {
+      return builder.replaceEncodings(
+          base, current.editor().createLiveRowFilter(), range.networkRowCount());
+    }
+    return base;
+  }
+
+  /** Records that linkers may know the mixes of {@code plan}; until then it is freely replaced. */
+  private void recordPlan(ShufflerPlan plan, NetworkState state) {
+    control.writeRegisters(
+        leaseToken, List.of(LinkageRegisters.createWrite(state, LinkageRegisters.PLAN_KEY, plan)));
+    // A repetition of this epoch must see the plan in the watched state.
+    control.readState();
+    Failpoints.hit("shuffler.plan-recorded");
+  }
+
+  private void publishRelink(
+      PublishedState current, BackgroundLinkage.Result result, Backlog backlog)
+      throws IOException, InterruptedException {
+    Draft draft =
+        builder.catchUp(
+            result.draft(), current.generation(), Generation.listRowCounts(result.watermarks()));
+    publishDraft(
+        current,
+        draft,
+        ShufflerPlan.newBuilder()
+            .addAllWatermarks(result.watermarks())
+            .setPlannedAtMillis(backlog.nowMillis())
+            .build(),
+        backlog);
+    clustersInconsistent = false;
+    lastRepairNanos -= REPAIR_INTERVAL.toNanos();
+  }
+
+  private void publishDraft(PublishedState current, Draft draft, ShufflerPlan plan, Backlog backlog)
       throws IOException, InterruptedException {
     published = null;
+    List<Double> recentRowCounts = backlog.getPolicy().addMix(backlog.listWaitingRowCounts());
     try (var _ = context.files().suspendExpiry()) {
-      setPublished(committer.publishDraft(current, draft, watermarks));
+      setPublished(committer.publishDraft(current, draft, plan, recentRowCounts));
     } catch (EpochCommitter.InconsistentClustersException e) {
       clustersInconsistent = true;
       throw e;
@@ -214,7 +265,7 @@ public final class EpochPublisher {
 
   private void setPublished(PublishedState state) {
     published = state;
-    pendingRecords.discardPublishedRows(state.generation());
+
     shardsSeenNanos = System.nanoTime();
     context.status().setValue("epoch", state.epoch().getNumber());
     ShufflerGeneration generation = state.generation().state();

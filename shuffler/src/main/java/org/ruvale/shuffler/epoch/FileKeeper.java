@@ -10,12 +10,16 @@ import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.layout.RetainedManifests;
 import org.ruvale.protocol.wire.LayoutManifest;
 import org.ruvale.protocol.wire.ShufflerGeneration;
+import org.ruvale.shuffler.ledger.Generation;
+import org.ruvale.shuffler.ledger.RecordLedger;
+import org.ruvale.shuffler.mix.StoredCiphertexts;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps on this node exactly the files of the retained epochs and of the ledger: it fetches missing
- * and corrupt ones from peers, and deletes all others. It runs on every shuffler.
+ * Keeps on this node exactly the files of the retained epochs, the ledger and the acknowledged
+ * batches: it fetches missing and corrupt ones from peers, and deletes all others. It runs on every
+ * shuffler.
  */
 public final class FileKeeper {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileKeeper.class);
@@ -62,7 +66,7 @@ public final class FileKeeper {
     }
   }
 
-  private void runPass() throws IOException {
+  private void runPass() throws IOException, InterruptedException {
     NetworkState state = context.control().readState();
     Set<ByteString> digests =
         listDigests(
@@ -77,7 +81,15 @@ public final class FileKeeper {
             digests,
             System.nanoTime(),
             Duration.ofSeconds(context.getSettings().fileGraceSeconds()));
-    missingFileCount = fetchMissingFiles(digests);
+    StoredCiphertexts.deletePublishedFiles(
+        context.files().getStore().getLocalStore(), state.latestEpoch());
+    Generation published =
+        new Generation(LinkageRegisters.parseState(state).getGeneration(), new RecordLedger());
+    StoredCiphertexts ciphertexts =
+        context.openAcknowledgedCiphertexts(
+            published.withInitialKey(context.sites().getNewestKeyVersion()).state(),
+            context.createBacklog(state));
+    missingFileCount = fetchMissingFiles(digests) + ciphertexts.fetchMissingFiles();
     checkedEpoch = state.latestEpoch().getNumber();
   }
 

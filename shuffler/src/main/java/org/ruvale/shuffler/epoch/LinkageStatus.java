@@ -2,11 +2,14 @@ package org.ruvale.shuffler.epoch;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import org.ruvale.protocol.control.EpochSchedule;
 import org.ruvale.shuffler.layout.StoredSegment;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +29,7 @@ public final class LinkageStatus {
   private final MeterRegistry metrics;
   private final Map<String, Number> values = new ConcurrentHashMap<>();
   private final Set<String> gaugeNames = ConcurrentHashMap.newKeySet();
-  private volatile List<String> blockingSites = List.of();
+  private volatile String postponement = "";
 
   public LinkageStatus(MeterRegistry metrics) {
     this.metrics = metrics;
@@ -34,7 +37,7 @@ public final class LinkageStatus {
 
   public Map<String, Object> getDetails() {
     Map<String, Object> details = new TreeMap<>(values);
-    details.put("blocking_sites", blockingSites);
+    details.put("postponement", postponement);
     return details;
   }
 
@@ -55,18 +58,22 @@ public final class LinkageStatus {
 
   void clearValues() {
     values.clear();
-    blockingSites = List.of();
+    postponement = "";
   }
 
-  /** Reports the unreachable sites for which an unfinished epoch waits without a timeout. */
-  void reportBlockingSites(List<String> sites) {
-    if (!sites.isEmpty() && !sites.equals(blockingSites)) {
-      LOGGER.warn(
-          "No epoch is published until {} is reachable, because linkers may have the mixes of an unfinished one. Restart the site, or list it in settings.shuffler.abandoned_sites, which can let the linkers tell the rows of any site in that epoch",
-          sites);
-    }
-    blockingSites = sites;
-    setValue("blocking_site_count", sites.size());
+  /** Reports the batches that wait for an epoch, and why. */
+  void reportSchedule(EpochSchedule schedule, Instant now) {
+    Optional<EpochSchedule.Postponement> current = schedule.findPostponement();
+    postponement = current.map(EpochSchedule.Postponement::detail).orElse("");
+    List<String> sites = schedule.network().sites();
+    setValue("postponed", current.isPresent() ? 1 : 0);
+    setValue(
+        "postponed_seconds",
+        current.map(cause -> Duration.between(cause.since(), now).toSeconds()).orElse(0L));
+    setValue("acknowledged_batches", sites.stream().mapToLong(schedule::countWaitingBatches).sum());
+    setValue(
+        "deferred_sites",
+        sites.stream().filter(site -> schedule.getStatus(site).getDeferred()).count());
   }
 
   /** Records the time since {@code startNanos}, and returns it in milliseconds. */

@@ -2,7 +2,7 @@ package org.ruvale.shuffler.epoch;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import java.util.List;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 
 /**
  * The network-wide settings of shufflers, under {@code settings.shuffler}.
@@ -13,20 +13,19 @@ import java.util.List;
  *     of some linkage state, before that state is recomputed from the sites
  * @param fileGraceSeconds how long a file stays after the last retained epoch that needs it
  * @param modelRevision raising it refits the linkage model to the network's data in the background
- * @param abandonedSites sites for which an unfinished epoch does not wait, although the linkers can
- *     then tell the rows of any site in it
  */
+// Release 0.1.0 had this setting, for a wait that no longer exists.
+@JsonIgnoreProperties("abandoned_sites")
 public record ShufflerSettings(
     int leaseSeconds,
     int linkerGraceSeconds,
     int recoveryTimeoutSeconds,
     int fileGraceSeconds,
-    int modelRevision,
-    List<String> abandonedSites) {
-  static final ShufflerSettings DEFAULT = new ShufflerSettings(4, 30, 60, 60, 0, List.of());
+    int modelRevision) {
+  static final ShufflerSettings DEFAULT = new ShufflerSettings(4, 30, 60, 60, 0);
 
   public ShufflerSettings {
-    abandonedSites = List.copyOf(abandonedSites);
+
     checkArgument(leaseSeconds >= 2, "lease_seconds must be at least 2: %s", leaseSeconds);
     checkArgument(
         linkerGraceSeconds > 0, "linker_grace_seconds must be positive: %s", linkerGraceSeconds);

@@ -1,7 +1,6 @@
 package org.ruvale.shuffler.files;
 
 import com.google.protobuf.ByteString;
-import io.grpc.Channel;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -16,6 +15,7 @@ import org.ruvale.storage.FileFormat;
 import org.ruvale.storage.FileStore;
 import org.ruvale.storage.MappedFile;
 import org.ruvale.storage.ReplicatedStore;
+import org.ruvale.storage.StoredFile;
 
 /**
  * A shuffler's segment, tombstone and ledger files, each named by the digest of its content. A read
@@ -25,6 +25,11 @@ public final class ShufflerFiles implements LayoutFileSource {
   public static final String DIRECTORY_NAME = "files";
   public static final FileFormat FORMAT = new FileFormat("shuffler", 1);
 
+  /**
+   * The files in the same directory that are not named by a digest, and have their own lifetime.
+   */
+  public static final String CIPHERTEXTS_PREFIX = "ciphertexts.";
+
   private final ReplicatedStore store;
   private final FileStore localStore;
   private final Map<String, Long> unreferencedSince = new HashMap<>();
@@ -33,6 +38,10 @@ public final class ShufflerFiles implements LayoutFileSource {
   public ShufflerFiles(ReplicatedStore store) {
     this.store = store;
     this.localStore = store.getLocalStore();
+  }
+
+  public ReplicatedStore getStore() {
+    return store;
   }
 
   public static String getFileName(ByteString digest) {
@@ -69,9 +78,9 @@ public final class ShufflerFiles implements LayoutFileSource {
     }
   }
 
-  /** Returns once {@code peer} has a durable copy of a local file. */
-  public void copyToPeer(ByteString digest, Channel peer) throws IOException {
-    store.requestCopy(localStore.verify(getFileName(digest)), peer);
+  /** Verifies a local file, for a copy to a peer. */
+  public StoredFile verifyFile(ByteString digest) throws IOException {
+    return localStore.verify(getFileName(digest));
   }
 
   /**
@@ -93,7 +102,9 @@ public final class ShufflerFiles implements LayoutFileSource {
         referencedDigests.stream().map(ShufflerFiles::getFileName).collect(Collectors.toSet());
     unreferencedSince.keySet().removeAll(referencedNames);
     for (String name : localStore.listNames()) {
-      if (!referencedNames.contains(name) && suspensionCount.get() == 0) {
+      if (!referencedNames.contains(name)
+          && !name.startsWith(CIPHERTEXTS_PREFIX)
+          && suspensionCount.get() == 0) {
         unreferencedSince.putIfAbsent(name, nowNanos);
       }
       if (nowNanos - unreferencedSince.getOrDefault(name, nowNanos) > gracePeriod.toNanos()) {

@@ -6,7 +6,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -119,6 +122,28 @@ public final class LayoutEditor implements AutoCloseable {
         .addAllSegmentDigests(segmentDigests)
         .addAllTombstoneDigests(tombstones.writeTombstones(segmentDigests, files))
         .build();
+  }
+
+  /**
+   * Masks the persons who have no row in {@code clusters}, those of all live records. A relink has
+   * no serials for the published records that its new rows replace or withdraw.
+   */
+  public void maskAbsentPersons(ClusterSet clusters, RecordLedger ledger) {
+    Map<StoredSegment, BitSet> presentPersons = new HashMap<>();
+    for (int index = 0; index < clusters.getClusterCount(); index++) {
+      for (int serial : clusters.getCluster(index)) {
+        Person person = persons.findLivePerson(ledger.getRowId(serial));
+        if (person != null) {
+          presentPersons.computeIfAbsent(person.segment(), _ -> new BitSet()).set(person.index());
+        }
+      }
+    }
+    for (StoredSegment segment : listSegments()) {
+      BitSet present = presentPersons.getOrDefault(segment, new BitSet());
+      IntStream.range(0, segment.getSegment().getPersonCount())
+          .filter(index -> segment.isLive(index) && !present.get(index))
+          .forEach(index -> maskPerson(new Person(segment, index)));
+    }
   }
 
   /** Ends the background merge, if one runs. */

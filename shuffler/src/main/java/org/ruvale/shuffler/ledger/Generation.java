@@ -1,7 +1,9 @@
 package org.ruvale.shuffler.ledger;
 
+import com.google.protobuf.ByteString;
 import java.util.List;
 import org.ruvale.protocol.site.StrangerEstimate;
+import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.LinkerPosition;
 import org.ruvale.protocol.wire.ShufflerBlocks;
 import org.ruvale.protocol.wire.ShufflerGeneration;
@@ -20,13 +22,22 @@ public record Generation(ShufflerGeneration state, RecordLedger ledger) {
         new RecordLedger());
   }
 
-  /** Returns an empty generation with this model, for the same rows encoded as they are now. */
-  public Generation createSuccessor(long generationId, int keyVersion) {
+  /**
+   * Returns an empty generation with this model and salt, for a network of {@code rowCount} rows.
+   */
+  public Generation createSuccessor(long generationId, int keyVersion, long rowCount) {
     ShufflerGeneration model =
-        countRows() > state.getMaxSmallRowCount()
+        rowCount > state.getMaxSmallRowCount()
             ? state.toBuilder().clearMaxSmallRowCount().build()
             : state;
-    return createEmpty(generationId, keyVersion).withBlocks(state.getBlocks()).withModelOf(model);
+    return createEmpty(generationId, keyVersion)
+        .withBlocks(state.getBlocks())
+        .withModelOf(model)
+        .withSalt(state.getSalt());
+  }
+
+  public Generation withSalt(ByteString salt) {
+    return new Generation(state.toBuilder().setSalt(salt).build(), ledger);
   }
 
   public LinkerPosition getPosition() {
@@ -40,6 +51,10 @@ public record Generation(ShufflerGeneration state, RecordLedger ledger) {
   /** Returns the mixed rows of all sites, replaced and withdrawn ones too. */
   public long countRows() {
     return sumRowCounts(state.getRowCountsList());
+  }
+
+  public static List<Integer> listRowCounts(List<ControlWatermark> watermarks) {
+    return watermarks.stream().map(watermark -> Math.toIntExact(watermark.getRowCount())).toList();
   }
 
   public static long sumRowCounts(List<Integer> rowCounts) {

@@ -6,15 +6,11 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongPredicate;
-import org.ruvale.protocol.layout.RowIds;
 import org.ruvale.protocol.site.TransportCipher;
-import org.ruvale.protocol.wire.SiteEncodingBlock;
 import org.ruvale.shuffler.ledger.RecordLedger;
 import org.ruvale.shuffler.ledger.RecordToken;
 
@@ -33,35 +29,23 @@ record Mix(
     List<RecordToken> withdrawals) {
   private static final int TOKEN_BYTES = TransportCipher.RECORD_TOKEN_BYTES;
 
-  private record Row(long rowId, RecordToken token, SiteEncodingBlock block, int index) {}
-
   /**
    * Creates a mix. Its order is a function of {@code key} and the rows alone.
    *
-   * @param blocksBySite each site's rows in order, by site index
-   * @param isIncluded selects rows by row id
+   * @param allRows has the rows of each record in the order of their site's log
    */
-  static Mix shuffleRows(
-      List<List<SiteEncodingBlock>> blocksBySite, LongPredicate isIncluded, byte[] key) {
-    List<Row> rows = new ArrayList<>();
+  static Mix shuffleRows(List<MixRow> allRows, byte[] key) {
+    List<MixRow> rows = new ArrayList<>();
     List<RecordToken> withdrawals = new ArrayList<>();
     Set<RecordToken> seenTokens = new HashSet<>();
-    for (int siteIndex = 0; siteIndex < blocksBySite.size(); siteIndex++) {
-      for (SiteEncodingBlock block : blocksBySite.get(siteIndex).reversed()) {
-        BitSet withdrawn = BitSet.valueOf(block.getWithdrawals().asReadOnlyByteBuffer());
-        ByteBuffer tokens = block.getRecordTokens().asReadOnlyByteBuffer().slice();
-        for (int index = block.getRowCount() - 1; index >= 0; index--) {
-          long rowId = RowIds.packRowId(siteIndex, (int) block.getFirstRow() + index);
-          RecordToken token = RecordToken.readToken(tokens.position(index * TOKEN_BYTES));
-          if (!isIncluded.test(rowId) || !seenTokens.add(token)) {
-            continue;
-          }
-          if (withdrawn.get(index)) {
-            withdrawals.add(token);
-          } else {
-            rows.add(new Row(rowId, token, block, index));
-          }
-        }
+    for (MixRow row : allRows.reversed()) {
+      if (!seenTokens.add(row.token())) {
+        continue;
+      }
+      if (row.isWithdrawal()) {
+        withdrawals.add(row.token());
+      } else {
+        rows.add(row);
       }
     }
     ByteBuffer rowIdBytes = ByteBuffer.allocate(rows.size() * Long.BYTES);
@@ -73,23 +57,22 @@ record Mix(
     return packRows(digest, rows, withdrawals);
   }
 
-  private static Mix packRows(HashCode digest, List<Row> rows, List<RecordToken> withdrawals) {
-    int size = rows.isEmpty() ? 0 : rows.getFirst().block().getCiphertextSize();
+  private static Mix packRows(HashCode digest, List<MixRow> rows, List<RecordToken> withdrawals) {
+    int size = rows.isEmpty() ? 0 : rows.getFirst().ciphertext().size();
     ByteBuffer tokens = ByteBuffer.allocate(rows.size() * TOKEN_BYTES);
     ByteBuffer ciphertexts = ByteBuffer.allocate(rows.size() * size);
-    for (Row row : rows) {
-      if (row.block().getCiphertextSize() != size) {
+    for (MixRow row : rows) {
+      if (row.ciphertext().size() != size) {
         throw new IllegalStateException(
             "Sites disagree on ciphertext_size: %d and %d; compare their linkage settings"
-                .formatted(size, row.block().getCiphertextSize()));
+                .formatted(size, row.ciphertext().size()));
       }
       row.token().writeTo(tokens);
-      int offset = row.index() * size;
-      row.block().getCiphertexts().substring(offset, offset + size).copyTo(ciphertexts);
+      row.ciphertext().copyTo(ciphertexts);
     }
     return new Mix(
         digest,
-        rows.stream().mapToLong(Row::rowId).toArray(),
+        rows.stream().mapToLong(MixRow::rowId).toArray(),
         UnsafeByteOperations.unsafeWrap(tokens.array()),
         UnsafeByteOperations.unsafeWrap(ciphertexts.array()),
         withdrawals);

@@ -3,152 +3,146 @@ package org.ruvale.shuffler.mix;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongPredicate;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.wire.LinkerMix;
 import org.ruvale.protocol.wire.LinkerPosition;
-import org.ruvale.protocol.wire.SiteEncodingBlock;
-import org.ruvale.protocol.wire.SiteEncodingRequest;
+import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.RecordLedger;
 import org.ruvale.shuffler.linkers.LinkerFleet;
 import org.ruvale.shuffler.runtime.TaskGroup;
 
 /**
- * Moves rows from sites to linkers in a pipeline of bounded mixes. {@link MixBoundaries} decides
- * which rows share a mix.
+ * Moves rows from the sites to the linkers in a pipeline of bounded mixes. Linkers see each
+ * record's mix, so it must not depend on the record's site.
+ *
+ * @param mixKey a secret that all shufflers share
+ * @param scratchDirectory for the buckets of {@link #remixRows}
+ * @param beforeFirstMix runs once a first mix is pulled, before it is sent
  */
-public final class Mixer {
+public record Mixer(
+    EncodingSource source,
+    LinkerFleet linkers,
+    ByteString mixKey,
+    int maxMixRows,
+    Path scratchDirectory,
+    Runnable beforeFirstMix) {
   /** With ciphertexts of up to 1,000 bytes, a mix fits in one message. */
   public static final int DEFAULT_MAX_MIX_ROWS = 64_000;
 
   private static final int PREFETCHED_MIX_COUNT = 6;
 
-  private final EncodingSource sites;
-  private final LinkerFleet linkers;
-  private final byte[] mixKey;
-  private final int maxMixRows;
-  private final Runnable beforeFirstMix;
+  /** Of the maximum. At the default, that is 16 standard deviations of a bucket's size below it. */
+  private static final double MEAN_BUCKET_FRACTION = 15.0 / 16;
 
-  /** Creates a mixer; {@code mixKey} is a secret that all shufflers share. */
-  public Mixer(EncodingSource sites, LinkerFleet linkers, byte[] mixKey, int maxMixRows) {
-    this(sites, linkers, mixKey, maxMixRows, () -> {});
+  private interface Producer<T> {
+    T produceItem(int index) throws IOException, InterruptedException;
   }
 
-  private Mixer(
-      EncodingSource sites,
-      LinkerFleet linkers,
-      byte[] mixKey,
-      int maxMixRows,
-      Runnable beforeFirstMix) {
-    this.sites = sites;
-    this.linkers = linkers;
-    this.mixKey = mixKey;
-    this.maxMixRows = maxMixRows;
-    this.beforeFirstMix = beforeFirstMix;
+  private interface Sink<T> {
+    void acceptItem(T item) throws IOException, InterruptedException;
+  }
+
+  public Mixer withSource(EncodingSource newSource, Runnable callback) {
+    return new Mixer(newSource, linkers, mixKey, maxMixRows, scratchDirectory, callback);
   }
 
   /**
-   * Returns a mixer that runs {@code callback} once it has pulled a first mix, before sending it.
+   * Mixes the new rows of an epoch: each site's from {@code base} up to {@code rowCounts}. Each mix
+   * has the same fraction of every site's rows. The same arguments give the same mixes, on any
+   * shuffler.
    */
-  public Mixer withFirstMixCallback(Runnable callback) {
-    return new Mixer(sites, linkers, mixKey, maxMixRows, callback);
+  public Generation mixRows(Generation base, List<Integer> rowCounts, ByteString nonce)
+      throws IOException, InterruptedException {
+    RowRange range = new RowRange(base, rowCounts);
+    int mixCount = range.countParts(maxMixRows);
+    return sendMixes(
+        range, mixCount, nonce, index -> range.pullPart(source, index, mixCount, _ -> true));
   }
 
   /**
-   * Mixes each site's rows from {@code base} up to {@code rowCounts}. The same arguments give the
-   * same mixes, on any shuffler.
+   * Mixes rows that linkers may have seen before, in one uniform shuffle of all of them. Mixes that
+   * followed the sites' logs would let a linker match records with those of earlier mixes.
    *
    * @param isIncluded selects rows by row id
    */
-  public Generation mixRows(
-      Generation base, List<Integer> rowCounts, ByteString nonce, LongPredicate isIncluded)
+  public Generation remixRows(RowRange range, LongPredicate isIncluded)
       throws IOException, InterruptedException {
-    return sendMixes(
-        base, MixBoundaries.divideRows(base, rowCounts, maxMixRows), nonce, isIncluded);
+    int mixCount = range.countParts((int) Math.ceil(maxMixRows * MEAN_BUCKET_FRACTION));
+    try (TokenBuckets buckets = new TokenBuckets(scratchDirectory, mixCount)) {
+      prefetchItems(
+          mixCount,
+          index -> range.pullPart(source, index, mixCount, isIncluded),
+          buckets::appendRows);
+      buckets.finishWriting();
+      return sendMixes(range, mixCount, createNonce(), buckets::takeBucket);
+    }
   }
 
-  /** Returns the mixes that bring {@code base} up to rows that {@code published} has mixed. */
-  public MixBoundaries planReplay(Generation base, Generation published) {
-    return MixBoundaries.replayMixes(base, published, maxMixRows);
+  public static ByteString createNonce() {
+    byte[] nonce = new byte[16];
+    new SecureRandom().nextBytes(nonce);
+    return ByteString.copyFrom(nonce);
   }
 
-  /** Like {@link #mixRows}, for {@code boundaries} that start at {@code base}. */
-  public Generation sendMixes(
-      Generation base, MixBoundaries boundaries, ByteString nonce, LongPredicate isIncluded)
+  private Generation sendMixes(
+      RowRange range, int mixCount, ByteString nonce, Producer<List<MixRow>> rowsByMix)
       throws IOException, InterruptedException {
-    long newRowCount = Generation.sumRowCounts(boundaries.rowCounts().getLast()) - base.countRows();
-    int mixCount = boundaries.countMixes();
-    byte[] key = Hashing.hmacSha256(mixKey).hashBytes(nonce.toByteArray()).asBytes();
+    Generation base = range.base();
+    byte[] key = Hashing.hmacSha256(mixKey.toByteArray()).hashBytes(nonce.toByteArray()).asBytes();
     RecordLedger ledger = base.ledger();
     base.rollBackLedger();
-    ledger.ensureCapacity(Math.toIntExact(ledger.getSerialCount() + newRowCount));
-    LinkerPosition position = base.getPosition();
+    ledger.ensureCapacity(Math.toIntExact(ledger.getSerialCount() + range.countRows()));
+    ShufflerGeneration.Builder state = base.state().toBuilder();
     try (TaskGroup tasks = new TaskGroup()) {
-      MixPipeline pipeline = new MixPipeline(linkers, position, tasks);
-      Queue<Future<Mix>> prefetchedMixes = new ArrayDeque<>();
-      for (int step = 0; step < mixCount + PREFETCHED_MIX_COUNT; step++) {
-        int mixIndex = step;
-        if (mixIndex < mixCount) {
-          prefetchedMixes.add(
-              tasks.startTask(
-                  () -> Mix.shuffleRows(pullRows(base, boundaries, mixIndex), isIncluded, key)));
-        }
-        if (step >= PREFETCHED_MIX_COUNT) {
-          Mix mix = TaskGroup.awaitResult(prefetchedMixes.remove());
-          if (step == PREFETCHED_MIX_COUNT) {
-            beforeFirstMix.run();
-          }
-          mix.applyTo(ledger);
-          if (mix.rowIds().length > 0) {
-            LinkerMix message = createMessage(mix, position, base.state().getKeyVersion());
-            pipeline.sendMix(message);
-            position = message.getPosition();
-          }
-        }
-      }
+      MixPipeline pipeline = new MixPipeline(linkers, base.getPosition(), tasks);
+      AtomicBoolean isFirstMix = new AtomicBoolean(true);
+      prefetchItems(
+          mixCount,
+          index -> Mix.shuffleRows(rowsByMix.produceItem(index), key),
+          mix -> {
+            if (isFirstMix.getAndSet(false)) {
+              beforeFirstMix.run();
+            }
+            mix.applyTo(ledger);
+            if (mix.rowIds().length > 0) {
+              LinkerMix message = createMessage(mix, state.getPosition(), state.getKeyVersion());
+              pipeline.sendMix(message);
+              state.setPosition(message.getPosition());
+            }
+          });
       pipeline.awaitCompletion();
     }
     Failpoints.hit("shuffler.mixes-sent");
-    return new Generation(
-        base.state().toBuilder()
-            .setPosition(position)
-            .clearRowCounts()
-            .addAllRowCounts(boundaries.rowCounts().getLast())
-            .setRemovalCount(ledger.getRemovalCount())
-            .build(),
-        ledger);
+    state
+        .clearRowCounts()
+        .addAllRowCounts(range.endRows())
+        .setRemovalCount(ledger.getRemovalCount());
+    return new Generation(state.build(), ledger);
   }
 
-  private List<List<SiteEncodingBlock>> pullRows(
-      Generation base, MixBoundaries boundaries, int mixIndex)
+  /** Passes {@code count} items to {@code sink} in order, while the next ones are produced. */
+  private static <T> void prefetchItems(int count, Producer<T> producer, Sink<T> sink)
       throws IOException, InterruptedException {
-    List<Integer> firstRows = boundaries.rowCounts().get(mixIndex);
     try (TaskGroup tasks = new TaskGroup()) {
-      List<Future<List<SiteEncodingBlock>>> pulls = new ArrayList<>();
-      for (int index = 0; index < firstRows.size(); index++) {
-        int siteIndex = index;
-        SiteEncodingRequest request =
-            SiteEncodingRequest.newBuilder()
-                .setFirstRow(firstRows.get(siteIndex))
-                .setEndRow(boundaries.rowCounts().get(mixIndex + 1).get(siteIndex))
-                .setKeyVersion(base.state().getKeyVersion())
-                .setNetworkRowCount(boundaries.networkRowCount())
-                .setCoarseBlocks(!base.state().getBlocks().getNarrow())
-                .build();
-        boolean isEmpty = request.getFirstRow() == request.getEndRow();
-        pulls.add(tasks.startTask(() -> isEmpty ? List.of() : sites.pullRows(siteIndex, request)));
+      Queue<Future<T>> items = new ArrayDeque<>();
+      for (int step = 0; step < count + PREFETCHED_MIX_COUNT; step++) {
+        int index = step;
+        if (index < count) {
+          items.add(tasks.startTask(() -> producer.produceItem(index)));
+        }
+        if (step >= PREFETCHED_MIX_COUNT) {
+          sink.acceptItem(TaskGroup.awaitResult(items.remove()));
+        }
       }
-      List<List<SiteEncodingBlock>> blocksBySite = new ArrayList<>();
-      for (Future<List<SiteEncodingBlock>> pull : pulls) {
-        blocksBySite.add(TaskGroup.awaitResult(pull));
-      }
-      return blocksBySite;
     }
   }
 
@@ -168,7 +162,7 @@ public final class Mixer {
                 .setMixId(mixId)
                 .setSerialCount(previous.getSerialCount() + mix.rowIds().length))
         .setKeyVersion(keyVersion)
-        .putAllWrappedKeys(sites.getWrappedKeys(keyVersion))
+        .putAllWrappedKeys(source.getWrappedKeys(keyVersion))
         .setRecordTokens(mix.recordTokens())
         .setCiphertexts(mix.ciphertexts())
         .build();

@@ -6,23 +6,17 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.site.StrangerEstimate;
 import org.ruvale.protocol.site.TransportCipher;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.SiteEncodingBlock;
@@ -32,9 +26,7 @@ import org.ruvale.protocol.wire.SiteServiceGrpc;
 import org.ruvale.protocol.wire.SiteServiceGrpc.SiteServiceBlockingStub;
 import org.ruvale.protocol.wire.SiteStrangerCounts;
 import org.ruvale.protocol.wire.SiteStrangerRequest;
-import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.runtime.HealthMonitor;
-import org.ruvale.shuffler.runtime.TaskGroup;
 
 /** Pulls encodings from any live replica of a site, and tracks which sites are available. */
 public final class SiteClient implements EncodingSource {
@@ -59,15 +51,12 @@ public final class SiteClient implements EncodingSource {
   /** Returns whether a site has a live replica, and has not just failed a pull. */
   public boolean isAvailable(String site) {
     long now = System.nanoTime();
-    return !listLiveReplicas(site).isEmpty()
-        && now - excludedUntilNanos.getOrDefault(site, now) >= 0;
+    return isLive(site) && now - excludedUntilNanos.getOrDefault(site, now) >= 0;
   }
 
-  /** Returns whether each site that has rows in {@code rowCounts} is available. */
-  public boolean areAvailable(List<Integer> rowCounts) {
-    List<String> siteNames = network.get().sites();
-    return IntStream.range(0, rowCounts.size())
-        .allMatch(index -> rowCounts.get(index) == 0 || isAvailable(siteNames.get(index)));
+  /** Returns whether a site has a live replica. */
+  public boolean isLive(String site) {
+    return !listLiveReplicas(site).isEmpty();
   }
 
   /** Returns the newest key version, or 0 if no site has made a key yet. */
@@ -90,62 +79,14 @@ public final class SiteClient implements EncodingSource {
     return callSite(siteIndex, stub -> pullBlocks(stub, request));
   }
 
-  /** Like {@link #pullRows}, without the ciphertexts. */
-  public List<SiteEncodingBlock> pullTokens(int siteIndex, int firstRow, int endRow, int keyVersion)
+  @Override
+  public SiteStrangerCounts countStrangers(int siteIndex, SiteStrangerRequest request)
       throws SiteUnavailableException, InterruptedException {
-    return pullRows(
-        siteIndex,
-        SiteEncodingRequest.newBuilder()
-            .setFirstRow(firstRow)
-            .setEndRow(endRow)
-            .setKeyVersion(keyVersion)
-            .setTokensOnly(true)
-            .build());
-  }
-
-  /**
-   * Surveys the sites for an epoch that brings {@code base} up to {@code rowCounts}. It needs each
-   * site with new rows, and leaves out any other that is unavailable.
-   *
-   * @return nothing unless the network is small
-   */
-  public Optional<StrangerEstimate> estimateStrangers(Generation base, List<Integer> rowCounts)
-      throws IOException, InterruptedException {
-    long networkRowCount = Generation.sumRowCounts(rowCounts);
-    try (TaskGroup tasks = new TaskGroup()) {
-      List<Future<SiteStrangerCounts>> calls = new ArrayList<>();
-      for (int index = 0; index < rowCounts.size(); index++) {
-        int siteIndex = index;
-        boolean isRequired = rowCounts.get(siteIndex) > base.getRowCount(siteIndex);
-        SiteStrangerRequest request =
-            SiteStrangerRequest.newBuilder()
-                .setEndRow(rowCounts.get(siteIndex))
-                .setNetworkRowCount(networkRowCount)
-                .build();
-        if (isRequired
-            || (request.getEndRow() > 0 && isAvailable(network.get().sites().get(siteIndex)))) {
-          calls.add(tasks.startTask(() -> countStrangers(siteIndex, request, isRequired)));
-        }
-      }
-      List<SiteStrangerCounts> counts = new ArrayList<>();
-      for (Future<SiteStrangerCounts> call : calls) {
-        counts.add(TaskGroup.awaitResult(call));
-      }
-      return StrangerEstimate.extrapolateCounts(counts, networkRowCount);
+    String site = network.get().sites().get(siteIndex);
+    if (!isAvailable(site)) {
+      throw new SiteUnavailableException(site, "it is down, or has just failed a call");
     }
-  }
-
-  private SiteStrangerCounts countStrangers(
-      int siteIndex, SiteStrangerRequest request, boolean isRequired)
-      throws SiteUnavailableException, InterruptedException {
-    try {
-      return callSite(siteIndex, stub -> stub.countStrangers(request));
-    } catch (SiteUnavailableException e) {
-      if (isRequired) {
-        throw e;
-      }
-      return SiteStrangerCounts.getDefaultInstance();
-    }
+    return callSite(siteIndex, stub -> stub.countStrangers(request));
   }
 
   private <T> T callSite(int siteIndex, Function<SiteServiceBlockingStub, T> call)

@@ -5,6 +5,7 @@ import static org.ruvale.protocol.layout.RowIds.packRowId;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,12 +22,10 @@ class MixTest {
         createBlock(3, 2, 1).toBuilder()
             .setWithdrawals(ByteString.copyFrom(new byte[] {1}))
             .build();
-    Mix mix =
-        Mix.shuffleRows(
-            List.of(
-                List.of(createBlock(0, 1, 2, 3), withdrawsRecord2), List.of(createBlock(7, 4, 5))),
-            rowId -> rowId != packRowId(1, 8),
-            KEY);
+    List<MixRow> rows = new ArrayList<>();
+    MixRow.unpackBlocks(0, List.of(createBlock(0, 1, 2, 3), withdrawsRecord2), _ -> true, rows);
+    MixRow.unpackBlocks(1, List.of(createBlock(7, 4, 5)), rowId -> rowId != packRowId(1, 8), rows);
+    Mix mix = Mix.shuffleRows(rows, KEY);
 
     assertThat(mix.rowIds())
         .containsExactlyInAnyOrder(packRowId(0, 2), packRowId(0, 4), packRowId(1, 7));
@@ -38,11 +37,13 @@ class MixTest {
 
   @Test
   void ordersRowsByTheKeyAlone() {
-    var blocks = List.of(List.of(createBlock(0, IntStream.range(0, 100).toArray())));
-    long[] order = Mix.shuffleRows(blocks, _ -> true, KEY).rowIds();
+    List<MixRow> rows = new ArrayList<>();
+    MixRow.unpackBlocks(
+        0, List.of(createBlock(0, IntStream.range(0, 100).toArray())), _ -> true, rows);
+    long[] order = Mix.shuffleRows(rows, KEY).rowIds();
 
-    assertThat(Mix.shuffleRows(blocks, _ -> true, KEY).rowIds()).isEqualTo(order);
-    assertThat(Mix.shuffleRows(blocks, _ -> true, new byte[] {2}).rowIds())
+    assertThat(Mix.shuffleRows(rows, KEY).rowIds()).isEqualTo(order);
+    assertThat(Mix.shuffleRows(rows, new byte[] {2}).rowIds())
         .containsExactlyInAnyOrder(order)
         .isNotEqualTo(order);
   }

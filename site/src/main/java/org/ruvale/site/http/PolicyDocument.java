@@ -17,29 +17,25 @@ import org.ruvale.protocol.wire.SitePolicy;
  *
  * @param allowedProjects the only projects that may query the site; null allows all
  * @param deniedProjects projects that may not query the site
- * @param mixDelaySeconds after how long new rows are mixed even without cover; null follows the
- *     network
- * @param networkMixDelaySeconds the network's delay, or null if it requires cover; ignored in a
- *     request
- * @param networkCoverPeriodSeconds null unless the network requires cover; ignored in a request
+ * @param mixDelaySeconds after how long the site accepts an epoch that singles it out; null for
+ *     never
+ * @param epochIntervalSeconds that of the network; ignored in a request
  */
 @JsonInclude(JsonInclude.Include.ALWAYS)
 record PolicyDocument(
     @Nullable List<String> allowedProjects,
     @Nullable List<String> deniedProjects,
     @Nullable Long mixDelaySeconds,
-    @Nullable Long networkMixDelaySeconds,
-    @Nullable Long networkCoverPeriodSeconds) {
+    @Nullable Long epochIntervalSeconds) {
   static PolicyDocument fromMessage(SitePolicy policy, NetworkConfig network) {
-    long networkSeconds = network.getMixDelay().toSeconds();
+
     return new PolicyDocument(
         policy.getRestricted() ? policy.getAllowedProjectsList() : null,
         policy.getDeniedProjectsList(),
         policy.hasMixDelayMillis()
             ? Duration.ofMillis(policy.getMixDelayMillis()).toSeconds()
             : null,
-        network.requiresCover() ? null : networkSeconds,
-        network.requiresCover() ? networkSeconds : null);
+        network.getEpochInterval().toSeconds());
   }
 
   SitePolicy toMessage() {
@@ -49,7 +45,7 @@ record PolicyDocument(
             .addAllAllowedProjects(checkNames(allowedProjects))
             .addAllDeniedProjects(checkNames(deniedProjects));
     if (mixDelaySeconds != null) {
-      PrivacyLimits.checkMixDelay(mixDelaySeconds);
+      PrivacyLimits.checkDelay("mix_delay_seconds", mixDelaySeconds);
       policy.setMixDelayMillis(Duration.ofSeconds(mixDelaySeconds).toMillis());
     }
     return policy.build();

@@ -30,6 +30,7 @@ import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.site.SitePolicies;
 import org.ruvale.protocol.wire.SitePolicy;
+import org.ruvale.site.ingest.BatchProgress;
 import org.ruvale.site.ingest.BatchReceipt;
 import org.ruvale.site.ingest.IngestRefusedException;
 import org.ruvale.site.ingest.Ingester;
@@ -183,7 +184,7 @@ public record SiteApi(
   }
 
   private static void sendReceipt(Context request, BatchReceipt receipt) {
-    if (receipt.status() == BatchReceipt.Status.COMMITTED) {
+    if (receipt.progress().status() == BatchProgress.Status.COMMITTED) {
       request.status(202).header("Location", "/v1/batches/" + receipt.batchId());
     }
     sendJson(request, receipt);

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
@@ -19,12 +20,11 @@ import org.apache.commons.io.input.TeeInputStream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.control.EpochSchedule;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.node.Failpoints;
-import org.ruvale.protocol.site.MixDelays;
 import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.site.SiteSecrets;
-import org.ruvale.site.ingest.BatchReceipt.Status;
 import org.ruvale.site.input.InputFormat;
 import org.ruvale.site.input.InvalidBatchException;
 import org.ruvale.site.input.RowSource;
@@ -34,7 +34,7 @@ import org.ruvale.site.segment.Segment;
 import org.ruvale.storage.FileOutput;
 import org.ruvale.storage.FileStore;
 
-/** The steps of an upload: validate, store, commit, and acknowledge after publication. */
+/** The steps of an upload: validate, store, commit, and wait for the acknowledgement. */
 public final class Ingester {
   private static final int MAX_CONCURRENT_PARSERS = 4;
 
@@ -52,6 +52,7 @@ public final class Ingester {
   public record Environment(
       String site,
       Supplier<NetworkConfig> network,
+      Clock clock,
       Supplier<RecordSchema> schema,
       SiteSecrets secrets,
       FileStore segments,
@@ -71,10 +72,11 @@ public final class Ingester {
       throws IOException, InterruptedException {
     var summary =
         encodeUpload(upload, format, createUploadHasher(format), OutputStream.nullOutputStream());
-    return new BatchReceipt(null, Status.VALID, summary.rowCount(), null, false, summary.quality());
+    return new BatchReceipt(
+        null, BatchProgress.VALID, summary.rowCount(), false, summary.quality());
   }
 
-  /** Commits a file as a batch, and waits up to {@code timeout} for an epoch that contains it. */
+  /** Commits a file as a batch, and waits up to {@code timeout} for its acknowledgement. */
   public BatchReceipt ingestUpload(
       InputStream upload, InputFormat format, @Nullable String idempotencyKey, Duration timeout)
       throws IOException, InterruptedException {
@@ -86,48 +88,58 @@ public final class Ingester {
       Failpoints.hit("site.batch-validated");
       if (summary.rowCount() == 0) {
         long epoch = control.getState().latestEpoch().getNumber();
-        return new BatchReceipt(null, Status.ACKNOWLEDGED, 0, epoch, false, summary.quality());
+        return new BatchReceipt(
+            null, BatchProgress.createPublished(epoch), 0, false, summary.quality());
       }
       ByteString uploadDigest = ByteString.copyFrom(uploadHasher.hash().asBytes());
       outcome = committer.commitSegment(segment, summary.rowCount(), uploadDigest, idempotencyKey);
     }
-    return awaitPublication(outcome.entry(), outcome.replayed(), summary.quality(), timeout);
+    return awaitAcknowledgement(outcome.entry(), outcome.replayed(), summary.quality(), timeout);
   }
 
-  /** Returns the state of a committed batch, after waiting up to {@code timeout} for its epoch. */
+  /**
+   * Returns the state of a committed batch, after waiting up to {@code timeout} for its
+   * acknowledgement.
+   */
   public BatchReceipt getReceipt(String batchId, Duration timeout) {
     ControlBatch entry = getEntry(batchId);
     committer.requireRows(entry.getFirstRow() + entry.getRowCount());
-    return awaitPublication(
+    return awaitAcknowledgement(
         entry, false, log.readQuality(log.getBatchOfRow(entry.getFirstRow())), timeout);
   }
 
-  private BatchReceipt awaitPublication(
+  private BatchReceipt awaitAcknowledgement(
       ControlBatch entry, boolean replayed, QualitySummary quality, Duration timeout) {
-    String batchId = entry.getIdempotencyKey();
-    long epoch = entry.getEpoch();
-    if (epoch == 0 && control.awaitState(state -> isPublished(entry, state), timeout).isPresent()) {
-      epoch = getEntry(batchId).getEpoch();
-    }
-    if (epoch == 0) {
-      var receipt =
-          new BatchReceipt(batchId, Status.COMMITTED, entry.getRowCount(), null, replayed, quality);
-      return MixDelays.findWait(
-              environment.network().get(),
-              control.getState(),
-              entry.getSite(),
-              entry.getCommittedAtMillis())
-          .map(wait -> receipt.withMixWait(wait, entry.getSite()))
-          .orElse(receipt);
-    }
-    Failpoints.hit("site.batch-published");
     return new BatchReceipt(
-        batchId, Status.ACKNOWLEDGED, entry.getRowCount(), epoch, replayed, quality);
+        entry.getIdempotencyKey(),
+        awaitProgress(entry, timeout),
+        entry.getRowCount(),
+        replayed,
+        quality);
   }
 
-  private static boolean isPublished(ControlBatch entry, NetworkState state) {
-    return NetworkState.getWatermark(state.latestEpoch(), entry.getSite()).getBatchCount()
-        > entry.getSequence();
+  private BatchProgress awaitProgress(ControlBatch entry, Duration timeout) {
+    long epoch = entry.getEpoch();
+    if (epoch == 0) {
+      NetworkConfig network = environment.network().get();
+      NetworkState state =
+          control
+              .awaitState(
+                  newer ->
+                      new EpochSchedule(network, newer)
+                              .getStatus(entry.getSite())
+                              .getAcknowledgedBatchCount()
+                          > entry.getSequence(),
+                  timeout)
+              .orElseGet(control::getState);
+      EpochSchedule schedule = new EpochSchedule(network, state);
+      if (schedule.getPublished(entry.getSite()).getBatchCount() <= entry.getSequence()) {
+        return BatchProgress.createUnpublished(entry, schedule, environment.clock().instant());
+      }
+      epoch = getEntry(entry.getIdempotencyKey()).getEpoch();
+    }
+    Failpoints.hit("site.batch-published");
+    return BatchProgress.createPublished(epoch);
   }
 
   private ControlBatch getEntry(String batchId) {

@@ -5,10 +5,12 @@ import static org.ruvale.protocol.site.TransportCipher.RECORD_TOKEN_BYTES;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -21,6 +23,7 @@ import org.ruvale.encoding.Encoder;
 import org.ruvale.encoding.EncodingSettings;
 import org.ruvale.encoding.Identity;
 import org.ruvale.encoding.NameCounts;
+import org.ruvale.linkage.EncodingLayout;
 import org.ruvale.protocol.site.TransportCipher;
 import org.ruvale.protocol.wire.SiteEncodingBlock;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
@@ -86,10 +89,14 @@ public final class EncodingSource {
                             block, request, Identities.readRecordIds(log.readBlock(block)))
                         .build();
                   }
-                  Worker worker = acquireWorker(idleWorkers, block, versionKeys, settings);
+                  Worker worker = acquireWorker(idleWorkers, block, versionKeys, settings, request);
                   SiteEncodingBlock encoded = encodeBlock(block, request, worker);
                   idleWorkers.add(worker);
-                  return encoded;
+                  return settings.smallNetwork()
+                      ? encoded.toBuilder()
+                          .setMaxNetworkRowCount(EncodingLayout.MAX_SMALL_NETWORK_ROWS)
+                          .build()
+                      : encoded;
                 }));
   }
 
@@ -109,7 +116,8 @@ public final class EncodingSource {
       Queue<Worker> idleWorkers,
       BlockReference block,
       LinkageKeys.Keys versionKeys,
-      EncodingSettings settings) {
+      EncodingSettings settings,
+      SiteEncodingRequest request) {
     NameCounts nameCounts =
         nameCountsByHorizon.get(NameCounts.getHorizon(block.batch().getEndRow()));
     Worker worker = idleWorkers.poll();
@@ -118,8 +126,23 @@ public final class EncodingSource {
     }
     return new Worker(
         nameCounts,
-        new Encoder(versionKeys.linkageKey(), parameters.site(), settings, nameCounts),
+        new Encoder(
+            applySalt(versionKeys.linkageKey(), request.getSalt()),
+            parameters.site(),
+            settings,
+            nameCounts),
         new TransportCipher(versionKeys.transportKey()));
+  }
+
+  private static byte[] applySalt(byte[] linkageKey, ByteString salt) {
+    return salt.isEmpty()
+        ? linkageKey
+        : Hashing.hmacSha256(linkageKey)
+            .newHasher()
+            .putString("generation salt", UTF_8)
+            .putBytes(salt.toByteArray())
+            .hash()
+            .asBytes();
   }
 
   private SiteEncodingBlock encodeBlock(
@@ -155,12 +178,20 @@ public final class EncodingSource {
     int rowCount = (int) (Math.min(request.getEndRow(), block.getEndRow()) - firstRow);
     byte[] tokens = new byte[rowCount * RECORD_TOKEN_BYTES];
     BitSet withdrawals = new BitSet();
+    // A site's name has no colon, so the prefixes of different salts differ.
+    String prefix =
+        request.getSalt().isEmpty()
+            ? parameters.site() + "/"
+            : parameters.site()
+                + ":"
+                + HexFormat.of().formatHex(request.getSalt().toByteArray())
+                + "/";
     for (int index = 0; index < rowCount; index++) {
       int row = (int) (firstRow - block.getFirstRow()) + index;
       parameters
           .secrets()
           .recordTokens()
-          .hashBytes((parameters.site() + "/" + identities.getRecordId(row)).getBytes(UTF_8))
+          .hashBytes((prefix + identities.getRecordId(row)).getBytes(UTF_8))
           .writeBytesTo(tokens, index * RECORD_TOKEN_BYTES, RECORD_TOKEN_BYTES);
       withdrawals.set(index, identities.isWithdrawal(row));
     }

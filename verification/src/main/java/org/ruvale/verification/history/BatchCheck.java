@@ -9,8 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
-/** Checks that epochs consist of whole uploaded batches, and keep every acknowledged one. */
+/**
+ * Checks that epochs consist of whole uploaded batches, that the next epoch has every acknowledged
+ * one, and that no site is mixed alone.
+ */
 final class BatchCheck {
   private final History history;
   private final NavigableMap<Long, Event.Publication> publications;
@@ -24,6 +28,7 @@ final class BatchCheck {
   static List<Violation> findViolations(History history) {
     BatchCheck check = new BatchCheck(history);
     check.checkImmutability();
+    history.listEvents(Event.ScheduledEpoch.class).forEach(check::checkMix);
     history.getHeader().sites().forEach(check::checkSite);
     return check.violations;
   }
@@ -35,6 +40,16 @@ final class BatchCheck {
             Violation.Promise.RESULTS.createViolation(
                 "epoch %d changed after its publication", event.epoch()));
       }
+    }
+  }
+
+  private void checkMix(Event.ScheduledEpoch event) {
+    List<Long> after = requireNonNull(publications.get(event.epoch())).rowCounts();
+    List<Long> before = requireNonNull(publications.get(event.epoch() - 1)).rowCounts();
+    if (IntStream.range(0, after.size()).filter(site -> after.get(site) > before.get(site)).count()
+        == 1) {
+      reportViolation(
+          "epoch %d has new rows of only one site, which has no mix delay", event.epoch());
     }
   }
 
@@ -60,6 +75,12 @@ final class BatchCheck {
       batchCounts.put(publication.epoch(), batchCount);
     }
 
+    for (Event.Acknowledgement event : history.listEvents(Event.Acknowledgement.class)) {
+      if (event.site().equals(site)
+          && batchCounts.floorEntry(event.latestEpoch() + 1).getValue() <= event.index()) {
+        reportViolation("the next epoch lacks the batch of %s", event);
+      }
+    }
     Map<Integer, String> batchIds = new HashMap<>();
     for (Event.Receipt receipt : history.listEvents(Event.Receipt.class)) {
       if (!receipt.site().equals(site) || receipt.batchId().isEmpty()) {
@@ -73,7 +94,7 @@ final class BatchCheck {
       }
       if (batchCounts.lastEntry().getValue() <= receipt.index()) {
         reportViolation("the last epoch lacks the batch of %s", receipt);
-      } else if (receipt.hasOutcome(Event.Receipt.ACKNOWLEDGED)
+      } else if ((receipt.hasOutcome(Event.Receipt.PUBLISHED) || receipt.epoch() > 0)
           && (batchCounts.getOrDefault(receipt.epoch(), 0) <= receipt.index()
               || batchCounts.getOrDefault(receipt.epoch() - 1, 0) > receipt.index())) {
         reportViolation("%s does not name the first epoch that has the batch", receipt);

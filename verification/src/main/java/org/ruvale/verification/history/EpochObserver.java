@@ -17,11 +17,14 @@ final class EpochObserver implements AutoCloseable {
   private final LinkFiles files;
   private final List<String> sites;
   private long recordedEpoch;
+  private long modelVersion;
+  private boolean checksMixes;
   private String lastError = "";
 
   EpochObserver(LocalCluster cluster, HistoryWriter history) throws IOException {
     this.history = history;
     sites = cluster.getNetwork().sites();
+    checksMixes = cluster.getNetwork().getEpochInterval().isPositive();
     links = new LinkReader(cluster);
     files = new LinkFiles(history.getDirectory(), sites.size());
   }
@@ -33,6 +36,11 @@ final class EpochObserver implements AutoCloseable {
         LinkReader.Snapshot snapshot = links.readSnapshot(recordedEpoch + 1);
         files.writeLinks(snapshot.expandLinks());
         recordPublication(snapshot.epoch());
+        // A relink raises the model version.
+        if (checksMixes && snapshot.epoch().getModelVersion() == modelVersion) {
+          history.appendEvent(new Event.ScheduledEpoch(snapshot.epoch().getNumber()));
+        }
+        modelVersion = snapshot.epoch().getModelVersion();
       }
       return true;
     } catch (IOException | RuntimeException e) {
@@ -58,6 +66,12 @@ final class EpochObserver implements AutoCloseable {
         }
       }
     }
+  }
+
+  /** Records the new epochs. Later ones may have a single site's rows. */
+  synchronized void stopCheckingMixes() {
+    recordNewEpochs();
+    checksMixes = false;
   }
 
   private void recordPublication(ControlEpoch epoch) {

@@ -25,7 +25,7 @@ sealed interface Event {
    * A site's answer about a batch.
    *
    * @param outcome the batch's status, a refusal's code, or {@link History#NO_ANSWER}
-   * @param epoch 0 unless the batch is acknowledged
+   * @param epoch 0 unless the batch is published
    */
   record Receipt(
       long start,
@@ -39,11 +39,22 @@ sealed interface Event {
       implements Event {
     static final String COMMITTED = "committed";
     static final String ACKNOWLEDGED = "acknowledged";
+    static final String PUBLISHED = "published";
 
     boolean hasOutcome(String expected) {
       return outcome.equals(expected);
     }
   }
+
+  /**
+   * A batch that its site reported as acknowledged, and not yet as published.
+   *
+   * @param latestEpoch from a linearizable read after that report
+   */
+  record Acknowledgement(String site, int index, long latestEpoch) implements Event {}
+
+  /** An epoch whose new rows the linkers saw in ordinary mixes, while no site had a mix delay. */
+  record ScheduledEpoch(long epoch) implements Event {}
 
   /** A published epoch as control reports it. Its links are in a {@link LinkFiles link file}. */
   record Publication(long end, long epoch, List<Long> rowCounts, String digest) implements Event {}

@@ -24,7 +24,12 @@ final class RecoveryCheck {
               "reservation_expired"));
   private static final Set<String> BATCH_OUTCOMES =
       Sets.union(
-          OUTAGE_CODES, Set.of(Event.Receipt.COMMITTED, Event.Receipt.ACKNOWLEDGED, "disk_full"));
+          OUTAGE_CODES,
+          Set.of(
+              Event.Receipt.COMMITTED,
+              Event.Receipt.ACKNOWLEDGED,
+              Event.Receipt.PUBLISHED,
+              "disk_full"));
 
   private RecoveryCheck() {}
 

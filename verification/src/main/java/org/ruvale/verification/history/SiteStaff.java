@@ -21,8 +21,13 @@ import tools.jackson.databind.JsonNode;
  */
 final class SiteStaff {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
-  private static final Duration LOAD_TIMEOUT = Duration.ofMinutes(20);
+  static final Duration LOAD_TIMEOUT = Duration.ofMinutes(20);
   private static final int MAX_ROW_COUNT = 400;
+
+  /** One batch in so many is a backfill, which a small network publishes through a relink. */
+  private static final int BACKFILL_PERIOD = 30;
+
+  private static final int BACKFILL_ROW_COUNT = 4000;
 
   private final Clients clients;
   private final HistoryWriter history;
@@ -67,6 +72,15 @@ final class SiteStaff {
     }
   }
 
+  /** Sets the site's mix delay to 0, since its last batch may find no other site's rows. */
+  void acceptLoneMixes(Duration timeout) throws InterruptedException {
+    JsonNode policy = History.JSON.createObjectNode().put("mix_delay_seconds", 0);
+    if (!Retries.waitUntil(
+        timeout, () -> clients.connectSite(site).replacePolicy(policy).isObject())) {
+      history.appendFailure("cannot set the mix delay of " + site);
+    }
+  }
+
   /** Sends every batch but the population again, once the faults have ended. */
   void finishUploads(Duration timeout) throws InterruptedException {
     for (Event.Upload upload : uploads.subList(1, uploads.size())) {
@@ -79,10 +93,11 @@ final class SiteStaff {
     }
   }
 
-  private boolean repeatBatch(Event.Upload upload, boolean waitForEpoch, BooleanSupplier isRunning)
+  private boolean repeatBatch(
+      Event.Upload upload, boolean waitForAcknowledgement, BooleanSupplier isRunning)
       throws InterruptedException {
     while (isRunning.getAsBoolean()) {
-      if (Retries.testOnce(() -> sendBatch(upload, waitForEpoch, ATTEMPT_TIMEOUT))) {
+      if (Retries.testOnce(() -> sendBatch(upload, waitForAcknowledgement, ATTEMPT_TIMEOUT))) {
         return true;
       }
       Thread.sleep(500);
@@ -95,7 +110,12 @@ final class SiteStaff {
     int number = (uploads.size() - 1) * population.sites().size() + siteIndex + 1;
     StringBuilder text = new StringBuilder(SyntheticRecord.CSV_HEADER);
     population
-        .generateSiteBatch(number, random.nextInt(MAX_ROW_COUNT), siteIndex)
+        .generateSiteBatch(
+            number,
+            random.nextInt(BACKFILL_PERIOD) == 0
+                ? BACKFILL_ROW_COUNT
+                : random.nextInt(MAX_ROW_COUNT),
+            siteIndex)
         .forEach(record -> text.append(record.formatCsvLine()));
     planted.createLines(site, random).forEach(text::append);
     Path directory = Files.createDirectories(history.getDirectory().resolve("batches"));
@@ -117,12 +137,21 @@ final class SiteStaff {
     }
   }
 
+  private void recordAcknowledgement(Event.Upload upload) throws InterruptedException {
+    Retries.testOnce(() -> {
+      long latestEpoch = clients.admin().getControl().readState().latestEpoch().getNumber();
+      history.appendEvent(new Event.Acknowledgement(site, upload.index(), latestEpoch));
+      return true;
+    });
+  }
+
   /** Records one attempt, and returns whether the site answered with a receipt. */
-  private boolean sendBatch(Event.Upload upload, boolean waitForEpoch, Duration timeout)
+  private boolean sendBatch(Event.Upload upload, boolean waitForAcknowledgement, Duration timeout)
       throws IOException, InterruptedException {
     var body = HttpRequest.BodyPublishers.ofFile(history.getDirectory().resolve(upload.file()));
     var options =
-        new IngestOptions("batch-" + upload.index(), false, waitForEpoch, timeout, List.of());
+        new IngestOptions(
+            "batch-" + upload.index(), false, waitForAcknowledgement, timeout, List.of());
     long start = history.getTime();
     try {
       JsonNode receipt = clients.connectSite(site).ingestBatch(body, options);
@@ -136,6 +165,9 @@ final class SiteStaff {
               receipt.path("batch_id").asString(),
               receipt.path("row_count").asLong(),
               receipt.path("epoch").asLong(0)));
+      if (receipt.path("status").asString().equals(Event.Receipt.ACKNOWLEDGED)) {
+        recordAcknowledgement(upload);
+      }
       return true;
     } catch (IOException e) {
       history.appendEvent(

@@ -74,6 +74,13 @@ public final class VerifyCommand implements Callable<Integer> {
   long batchSeconds = 4;
 
   @Option(
+      names = "--epoch-interval",
+      paramLabel = "SECONDS",
+      description =
+          "The time between epochs, under a real network's policy; with 0 they start at once (default: 5).")
+  long epochIntervalSeconds = 5;
+
+  @Option(
       names = "--faults",
       split = ",",
       paramLabel = "KIND",
@@ -205,6 +212,7 @@ public final class VerifyCommand implements Callable<Integer> {
     ClusterOptions options =
         new ClusterOptions()
             .setSites(population.sites())
+            .setEpochInterval(Duration.ofSeconds(epochIntervalSeconds))
             .setExpectedPeople(personCount)
             .setMaxQueryEpsilon(Researchers.EXACT_EPSILON)
             .setPeriodEpsilonCap(Researchers.PERIOD_EPSILON_CAP)

@@ -69,6 +69,13 @@ record Workload(
       observerTask.awaitTasks();
       staff.forEach(site -> tasks.startTask(() -> site.finishUploads(RECOVERY_TIMEOUT)));
       tasks.awaitTasks();
+      observer.stopCheckingMixes();
+      staff.forEach(site -> tasks.startTask(() -> site.acceptLoneMixes(RECOVERY_TIMEOUT)));
+      tasks.startTask(() -> admin.waitUntilPublished(RECOVERY_TIMEOUT));
+      tasks.awaitTasks();
+      // Each receipt now names its batch's first epoch.
+      staff.forEach(site -> tasks.startTask(() -> site.finishUploads(RECOVERY_TIMEOUT)));
+      tasks.awaitTasks();
       researchers.finishQueries(RECOVERY_TIMEOUT);
       observer.finishRecording(admin, RECOVERY_TIMEOUT);
     }
@@ -117,6 +124,7 @@ record Workload(
       staff.add(member);
     }
     clients.tasks().awaitTasks();
+    clients.admin().waitUntilPublished(SiteStaff.LOAD_TIMEOUT);
     return staff;
   }
 }

@@ -1,0 +1,298 @@
+package org.ruvale.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.ruvale.integration.TestCluster.waitUntil;
+
+import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.ruvale.client.GatewayClient;
+import org.ruvale.client.IngestOptions;
+import org.ruvale.cluster.NodeMonitor;
+import org.ruvale.cluster.NodeProcess;
+import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.node.Failpoints;
+import org.ruvale.verification.evaluation.LinkReader;
+import tools.jackson.databind.JsonNode;
+
+/** The policy of a real network, with a short interval. Each test leaves no batch unpublished. */
+class EpochScheduleTest {
+  private static final Duration INTERVAL = Duration.ofSeconds(3);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final List<String> SITES = List.of("hospital", "clinic", "registry", "late");
+  private static final String HEADER =
+      "record_id,deleted,given_name,family_name,birth_date,record_type,start_date\n";
+
+  private static TestCluster cluster;
+  private static GatewayClient researcher;
+  private static int nextRecordId;
+  private static int liveRecordCount;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster =
+        TestCluster.start(
+            "epoch-schedule",
+            TestCluster.createOptions()
+                .setSites(SITES)
+                .setEpochInterval(INTERVAL)
+                .setNodeCount(Role.AGGREGATOR, 1)
+                .setNodeCount(Role.CONTROL, 3)
+                .setNodeCount(Role.GATEWAY, 1)
+                .setNetworkSetting(Role.SHUFFLER, "lease_seconds", 2));
+    researcher = cluster.createProject("study");
+    killNodes("shuffler-1", "shuffler-2");
+    commitBatch("hospital", 20_000);
+    commitBatch("clinic", 15_000);
+    commitBatch("registry", 3000);
+    cluster.startNodes("shuffler-1", "shuffler-2");
+    cluster.admin.waitUntilPublished(TIMEOUT);
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @AfterEach
+  void checkThatEveryRecordIsLinkedOnce() throws Exception {
+    long epoch = cluster.admin.waitUntilPublished(TIMEOUT);
+    try (LinkReader links = new LinkReader(cluster.local)) {
+      AtomicInteger rowCount = new AtomicInteger();
+      links
+          .readSnapshot(epoch)
+          .layout()
+          .forEachPerson((_, rowIds) -> rowCount.addAndGet(rowIds.length));
+      assertThat(rowCount).hasValue(liveRecordCount);
+    }
+    waitUntil("no stored ciphertexts", TIMEOUT, () -> listCiphertextFiles().isEmpty());
+  }
+
+  @Test
+  void loneBatchIsAcknowledgedAndPostponedUntilItsSiteConsents() throws Exception {
+    long epoch = researcher.fetchLatestEpoch();
+    Path file = Files.writeString(cluster.directory.resolve("batch.csv"), HEADER + createRows(50));
+    JsonNode batch = cluster.runCommand("ingest --json --site registry " + file).parseOutput();
+    assertThat(batch.path("status").asString()).isEqualTo("acknowledged");
+    assertThat(batch.has("epoch")).isFalse();
+    assertThat(Instant.parse(batch.path("next_epoch_at").asString()))
+        .isBefore(Instant.now().plus(INTERVAL));
+
+    JsonNode postponement = waitForPostponement("mix_singles_out_site");
+    assertThat(postponement.path("sites")).hasToString("[\"registry\"]");
+    String remedy = "--site registry --mix-delay 0";
+    assertThat(postponement.path("detail").asString()).contains(remedy);
+    waitUntil(
+        "the receipt's remedy",
+        TIMEOUT,
+        () ->
+            fetchReceipt("registry", batch)
+                .at("/postponement/detail")
+                .asString("")
+                .contains(remedy));
+    waitUntil(
+        "the gauge", TIMEOUT, () -> fetchDetail(findLeaseHolder(), "postponed").asInt(0) == 1);
+    assertThat(cluster.runCommand("epoch wait --timeout 4").errorOutput()).contains(remedy);
+    assertThat(researcher.fetchLatestEpoch()).isEqualTo(epoch);
+
+    assertThat(cluster.runCommand("site policy " + remedy).exitStatus()).isZero();
+    assertThat(waitForEpoch("registry", batch)).isEqualTo(epoch + 1);
+    assertThat(researcher.fetchDocument("/v1/status").path("postponement").isNull()).isTrue();
+    assertThat(cluster.runCommand("site policy --site registry --network-mix-delay").exitStatus())
+        .isZero();
+  }
+
+  @Test
+  void acknowledgedBatchIsPublishedWithoutItsSiteAndItsShuffler() throws Exception {
+    long epoch = researcher.fetchLatestEpoch();
+    JsonNode batch = ingestBatch("hospital", 100);
+    String holder = findLeaseHolder();
+    killNodes("hospital-1", "hospital-2", holder);
+    try {
+      assertThat(waitForEpoch("clinic", ingestBatch("clinic", 100))).isEqualTo(epoch + 1);
+      assertThat(cluster.admin.getControl().readState().countUnpublishedBatches("hospital"))
+          .isZero();
+    } finally {
+      cluster.startNodes("hospital-1", "hospital-2", holder);
+    }
+    assertThat(waitForEpoch("hospital", batch)).isEqualTo(epoch + 1);
+  }
+
+  @Test
+  void successorFinishesAnEpochWhoseSitesHaveFailed() throws Exception {
+    long epoch = researcher.fetchLatestEpoch();
+    killNodes("shuffler-1", "shuffler-2");
+    commitBatch("hospital", 100);
+    commitBatch("registry", 100);
+    NodeProcess shuffler = cluster.local.getNode("shuffler-1");
+    shuffler.start(List.of(), List.of("-D" + Failpoints.PROPERTY + "=shuffler.mixes-sent"));
+    waitUntil("the failpoint", TIMEOUT, () -> shuffler.findProcess().isEmpty());
+    killNodes("registry-1", "registry-2");
+    JsonNode batch = commitBatch("clinic", 100);
+    try {
+      cluster.startNodes("shuffler-1");
+      cluster.createSiteClient("clinic").waitUntilAcknowledged(batch, Instant.now().plus(TIMEOUT));
+      // The linkers have seen the recorded plan, so the later batch is not added to it.
+      NetworkState state = cluster.admin.getControl().readState();
+      assertThat(state.latestEpoch().getNumber()).isEqualTo(epoch + 1);
+      assertThat(state.countUnpublishedBatches("registry")).isZero();
+      assertThat(waitForEpoch("hospital", ingestBatch("hospital", 100))).isEqualTo(epoch + 2);
+    } finally {
+      cluster.startNodes("registry-1", "registry-2", "shuffler-2");
+    }
+  }
+
+  @Test
+  void lostCiphertextsPostponeTheEpochUntilTheirSiteReturns() throws Exception {
+    JsonNode batch = ingestBatch("registry", 100);
+    killNodes("registry-1", "registry-2", "shuffler-1", "shuffler-2");
+    for (Path file : listCiphertextFiles()) {
+      Files.delete(file);
+    }
+    cluster.startNodes("shuffler-1", "shuffler-2");
+    JsonNode otherBatch = ingestBatch("hospital", 100);
+    assertThat(waitForPostponement("ciphertexts_unavailable").path("sites"))
+        .hasToString("[\"registry\"]");
+    // A site learns nothing of another site's batches.
+    assertThat(fetchReceipt("hospital", otherBatch).toString()).doesNotContain("registry");
+    cluster.startNodes("registry-1", "registry-2");
+    assertThat(waitForEpoch("registry", batch)).isEqualTo(waitForEpoch("hospital", otherBatch));
+  }
+
+  @Test
+  void bulkBatchesDelayNoOtherSiteAndAreHiddenInARelink() throws Exception {
+    // The relink needs this site, so the bulk batches wait until it returns.
+    killNodes("clinic-1", "clinic-2");
+    JsonNode firstLoad = commitBatch("late", 5000);
+    String withdrawals =
+        IntStream.range(35_000, 35_040)
+            .mapToObj(id -> "r" + id + ",true,,,,,\n")
+            .collect(Collectors.joining());
+    liveRecordCount -= 40;
+    JsonNode backfill = commitRows("registry", createRows(4000) + withdrawals);
+    waitUntil(
+        "a deferred batch", TIMEOUT, () -> fetchReceipt("registry", backfill).has("expected_by"));
+    assertThat(fetchReceipt("registry", backfill).path("status").asString()).isEqualTo("committed");
+    assertThat(researcher.fetchDocument("/v1/status").at("/sites/2/deferred").asBoolean()).isTrue();
+    JsonNode usual = ingestBatch("hospital", 100);
+    assertThat(usual.path("status").asString()).isEqualTo("acknowledged");
+
+    long modelVersion = cluster.admin.getControl().readState().latestEpoch().getModelVersion();
+    waitForPostponement("mix_singles_out_site");
+    cluster.startNodes("clinic-1", "clinic-2");
+    assertThat(waitForEpoch("late", firstLoad)).isEqualTo(waitForEpoch("registry", backfill));
+    assertThat(cluster.admin.getControl().readState().latestEpoch().getModelVersion())
+        .isEqualTo(modelVersion + 1);
+
+    // Under the new salt, a withdrawal still finds its record.
+    commitRows("hospital", "r0,true,,,,,\n" + createRows(100));
+    liveRecordCount--;
+    commitBatch("clinic", 100);
+  }
+
+  private static JsonNode waitForPostponement(String cause) throws Exception {
+    waitUntil(
+        cause,
+        TIMEOUT,
+        () ->
+            researcher
+                .fetchDocument("/v1/status")
+                .at("/postponement/cause")
+                .asString("")
+                .equals(cause));
+    return researcher.fetchDocument("/v1/status").path("postponement");
+  }
+
+  private static String findLeaseHolder() {
+    return cluster.admin.getControl().readState().lease().getHolder();
+  }
+
+  private static JsonNode fetchDetail(String node, String name) throws InterruptedException {
+    return NodeMonitor.fetchHealth(cluster.local.getNode(node).getDescriptor())
+        .orElseThrow()
+        .findPath(name);
+  }
+
+  private static List<Path> listCiphertextFiles() throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (NodeProcess shuffler : cluster.local.getNodes(Role.SHUFFLER)) {
+      try (var paths =
+          Files.newDirectoryStream(
+              shuffler.getDirectory().getDataDirectory().resolve("files"), "ciphertexts.*")) {
+        paths.forEach(files::add);
+      }
+    }
+    return files;
+  }
+
+  private static void killNodes(String... names) throws Exception {
+    for (String name : names) {
+      cluster.local.getNode(name).kill();
+    }
+  }
+
+  private static String createRows(int rowCount) {
+    StringBuilder rows = new StringBuilder();
+    Random random = new Random(nextRecordId);
+    for (int index = 0; index < rowCount; index++) {
+      rows.append(
+          "r%d,false,%s,%s,%s,outpatient,2025-03-01\n"
+              .formatted(
+                  nextRecordId++,
+                  createName(random),
+                  createName(random),
+                  LocalDate.of(1940, 1, 2).plusDays(random.nextInt(20_000))));
+    }
+    liveRecordCount += rowCount;
+    return rows.toString();
+  }
+
+  private static String createName(Random random) {
+    return random.ints(8, 'a', 'z' + 1).mapToObj(Character::toString).collect(Collectors.joining());
+  }
+
+  private static JsonNode commitBatch(String site, int rowCount) throws Exception {
+    return commitRows(site, createRows(rowCount));
+  }
+
+  private static JsonNode commitRows(String site, String rows) throws Exception {
+    return cluster
+        .createSiteClient(site)
+        .ingestBatch(
+            BodyPublishers.ofString(HEADER + rows),
+            new IngestOptions(null, false, false, TIMEOUT, List.of()));
+  }
+
+  private static JsonNode ingestBatch(String site, int rowCount) throws Exception {
+    return cluster
+        .createSiteClient(site)
+        .waitUntilAcknowledged(commitBatch(site, rowCount), Instant.now().plus(TIMEOUT));
+  }
+
+  private static JsonNode fetchReceipt(String site, JsonNode batch) throws Exception {
+    return cluster.createSiteClient(site).fetchReceipt(batch);
+  }
+
+  private static long waitForEpoch(String site, JsonNode batch) throws Exception {
+    waitUntil(
+        "a published batch of " + site,
+        TIMEOUT,
+        () -> fetchReceipt(site, batch).path("status").asString().equals("published"));
+    return fetchReceipt(site, batch).path("epoch").asLong();
+  }
+}

@@ -1,0 +1,109 @@
+package org.ruvale.protocol.control;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.ruvale.protocol.config.NetworkConfig;
+import org.ruvale.protocol.wire.ControlRegister;
+import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.protocol.wire.ShufflerPostponement;
+import org.ruvale.protocol.wire.ShufflerSiteStatus;
+
+/**
+ * Which batches are acknowledged, and when their epoch is cut: at each multiple of the epoch
+ * interval since 1970-01-01 UTC. A site's {@code state} shows only that site.
+ */
+public record EpochSchedule(NetworkConfig network, NetworkState state) {
+  public static final String REGISTER_PREFIX = "linkage/site/";
+
+  /**
+   * An epoch that was not cut at its scheduled time.
+   *
+   * @param sites those of the visible sites whose rows are the reason
+   * @param detail the cause and the remedy, for a person
+   */
+  public record Postponement(String cause, Instant since, List<String> sites, String detail) {}
+
+  /** Parses the register of a site. */
+  public static ShufflerSiteStatus parseStatus(ControlRegister register) {
+    try {
+      return ShufflerSiteStatus.parseFrom(register.getValue());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("The register " + register.getKey() + " is malformed", e);
+    }
+  }
+
+  /** Returns the status of a site, without what the latest epoch has outdated. */
+  public ShufflerSiteStatus getStatus(String site) {
+    ShufflerSiteStatus stored =
+        state
+            .findRegister(REGISTER_PREFIX + site)
+            .map(EpochSchedule::parseStatus)
+            .orElse(ShufflerSiteStatus.getDefaultInstance());
+    long publishedCount = getPublished(site).getBatchCount();
+    return stored.getAcknowledgedBatchCount() > publishedCount
+        ? stored
+        : ShufflerSiteStatus.newBuilder()
+            .setAcknowledgedBatchCount(publishedCount)
+            .setDeferred(
+                stored.getDeferred() && stored.getAcknowledgedBatchCount() == publishedCount)
+            .build();
+  }
+
+  public ControlWatermark getPublished(String site) {
+    return NetworkState.getWatermark(state.latestEpoch(), site);
+  }
+
+  /** Returns how many batches of {@code site} are acknowledged and in no epoch. */
+  public long countWaitingBatches(String site) {
+    return getStatus(site).getAcknowledgedBatchCount() - getPublished(site).getBatchCount();
+  }
+
+  public List<String> listWaitingSites() {
+    return network.sites().stream().filter(site -> countWaitingBatches(site) > 0).toList();
+  }
+
+  /** Returns the first scheduled time after {@code time}; nothing if epochs start at once. */
+  public Optional<Instant> findNextCut(Instant time) {
+    long intervalMillis = network.getEpochInterval().toMillis();
+    return intervalMillis == 0
+        ? Optional.empty()
+        : Optional.of(
+            Instant.ofEpochMilli((time.toEpochMilli() / intervalMillis + 1) * intervalMillis));
+  }
+
+  /** Returns the stored postponement, which every site with waiting batches has a copy of. */
+  public Optional<ShufflerPostponement> findStoredPostponement() {
+    return listWaitingSites().stream()
+        .map(this::getStatus)
+        .filter(ShufflerSiteStatus::hasPostponement)
+        .map(ShufflerSiteStatus::getPostponement)
+        .findFirst();
+  }
+
+  public Optional<Postponement> findPostponement() {
+    List<String> sites =
+        listWaitingSites().stream()
+            .filter(site -> getStatus(site).getCausesPostponement())
+            .toList();
+    return findStoredPostponement()
+        .map(stored ->
+            new Postponement(
+                stored.getCause().name().toLowerCase(Locale.ROOT),
+                Instant.ofEpochSecond(stored.getSinceMillis() / 1000),
+                sites,
+                explainCause(stored.getCause(), sites)));
+  }
+
+  private static String explainCause(ShufflerPostponement.Cause cause, List<String> sites) {
+    String names = sites.isEmpty() ? "another site" : String.join(", ", sites);
+    if (cause == ShufflerPostponement.Cause.CIPHERTEXTS_UNAVAILABLE) {
+      return "The epoch is postponed: no running shuffler has the acknowledged ciphertexts of %s, and that site is unreachable. Start the site, or a shuffler that has them."
+          .formatted(names);
+    }
+    return "The epoch is postponed: its mix would show the linkers which encodings come from %s. It is published once other sites have sent their usual batches. To accept that disclosure instead, the site runs `ruvale site policy --site %s --mix-delay 0`."
+        .formatted(names, sites.size() == 1 ? sites.getFirst() : "NAME");
+  }
+}

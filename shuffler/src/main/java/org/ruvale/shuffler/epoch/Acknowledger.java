@@ -1,0 +1,181 @@
+package org.ruvale.shuffler.epoch;
+
+import com.google.common.collect.Maps;
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+import org.ruvale.protocol.control.EpochSchedule;
+import org.ruvale.protocol.node.Failpoints;
+import org.ruvale.protocol.wire.ControlBatch;
+import org.ruvale.protocol.wire.ControlRegister;
+import org.ruvale.protocol.wire.ShufflerGeneration;
+import org.ruvale.protocol.wire.ShufflerPostponement;
+import org.ruvale.protocol.wire.ShufflerSiteStatus;
+import org.ruvale.shuffler.mix.SiteUnavailableException;
+import org.ruvale.shuffler.mix.StoredCiphertexts;
+import org.ruvale.shuffler.runtime.TaskGroup;
+import org.ruvale.storage.StoredFile;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Acknowledges batches once their ciphertexts are stored. Each site has its own task, so none waits
+ * for another. Only the publisher's thread calls it, so nothing is acknowledged during an epoch.
+ */
+final class Acknowledger implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Acknowledger.class);
+
+  /**
+   * A task that stores a site's batches before {@code endSequence}, under the given key and salt.
+   */
+  private record Transfer(
+      long endSequence, int keyVersion, ByteString salt, Future<Boolean> task) {}
+
+  private final ShufflerContext context;
+  private final long leaseToken;
+  private final TaskGroup tasks = new TaskGroup();
+  private final Map<String, Transfer> transfers = new HashMap<>();
+
+  /** Why this node stored no file at its last attempt. While that lasts, each step fails. */
+  private @Nullable IOException storageFailure;
+
+  Acknowledger(ShufflerContext context, long leaseToken) {
+    this.context = context;
+    this.leaseToken = leaseToken;
+  }
+
+  boolean isTransferring() {
+    return !transfers.isEmpty();
+  }
+
+  /** Records the finished transfers in control, and starts those of new batches. */
+  void acknowledgeBatches(Backlog backlog, ShufflerGeneration generation)
+      throws IOException, InterruptedException {
+    Map<String, ShufflerSiteStatus> statuses = new HashMap<>();
+    for (String site : backlog.listSites()) {
+      ShufflerSiteStatus.Builder status = backlog.schedule().getStatus(site).toBuilder();
+      long usualCount = backlog.getUsualEnd(backlog.getAcknowledged(site)).getBatchCount();
+      // A first load becomes a bulk batch if the first epoch is cut during its transfer.
+      long storedCount = Math.min(usualCount, takeStoredCount(site, generation));
+      if (storedCount > status.getAcknowledgedBatchCount()) {
+        if (backlog.schedule().countWaitingBatches(site) == 0) {
+          status.setAcknowledgedAtMillis(backlog.nowMillis());
+          backlog.schedule().findStoredPostponement().ifPresent(status::setPostponement);
+        }
+        status.setAcknowledgedBatchCount(storedCount);
+      }
+
+      boolean hasUsualBatches = usualCount > status.getAcknowledgedBatchCount();
+      if (hasUsualBatches && !transfers.containsKey(site) && context.sites().isAvailable(site)) {
+        startTransfer(backlog, generation, site, status.getAcknowledgedBatchCount(), usualCount);
+      }
+      statuses.put(
+          site, status.setDeferred(!hasUsualBatches && backlog.hasBulkBatch(site)).build());
+    }
+    writeStatuses(backlog, statuses);
+    if (storageFailure != null && isTransferring()) {
+      throw storageFailure;
+    }
+  }
+
+  /** Records that the epoch of the acknowledged batches was not cut now. */
+  void recordPostponement(Backlog backlog, EpochPlanner.Postpone decision) {
+    EpochSchedule schedule = backlog.schedule();
+    ShufflerPostponement postponement =
+        ShufflerPostponement.newBuilder()
+            .setCause(decision.cause())
+            .setSinceMillis(
+                schedule
+                    .findStoredPostponement()
+                    .map(ShufflerPostponement::getSinceMillis)
+                    .orElse(backlog.nowMillis()))
+            .setAttemptedAtMillis(backlog.nowMillis())
+            .build();
+    LOGGER.warn("Postponing the epoch: {} of {}", decision.cause(), decision.sites());
+    writeStatuses(
+        backlog,
+        Maps.toMap(
+            schedule.listWaitingSites(),
+            site ->
+                schedule.getStatus(site).toBuilder()
+                    .setPostponement(postponement)
+                    .setCausesPostponement(decision.sites().contains(site))
+                    .build()));
+  }
+
+  @Override
+  public void close() {
+    tasks.close();
+  }
+
+  private void startTransfer(
+      Backlog backlog,
+      ShufflerGeneration generation,
+      String site,
+      long firstSequence,
+      long endSequence) {
+    List<ControlBatch> batches =
+        backlog.listBatches(site, endSequence).stream()
+            .filter(batch -> batch.getSequence() >= firstSequence)
+            .toList();
+    StoredCiphertexts ciphertexts =
+        context.openCiphertexts(generation, name -> name.equals(site) ? batches : List.of());
+    Future<Boolean> task =
+        tasks.startTask(() -> {
+          List<StoredFile> files = ciphertexts.storeFiles(backlog.listSites().indexOf(site));
+          Failpoints.hit("shuffler.ciphertexts-stored");
+          return context.copyToPeer(files);
+        });
+    transfers.put(
+        site, new Transfer(endSequence, generation.getKeyVersion(), generation.getSalt(), task));
+  }
+
+  /** Returns the batch count that a finished transfer has stored for {@code generation}, or 0. */
+  private long takeStoredCount(String site, ShufflerGeneration generation)
+      throws InterruptedException {
+    Transfer transfer = transfers.get(site);
+    if (transfer == null || !transfer.task().isDone()) {
+      return 0;
+    }
+    transfers.remove(site);
+    try {
+      if (!TaskGroup.awaitResult(transfer.task())) {
+        LOGGER.warn("No other shuffler has a copy of the ciphertexts of {}", site);
+      }
+    } catch (SiteUnavailableException e) {
+      LOGGER.warn("Continuing without a site: {}", e.getMessage());
+      return 0;
+    } catch (IOException e) {
+      storageFailure = e;
+      return 0;
+    }
+    storageFailure = null;
+    return transfer.keyVersion() == generation.getKeyVersion()
+            && transfer.salt().equals(generation.getSalt())
+        ? transfer.endSequence()
+        : 0;
+  }
+
+  private void writeStatuses(Backlog backlog, Map<String, ShufflerSiteStatus> statuses) {
+    List<ControlRegister> writes =
+        statuses.entrySet().stream()
+            .filter(
+                status -> !status.getValue().equals(backlog.schedule().getStatus(status.getKey())))
+            .map(status ->
+                LinkageRegisters.createWrite(
+                    backlog.getState(),
+                    EpochSchedule.REGISTER_PREFIX + status.getKey(),
+                    status.getValue()))
+            .toList();
+    if (!writes.isEmpty()) {
+      context.control().writeRegisters(leaseToken, writes);
+      Failpoints.hit("shuffler.status-written");
+      // The next step must see this write in the watched state.
+      context.control().readState();
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package org.ruvale.shuffler.epoch;
+
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.ruvale.shuffler.ledger.Generation;
+
+/**
+ * Which mixes are safe. A linker who knows a mix's composition guesses a record's site with a
+ * precision of that site's share, so a mix must have about the network's usual composition. See
+ * journal/epoch-schedule.md.
+ *
+ * @param publishedRowCounts each site's rows in the latest epoch
+ * @param recentRowCounts each site's rows in the recent mixes; see {@link #addMix}
+ */
+public record MixPolicy(List<Integer> publishedRowCounts, List<Double> recentRowCounts) {
+  /** The limit of a site's share of a mix, as a multiple of its usual share. */
+  private static final double MAX_SHARE_RATIO = 1.5;
+
+  /** Volumes up to this vary too much for that limit, and are never a bulk batch. */
+  private static final int SMALL_ROW_COUNT = 2000;
+
+  /** The usual share that the sites of a mix must have together, for any relaxed limit. */
+  private static final double MIN_PRESENT_SHARE = 0.25;
+
+  /** In a first epoch with all sites, the share of a site that still counts as usual. */
+  private static final double MAX_FIRST_SHARE = 0.997;
+
+  private static final double DECAY_PER_EPOCH = 15.0 / 16;
+
+  /** The weight of the published rows beside the recent ones, which matters in the first epochs. */
+  private static final double PUBLISHED_ROW_WEIGHT = 1.0 / 64;
+
+  /** A postponed mix is hidden in a relink after so many intervals, or once it has so many rows. */
+  private static final int MAX_POSTPONED_INTERVAL_COUNT = 3;
+
+  private static final double MAX_POSTPONED_ROW_FRACTION = 0.025;
+
+  /** Returns whether a batch is too large for a scheduled mix: a backfill or a late first load. */
+  public static boolean isBulkBatch(long rowCount, long earlierRowCount) {
+    return rowCount > Math.max(SMALL_ROW_COUNT, earlierRowCount / 10);
+  }
+
+  /**
+   * Returns the indexes of the sites that have more than 1.5 times their usual share of a mix, or
+   * leave the others less than a third of theirs. A small volume is subject to the second limit
+   * only.
+   *
+   * @param recordCounts each site's records in the mix
+   * @param isLive selects the sites that could have sent rows; the others have no usual share
+   */
+  public List<Integer> listSingledOutSites(List<Long> recordCounts, IntPredicate isLive) {
+    double mixSize = recordCounts.stream().mapToLong(Long::longValue).sum();
+    IntPredicate isPresent = site -> recordCounts.get(site) > 0;
+    double[] shares = computeUsualShares(recordCounts, mixSize);
+    double liveShare =
+        Math.clamp(1 - sumShares(shares, isLive.or(isPresent).negate()), MIN_PRESENT_SHARE, 1);
+    boolean hasEnoughSites = sumShares(shares, isPresent) >= MIN_PRESENT_SHARE;
+    return IntStream.range(0, shares.length)
+        .filter(site -> {
+          long count = recordCounts.get(site);
+          double usualShare = Math.min(1, shares[site] / liveShare);
+          boolean isExempt = isFirstMix() || (count <= SMALL_ROW_COUNT && hasEnoughSites);
+          return count > 0
+              && (count == mixSize
+                  || mixSize - count < mixSize * (1 - usualShare) / 3
+                  || (!isExempt && count > mixSize * usualShare * MAX_SHARE_RATIO));
+        })
+        .boxed()
+        .toList();
+  }
+
+  /**
+   * Returns whether a postponed mix is to be hidden in a relink instead of waiting for more rows.
+   * The rows of a single site always wait.
+   */
+  public boolean isRelinkDue(List<Long> rowCounts, long postponedIntervalCount) {
+    return !isFirstMix()
+        && rowCounts.stream().filter(count -> count > 0).count() > 1
+        && (postponedIntervalCount >= MAX_POSTPONED_INTERVAL_COUNT
+            || rowCounts.stream().mapToLong(Long::longValue).sum()
+                >= MAX_POSTPONED_ROW_FRACTION * Generation.sumRowCounts(publishedRowCounts));
+  }
+
+  /** Returns the recent row counts after an epoch with these acknowledged rows. */
+  public List<Double> addMix(List<Long> rowCounts) {
+    return IntStream.range(0, rowCounts.size())
+        .mapToObj(site ->
+            isFirstMix() ? 0 : DECAY_PER_EPOCH * getRecentRowCount(site) + rowCounts.get(site))
+        .toList();
+  }
+
+  /** A site's usual share is that of the recent rows or that of all rows, whichever is larger. */
+  private double[] computeUsualShares(List<Long> recordCounts, double mixSize) {
+    if (isFirstMix()) {
+      boolean hasAllSites = !recordCounts.contains(0L);
+      return recordCounts.stream()
+          .mapToDouble(count -> hasAllSites ? Math.min(MAX_FIRST_SHARE, count / mixSize) : 0)
+          .toArray();
+    }
+    double publishedTotal = Generation.sumRowCounts(publishedRowCounts);
+    double recentTotal =
+        recentRowCounts.stream().mapToDouble(Double::doubleValue).sum()
+            + PUBLISHED_ROW_WEIGHT * publishedTotal;
+    return IntStream.range(0, recordCounts.size())
+        .mapToDouble(site -> {
+          int publishedCount = publishedRowCounts.get(site);
+          return Math.max(
+              publishedCount / publishedTotal,
+              (getRecentRowCount(site) + PUBLISHED_ROW_WEIGHT * publishedCount) / recentTotal);
+        })
+        .toArray();
+  }
+
+  private boolean isFirstMix() {
+    return Generation.sumRowCounts(publishedRowCounts) == 0;
+  }
+
+  private double getRecentRowCount(int site) {
+    return site < recentRowCounts.size() ? recentRowCounts.get(site) : 0;
+  }
+
+  private static double sumShares(double[] shares, IntPredicate isSelected) {
+    return IntStream.range(0, shares.length)
+        .filter(isSelected)
+        .mapToDouble(site -> shares[site])
+        .sum();
+  }
+}
