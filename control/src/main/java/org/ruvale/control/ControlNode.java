@@ -1,10 +1,6 @@
 package org.ruvale.control;
 
 import com.google.protobuf.ByteString;
-import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
-import io.grpc.stub.StreamObserver;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -21,16 +17,11 @@ import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.NetworkOrders;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.node.RoleServer;
-import org.ruvale.protocol.rpc.AccessPolicy;
-import org.ruvale.protocol.rpc.Caller;
 import org.ruvale.protocol.security.Principal;
 import org.ruvale.protocol.wire.ControlEmpty;
 import org.ruvale.protocol.wire.ControlLogEntry;
-import org.ruvale.protocol.wire.ControlPeerServiceGrpc;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ControlRequest;
-import org.ruvale.protocol.wire.ControlSurveyReport;
-import org.ruvale.protocol.wire.ControlSurveyRequest;
 import org.ruvale.protocol.wire.ControlWriteRegisters;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /** The control role: one member of the replicated log of batches, epochs and budgets. */
 public final class ControlNode implements RoleServer {
   private static final Logger LOG = LoggerFactory.getLogger(ControlNode.class);
-  private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(1);
+
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(1);
 
   private final NodeContext context;
@@ -53,7 +44,11 @@ public final class ControlNode implements RoleServer {
     this.context = context;
     state = new ControlState(context.dataDirectory().resolve("working"), watches::signalChange);
     member =
-        new RaftMember(RaftOptions.fromContext(context, getSettings()), state, this::requestReport);
+        new RaftMember(
+            RaftOptions.fromContext(context, getSettings()),
+            state,
+            (peer, request) -> new PeerClient(context, peer).requestReport(request),
+            peer -> new PeerClient(context, peer));
   }
 
   @Override
@@ -63,11 +58,7 @@ public final class ControlNode implements RoleServer {
         .register(
             new ControlRpcService(member, state, watches, this::createEntry, context.metrics()),
             ControlRpcService.createAccessPolicy());
-    context
-        .rpcServer()
-        .register(
-            new PeerService(),
-            new AccessPolicy().allow(ControlPeerServiceGrpc.getSurveyMethod(), Role.CONTROL));
+    context.rpcServer().register(new PeerService(member), PeerService.createAccessPolicy());
     context.metrics().gauge("ruvale.control.leader", member, self -> self.isLeader() ? 1 : 0);
     watches.start(state, member::isLeader);
     member.start();
@@ -157,29 +148,5 @@ public final class ControlNode implements RoleServer {
   private ControlLogEntry createOwnEntry(ControlRequest.Builder request) {
     request.setRequestId(ByteString.copyFromUtf8(UUID.randomUUID().toString()));
     return createEntry(context.principal(), request.build());
-  }
-
-  private Optional<ControlSurveyReport> requestReport(String peer, ControlSurveyRequest request) {
-    try {
-      return Optional.of(
-          ControlPeerServiceGrpc.newBlockingStub(
-                  context.channels().getChannel(context.network().getNode(peer)))
-              .withDeadlineAfter(SURVEY_TIMEOUT)
-              .survey(request));
-    } catch (StatusRuntimeException | ConfigException e) {
-      return Optional.empty();
-    }
-  }
-
-  private final class PeerService extends ControlPeerServiceGrpc.ControlPeerServiceImplBase {
-    @Override
-    public void survey(ControlSurveyRequest request, StreamObserver<ControlSurveyReport> observer) {
-      try {
-        observer.onNext(member.answerSurvey(Caller.get().name(), request));
-        observer.onCompleted();
-      } catch (IOException e) {
-        observer.onError(Status.UNAVAILABLE.withDescription(e.getMessage()).asException());
-      }
-    }
   }
 }

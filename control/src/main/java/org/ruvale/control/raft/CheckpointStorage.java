@@ -23,13 +23,14 @@ import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.control.state.ControlState;
 import org.ruvale.control.state.Directories;
+import org.ruvale.protocol.file.AtomicFiles;
 import org.ruvale.protocol.node.Failpoints;
 
 /** Ratis snapshots as checkpoint directories named {@code snapshot-TERM-INDEX}. */
 final class CheckpointStorage implements StateMachineStorage {
   private static final Pattern NAME = Pattern.compile("snapshot-(\\d+)-(\\d+)");
 
-  /** The previous snapshot is kept because the leader may still be sending it. */
+  /** The previous snapshot is kept because a member may still be downloading it. */
   private static final int RETAINED_COUNT = 2;
 
   private final ControlState state;
@@ -75,6 +76,13 @@ final class CheckpointStorage implements StateMachineStorage {
     publishSnapshot(lastEntry);
   }
 
+  /** Moves a downloaded checkpoint to where {@link #loadLatestSnapshot} finds it. */
+  void addSnapshot(Path checkpoint, TermIndex lastEntry) throws IOException {
+    if (Files.notExists(getPath(lastEntry))) {
+      AtomicFiles.move(checkpoint, getPath(lastEntry));
+    }
+  }
+
   @Override
   public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) throws IOException {
     for (TermIndex old : listSnapshots().stream().skip(RETAINED_COUNT).toList()) {
@@ -87,19 +95,19 @@ final class CheckpointStorage implements StateMachineStorage {
     Directories.deleteRecursively(requireNonNull(directory));
   }
 
-  /** Makes a snapshot durable, which Ratis omits for a received one, and offers it to Ratis. */
+  /** Makes a snapshot durable, and offers it to Ratis. */
   private void publishSnapshot(TermIndex lastEntry) throws IOException {
     Path snapshot = getPath(lastEntry);
     List<FileInfo> files = new ArrayList<>();
     for (Path file : MoreFiles.listFiles(snapshot)) {
       if (Files.size(file) > 0 && !file.toString().endsWith(".md5")) {
-        Directories.syncPath(file);
+        AtomicFiles.syncPath(file);
         files.add(new FileInfo(file, null));
       }
     }
-    Directories.syncPath(snapshot);
-    Directories.syncPath(snapshot.resolve(".."));
-    Directories.syncPath(snapshot.resolve("../.."));
+    AtomicFiles.syncPath(snapshot);
+    AtomicFiles.syncPath(snapshot.resolve(".."));
+    AtomicFiles.syncPath(snapshot.resolve("../.."));
     latest = new FileListSnapshotInfo(files, lastEntry.getTerm(), lastEntry.getIndex());
   }
 

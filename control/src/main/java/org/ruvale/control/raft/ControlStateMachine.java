@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.RaftServer;
@@ -25,10 +26,12 @@ import org.ruvale.protocol.wire.ControlResponse;
 final class ControlStateMachine extends BaseStateMachine {
   private final ControlState state;
   private final CheckpointStorage storage;
+  private final SnapshotDownloader downloader;
   private volatile LifeCycle.State lifeCycleState = LifeCycle.State.NEW;
   private volatile @Nullable Throwable logFailure;
 
-  ControlStateMachine(ControlState state) {
+  ControlStateMachine(ControlState state, SnapshotDownloader downloader) {
+    this.downloader = downloader;
     this.state = state;
     storage = new CheckpointStorage(state);
   }
@@ -49,6 +52,17 @@ final class ControlStateMachine extends BaseStateMachine {
   public void reinitialize() throws IOException {
     storage.loadLatestSnapshot().ifPresent(this::setLastAppliedTermIndex);
     lifeCycleState = LifeCycle.State.RUNNING;
+  }
+
+  /** Completes with null if the leader has no newer snapshot, as Ratis expects. */
+  @Override
+  @SuppressWarnings("NullAway")
+  public CompletableFuture<TermIndex> notifyInstallSnapshotFromLeader(
+      RoleInfoProto role, TermIndex firstLeaderEntry) {
+    String leader = role.getFollowerInfo().getLeaderInfo().getId().getId().toStringUtf8();
+    return downloader
+        .startDownload(leader, getLastAppliedTermIndex().getIndex(), storage)
+        .thenApply(installed -> installed.orElse(null));
   }
 
   /** After one failed write, Ratis keeps running but fails every later write. */

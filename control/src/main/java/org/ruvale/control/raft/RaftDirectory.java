@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.ruvale.control.state.Directories;
+import org.ruvale.protocol.file.AtomicFiles;
 
 /**
  * A member's files: Ratis's storage in {@code raft}, corrupt storage in {@code quarantine-TIME},
@@ -32,14 +33,20 @@ final class RaftDirectory {
     return storage;
   }
 
+  Path getDownloadPath() {
+    return storage.resolve("download");
+  }
+
   /** Creates the storage directory, and withdraws the marker if Ratis's files are missing. */
   void prepareStorage() throws IOException {
     Files.createDirectories(storage);
+    // Release 0.1.0 left each failed snapshot transfer here.
+    Directories.deleteRecursively(logDirectory.resolveSibling("tmp"));
     if (!Files.exists(logDirectory.resolve("raft-meta"))) {
       Files.deleteIfExists(marker);
     }
-    Directories.syncPath(storage);
-    Directories.syncPath(root);
+    AtomicFiles.syncPath(storage);
+    AtomicFiles.syncPath(root);
   }
 
   boolean isComplete() {
@@ -49,9 +56,9 @@ final class RaftDirectory {
   void markComplete() throws IOException {
     if (!isComplete()) {
       syncLogDirectory();
-      Directories.syncPath(logDirectory.resolve(".."));
+      AtomicFiles.syncPath(logDirectory.resolve(".."));
       Files.createFile(marker);
-      Directories.syncPath(storage);
+      AtomicFiles.syncPath(storage);
     }
   }
 
@@ -64,12 +71,12 @@ final class RaftDirectory {
   Path quarantineStorage() throws IOException {
     Path target = root.resolve(QUARANTINE_PREFIX + System.currentTimeMillis());
     Files.move(storage, target, StandardCopyOption.ATOMIC_MOVE);
-    Directories.syncPath(root);
+    AtomicFiles.syncPath(root);
     return target;
   }
 
   void syncLogDirectory() throws IOException {
-    Directories.syncPath(logDirectory);
+    AtomicFiles.syncPath(logDirectory);
   }
 
   /** Syncs the log directory if a segment was created or renamed since the last call. */

@@ -38,6 +38,8 @@ final class RaftGate {
   /** Ratis's appender can miss the signal for a new entry, and then sleeps until its heartbeat. */
   private static final long MAX_APPENDER_WAIT_MILLIS = 20;
 
+  private static final long DOWNLOAD_POLL_MILLIS = 20;
+
   private record Appender(LeaderState leader, LogAppender appender) {}
 
   private final RaftDirectory directory;
@@ -96,7 +98,11 @@ final class RaftGate {
 
               @Override
               public long getWaitTimeMs() {
-                return Math.min(super.getWaitTimeMs(), MAX_APPENDER_WAIT_MILLIS);
+                // Without a wait, Ratis would poll a follower that downloads a snapshot in a busy
+                // loop.
+                return follower.getNextIndex() < division.getRaftLog().getStartIndex()
+                    ? DOWNLOAD_POLL_MILLIS
+                    : Math.min(super.getWaitTimeMs(), MAX_APPENDER_WAIT_MILLIS);
               }
             };
         appenders.put(follower.getId(), new Appender(leader, appender));

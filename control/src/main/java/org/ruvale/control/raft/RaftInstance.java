@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -40,6 +41,8 @@ final class RaftInstance implements AutoCloseable {
   private final RaftDirectory directory;
   private final RaftGate gate;
   private final ControlStateMachine stateMachine;
+  private final SnapshotDownloader downloader;
+  private final SnapshotFiles snapshotFiles;
   private final RaftServer server;
   private final RaftServer.Division division;
   private final ReadBarrier readBarrier;
@@ -48,12 +51,18 @@ final class RaftInstance implements AutoCloseable {
   private final long proposer = new SecureRandom().nextLong();
 
   RaftInstance(
-      RaftOptions options, RaftDirectory directory, ControlState state, SurveyTransport transport)
+      RaftOptions options,
+      RaftDirectory directory,
+      ControlState state,
+      SurveyTransport transport,
+      Function<String, SnapshotSource> snapshotSources)
       throws IOException {
     this.directory = directory;
     directory.prepareStorage();
     gate = new RaftGate(directory);
-    stateMachine = new ControlStateMachine(state);
+    downloader = new SnapshotDownloader(directory.getDownloadPath(), snapshotSources);
+    stateMachine = new ControlStateMachine(state, downloader);
+    snapshotFiles = new SnapshotFiles(stateMachine::getLatestSnapshot);
     server =
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(options.name()))
@@ -76,6 +85,14 @@ final class RaftInstance implements AutoCloseable {
 
   DivisionInfo getInfo() {
     return division.getInfo();
+  }
+
+  SnapshotDownloader getDownloader() {
+    return downloader;
+  }
+
+  SnapshotSource getSnapshotSource() {
+    return snapshotFiles;
   }
 
   void checkLogWritable() throws IOException {
@@ -160,7 +177,9 @@ final class RaftInstance implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    server.close();
+    try (downloader) {
+      server.close();
+    }
   }
 
   /** Without its snapshot, a compacted log would let Ratis vote and lead, but never apply. */

@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.apache.ratis.protocol.RaftPeer;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,7 @@ public final class RaftMember implements AutoCloseable {
   private final RaftOptions options;
   private final ControlState state;
   private final SurveyTransport transport;
+  private final Function<String, SnapshotSource> snapshotSources;
   private final RaftDirectory directory;
   private final Thread supervisor;
   private final CountDownLatch closed = new CountDownLatch(1);
@@ -53,7 +55,13 @@ public final class RaftMember implements AutoCloseable {
   private Duration stallTimeout = INITIAL_STALL_TIMEOUT;
   private long lastReadyNanos;
 
-  public RaftMember(RaftOptions options, ControlState state, SurveyTransport transport) {
+  /** {@code snapshotSources} returns the source of the member with a name. */
+  public RaftMember(
+      RaftOptions options,
+      ControlState state,
+      SurveyTransport transport,
+      Function<String, SnapshotSource> snapshotSources) {
+    this.snapshotSources = snapshotSources;
     this.options = options;
     this.state = state;
     this.transport = transport;
@@ -79,16 +87,23 @@ public final class RaftMember implements AutoCloseable {
     return findInstance()
         .map(current ->
             Map.<String, Object>of(
-                "leader", Objects.toString(current.getInfo().getLeaderId(), ""),
-                "term", current.getInfo().getCurrentTerm(),
-                "applied_index", current.getInfo().getLastAppliedIndex(),
-                "last_entry", current.getLastEntry().toString(),
-                "caught_up", current.isCaughtUp(),
+                "leader",
+                Objects.toString(current.getInfo().getLeaderId(), ""),
+                "term",
+                current.getInfo().getCurrentTerm(),
+                "applied_index",
+                current.getInfo().getLastAppliedIndex(),
+                "last_entry",
+                current.getLastEntry().toString(),
+                "caught_up",
+                current.isCaughtUp(),
+                "download_remaining_bytes",
+                current.getDownloader().getRemainingBytes(),
                 "members",
-                    current.getMembers().stream()
-                        .map(member -> member.getId().toString())
-                        .sorted()
-                        .toList()))
+                current.getMembers().stream()
+                    .map(member -> member.getId().toString())
+                    .sorted()
+                    .toList()))
         .orElse(Map.of());
   }
 
@@ -116,9 +131,11 @@ public final class RaftMember implements AutoCloseable {
 
   public ControlSurveyReport answerSurvey(String caller, ControlSurveyRequest request)
       throws IOException {
-    return findInstance()
-        .orElseThrow(() -> new IOException(options.name() + " has not loaded its log"))
-        .answerSurvey(caller, request);
+    return getInstance().answerSurvey(caller, request);
+  }
+
+  public SnapshotSource getSnapshotSource() throws IOException {
+    return getInstance().getSnapshotSource();
   }
 
   @Override
@@ -129,6 +146,11 @@ public final class RaftMember implements AutoCloseable {
 
   private Optional<RaftInstance> findInstance() {
     return Optional.ofNullable(instance).filter(current -> current.getInfo().isAlive());
+  }
+
+  private RaftInstance getInstance() throws IOException {
+    return findInstance()
+        .orElseThrow(() -> new IOException(options.name() + " has not loaded its log"));
   }
 
   private RaftInstance getLeaderInstance() throws IOException {
@@ -165,14 +187,14 @@ public final class RaftMember implements AutoCloseable {
   /**
    * Ratis stays a candidate forever if it once fails to store its term. A restart is always safe,
    * but needs more members than voting does, so it happens only when enough of them answer. The
-   * timeout doubles, so that a long snapshot transfer finishes.
+   * timeout doubles, so that a long catch-up finishes.
    */
   private void restartIfStalled(RaftInstance current, Recovery recovery) throws IOException {
     long now = System.nanoTime();
     if (current.isReady()) {
       stallTimeout = INITIAL_STALL_TIMEOUT;
       lastReadyNanos = now;
-    } else if (current.findFloor().isEmpty()) {
+    } else if (current.findFloor().isEmpty() || current.getDownloader().isRunning()) {
       lastReadyNanos = now;
     } else if (now - lastReadyNanos > stallTimeout.toNanos()) {
       lastReadyNanos = now;
@@ -187,14 +209,14 @@ public final class RaftMember implements AutoCloseable {
   private RaftInstance startInstance() throws IOException {
     boolean hadStorage = Files.exists(directory.getStoragePath());
     try {
-      return new RaftInstance(options, directory, state, transport);
+      return new RaftInstance(options, directory, state, transport, snapshotSources);
     } catch (IOException | RuntimeException e) {
       if (!hadStorage || !isCorruption(e)) {
         throw e;
       }
       state.close();
       LOG.error("Moved corrupt storage to {}", directory.quarantineStorage(), e);
-      return new RaftInstance(options, directory, state, transport);
+      return new RaftInstance(options, directory, state, transport, snapshotSources);
     }
   }
 

@@ -94,6 +94,9 @@ public record RaftOptions(
     RaftServerConfigKeys.Log.Appender.setRetryPolicy(properties, "5ms,5, 150ms,2000000000");
     RaftServerConfigKeys.Log.Appender.setWaitTimeMin(properties, TimeDuration.ZERO);
 
+    RaftServerConfigKeys.Log.Appender.setInstallSnapshotEnabled(properties, false);
+    // Eight appends are in flight; a slow link must carry them within the request timeout.
+    RaftServerConfigKeys.Log.Appender.setBufferElementLimit(properties, 128);
     int bufferBytes = MAX_ENTRY_BYTES + (1 << 20);
     RaftServerConfigKeys.Log.Appender.setBufferByteLimit(
         properties, SizeInBytes.valueOf(bufferBytes));

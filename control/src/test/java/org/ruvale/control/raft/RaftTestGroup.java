@@ -32,6 +32,8 @@ import org.ruvale.control.state.Directories;
 import org.ruvale.protocol.wire.ControlLogEntry;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ControlRequest;
+import org.ruvale.protocol.wire.ControlSnapshot;
+import org.ruvale.protocol.wire.ControlSnapshotRead;
 import org.ruvale.protocol.wire.ControlSurveyReport;
 import org.ruvale.protocol.wire.ControlSurveyRequest;
 import org.ruvale.protocol.wire.ControlWriteRegisters;
@@ -90,7 +92,11 @@ final class RaftTestGroup implements AutoCloseable {
               settings);
       ControlState state = new ControlState(getDisk(name).resolve("working"), () -> {});
       RaftMember member =
-          new RaftMember(options, state, (peer, request) -> requestReport(name, peer, request));
+          new RaftMember(
+              options,
+              state,
+              (peer, request) -> requestReport(name, peer, request),
+              this::createSnapshotSource);
       running.put(name, new Running(member, state));
       member.start();
     }
@@ -203,6 +209,27 @@ final class RaftTestGroup implements AutoCloseable {
     } catch (IOException e) {
       return Optional.empty();
     }
+  }
+
+  private SnapshotSource createSnapshotSource(String peer) {
+    return new SnapshotSource() {
+      @Override
+      public ControlSnapshot listSnapshot() throws IOException {
+        return getSource().listSnapshot();
+      }
+
+      @Override
+      public ByteString readChunk(ControlSnapshotRead request) throws IOException {
+        return getSource().readChunk(request);
+      }
+
+      private SnapshotSource getSource() throws IOException {
+        return Optional.ofNullable(running.get(peer))
+            .orElseThrow(() -> new IOException(peer + " is stopped"))
+            .member()
+            .getSnapshotSource();
+      }
+    };
   }
 
   private static int findPort() {

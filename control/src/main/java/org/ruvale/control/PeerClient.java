@@ -1,0 +1,54 @@
+package org.ruvale.control;
+
+import com.google.protobuf.ByteString;
+import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Function;
+import org.ruvale.control.raft.SnapshotSource;
+import org.ruvale.protocol.config.ConfigException;
+import org.ruvale.protocol.node.NodeContext;
+import org.ruvale.protocol.wire.ControlEmpty;
+import org.ruvale.protocol.wire.ControlPeerServiceGrpc;
+import org.ruvale.protocol.wire.ControlSnapshot;
+import org.ruvale.protocol.wire.ControlSnapshotRead;
+import org.ruvale.protocol.wire.ControlSurveyReport;
+import org.ruvale.protocol.wire.ControlSurveyRequest;
+
+/** Calls another control node. */
+record PeerClient(NodeContext context, String peer) implements SnapshotSource {
+  private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);
+
+  Optional<ControlSurveyReport> requestReport(ControlSurveyRequest request) {
+    try {
+      return Optional.of(callPeer(SURVEY_TIMEOUT, stub -> stub.survey(request)));
+    } catch (IOException e) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public ControlSnapshot listSnapshot() throws IOException {
+    return callPeer(SNAPSHOT_TIMEOUT, stub -> stub.listSnapshot(ControlEmpty.getDefaultInstance()));
+  }
+
+  @Override
+  public ByteString readChunk(ControlSnapshotRead request) throws IOException {
+    return callPeer(SNAPSHOT_TIMEOUT, stub -> stub.readSnapshot(request)).getData();
+  }
+
+  private <T> T callPeer(
+      Duration timeout, Function<ControlPeerServiceGrpc.ControlPeerServiceBlockingStub, T> call)
+      throws IOException {
+    try {
+      return call.apply(
+          ControlPeerServiceGrpc.newBlockingStub(
+                  context.channels().getChannel(context.network().getNode(peer)))
+              .withDeadlineAfter(timeout));
+    } catch (StatusRuntimeException | ConfigException e) {
+      throw new IOException(peer + ": " + e.getMessage(), e);
+    }
+  }
+}

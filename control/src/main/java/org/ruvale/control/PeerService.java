@@ -1,0 +1,66 @@
+package org.ruvale.control;
+
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.io.IOException;
+import org.ruvale.control.raft.RaftMember;
+import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.rpc.AccessPolicy;
+import org.ruvale.protocol.rpc.Caller;
+import org.ruvale.protocol.wire.ControlEmpty;
+import org.ruvale.protocol.wire.ControlPeerServiceGrpc;
+import org.ruvale.protocol.wire.ControlSnapshot;
+import org.ruvale.protocol.wire.ControlSnapshotChunk;
+import org.ruvale.protocol.wire.ControlSnapshotRead;
+import org.ruvale.protocol.wire.ControlSurveyReport;
+import org.ruvale.protocol.wire.ControlSurveyRequest;
+
+/** Answers the other control nodes. */
+final class PeerService extends ControlPeerServiceGrpc.ControlPeerServiceImplBase {
+  private interface Handler<T> {
+    T computeResponse() throws IOException;
+  }
+
+  private final RaftMember member;
+
+  PeerService(RaftMember member) {
+    this.member = member;
+  }
+
+  static AccessPolicy createAccessPolicy() {
+    return new AccessPolicy()
+        .allow(ControlPeerServiceGrpc.getSurveyMethod(), Role.CONTROL)
+        .allow(ControlPeerServiceGrpc.getListSnapshotMethod(), Role.CONTROL)
+        .allow(ControlPeerServiceGrpc.getReadSnapshotMethod(), Role.CONTROL);
+  }
+
+  @Override
+  public void survey(ControlSurveyRequest request, StreamObserver<ControlSurveyReport> observer) {
+    sendResponse(observer, () -> member.answerSurvey(Caller.get().name(), request));
+  }
+
+  @Override
+  public void listSnapshot(ControlEmpty request, StreamObserver<ControlSnapshot> observer) {
+    sendResponse(observer, () -> member.getSnapshotSource().listSnapshot());
+  }
+
+  @Override
+  public void readSnapshot(
+      ControlSnapshotRead request, StreamObserver<ControlSnapshotChunk> observer) {
+    sendResponse(
+        observer,
+        () ->
+            ControlSnapshotChunk.newBuilder()
+                .setData(member.getSnapshotSource().readChunk(request))
+                .build());
+  }
+
+  private static <T> void sendResponse(StreamObserver<T> observer, Handler<T> handler) {
+    try {
+      observer.onNext(handler.computeResponse());
+      observer.onCompleted();
+    } catch (IOException e) {
+      observer.onError(Status.UNAVAILABLE.withDescription(e.toString()).asException());
+    }
+  }
+}

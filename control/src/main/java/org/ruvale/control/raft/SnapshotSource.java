@@ -1,0 +1,15 @@
+package org.ruvale.control.raft;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import org.ruvale.protocol.wire.ControlSnapshot;
+import org.ruvale.protocol.wire.ControlSnapshotRead;
+
+/** A member's snapshots, as another member downloads them. */
+public interface SnapshotSource {
+  /** Lists the newest snapshot; it has no files if there is none. */
+  ControlSnapshot listSnapshot() throws IOException;
+
+  /** Returns at least one byte of a listed file, unless its snapshots were deleted since. */
+  ByteString readChunk(ControlSnapshotRead request) throws IOException;
+}
