@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.ruvale.client.RefusalException;
+import org.ruvale.protocol.Versions;
 import org.ruvale.verification.bench.BenchCommand;
 import org.ruvale.verification.evaluation.EvaluateCommand;
 import org.ruvale.verification.history.VerifyCommand;
@@ -22,7 +23,7 @@ import tools.jackson.databind.JsonNode;
 @Command(
     name = "ruvale",
     description = "Linked cohort statistics across sites, computed on secret shares.",
-    version = "ruvale 0.1.0",
+    version = "ruvale " + Versions.RELEASE,
     mixinStandardHelpOptions = true,
     usageHelpAutoWidth = true,
     sortOptions = false,

@@ -11,8 +11,10 @@ import org.ruvale.cluster.NetworkStatus;
 import org.ruvale.cluster.provision.CertificateAuthority;
 import org.ruvale.cluster.provision.MembershipRequest;
 import org.ruvale.cluster.provision.NetworkAuthority;
+import org.ruvale.cluster.provision.RequestFile;
 import org.ruvale.protocol.config.ConfigFiles;
 import org.ruvale.protocol.config.NetworkConfig;
+import org.ruvale.protocol.config.NetworkValidator;
 import org.ruvale.protocol.config.PrivacyLimits;
 import org.ruvale.protocol.security.PemFiles;
 import picocli.CommandLine.Command;
@@ -67,19 +69,48 @@ final class NetworkCommand {
         validityDays == null
             ? CertificateAuthority.DEFAULT_VALIDITY
             : Duration.ofDays(validityDays);
-    for (Path file : requestFiles) {
-      MembershipRequest request = ConfigFiles.read(file, MembershipRequest.class);
-      Path certificateFile = authority.open().admitMember(request, validity);
+    List<MembershipRequest> requests =
+        requestFiles.stream().flatMap(file -> RequestFile.readRequests(file).stream()).toList();
+    NetworkConfig network = authority.open().admitMembers(requests, validity);
+    for (MembershipRequest request : requests) {
       System.out.printf(
           "%s (%s of %s): %s%n",
-          request.name(), request.role().getLabel(), request.organization(), certificateFile);
+          request.name(),
+          request.role().getLabel(),
+          request.organization(),
+          NetworkAuthority.getCertificateFile(
+              authority.open().getIssuedDirectory(), request.name()));
     }
+    NetworkValidator.listErrors(network)
+        .forEach(error -> System.out.println("Nodes cannot run yet: " + error));
+  }
+
+  @Command(
+      name = "upgrade",
+      description = "Write the next version of the description, in the current format.")
+  void upgradeNetwork(@Mixin AuthorityOption authority) throws IOException {
+    authority.open().editNetwork(_ -> {});
+  }
+
+  @Command(
+      name = "rotate-authority",
+      description = "Create a new CA key, which is trusted beside the old one.")
+  void rotateAuthority(@Mixin AuthorityOption authority) throws IOException {
+    authority.open().rotateAuthority();
+  }
+
+  @Command(
+      name = "retire-authority",
+      description = "Stop trusting the old CA key, once all certificates are renewed.")
+  void retireAuthority(@Mixin AuthorityOption authority) throws IOException {
+    authority.open().retireAuthority();
   }
 
   @Command(name = "revoke", description = "Revoke a certificate.")
   void revokeCertificate(
       @Mixin AuthorityOption authority,
-      @Parameters(paramLabel = "CERTIFICATE") Path certificateFile) {
+      @Parameters(paramLabel = "CERTIFICATE") Path certificateFile)
+      throws IOException {
     authority
         .open()
         .editNetwork(editor -> editor.revokeCertificate(PemFiles.readCertificate(certificateFile)));
@@ -88,7 +119,8 @@ final class NetworkCommand {
   @Command(
       name = "remove",
       description = "Remove a node; no member accepts its certificates any more.")
-  void removeNode(@Mixin AuthorityOption authority, @Parameters(paramLabel = "NODE") String name) {
+  void removeNode(@Mixin AuthorityOption authority, @Parameters(paramLabel = "NODE") String name)
+      throws IOException {
     authority.open().editNetwork(editor -> editor.removeNode(name));
   }
 
@@ -98,6 +130,10 @@ final class NetworkCommand {
     System.out.printf(
         "Version %d is valid: %d nodes, %d sites%n",
         network.version(), network.nodes().size(), network.sites().size());
+    if (network.orderChecksum() == null) {
+      System.out.println(
+          "Its order of sites is unchecked until the authority runs 'ruvale network upgrade'");
+    }
   }
 
   @Command(

@@ -100,6 +100,6 @@ final class NodeCommand implements Callable<Integer> {
   static void writeRequest(Path directory, MembershipRequest request) {
     Path file = directory.resolve("request.yaml");
     ConfigFiles.write(file, request);
-    System.out.println("Send " + file + " to the network's authority. It holds no secret.");
+    OrganizationCommand.printRequestFile(file);
   }
 }

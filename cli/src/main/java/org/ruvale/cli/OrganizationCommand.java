@@ -1,13 +1,89 @@
 package org.ruvale.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.common.net.HostAndPort;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.ruvale.cluster.provision.OrganizationDirectory;
+import org.ruvale.protocol.config.NodeDescriptor;
+import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.security.OrganizationKeys;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(description = "Manage the secret key that an organization's nodes share.")
+@Command(description = "Set up an organization's nodes, and manage the secret key that they share.")
 final class OrganizationCommand {
+  @Command(
+      name = "prepare",
+      description =
+          "Create the organization's key, its nodes and one request for all; run it again to add nodes.")
+  void prepareMembers(
+      @Parameters(
+              paramLabel = "DIR",
+              description = "The organization's directory, such as /var/lib/ruvale.")
+          Path directory,
+      @Option(
+              names = "--name",
+              required = true,
+              paramLabel = "NAME",
+              description = "The organization; for a site, the site's name.")
+          String organization,
+      @Option(
+              names = "--node",
+              paramLabel = "ROLE@HOST[:PORT]",
+              description =
+                  "A node, named NAME-ROLE-N. It uses four ports, from 7400 or the next free on its host.")
+          @Nullable List<String> nodeAddresses,
+      @Option(
+              names = "--admin",
+              paramLabel = "NAME",
+              description = "Also request an administrator's certificate, for DIR/profile.")
+          @Nullable String admin)
+      throws IOException {
+    var files = new OrganizationDirectory(directory);
+    List<NodeDescriptor> nodes = files.listPreparedNodes();
+    int preparedCount = nodes.size();
+    for (String address : requireNonNullElse(nodeAddresses, List.<String>of())) {
+      nodes.add(parseNode(organization, address, nodes));
+    }
+    printRequestFile(
+        files.prepareMembers(organization, nodes.subList(preparedCount, nodes.size()), admin));
+    System.out.println(
+        "Back up " + directory.resolve("organization.key") + ": it cannot be recovered.");
+  }
+
+  @Command(
+      name = "install",
+      description =
+          "Install the network description and the certificates that the authority has issued.")
+  void installIssuedFiles(
+      @Parameters(index = "0", paramLabel = "DIR", description = "The organization's directory.")
+          Path directory,
+      @Parameters(
+              index = "1",
+              paramLabel = "ISSUED",
+              description = "A copy of the authority's directory 'issued'.")
+          Path issuedDirectory)
+      throws IOException {
+    var files = new OrganizationDirectory(directory);
+    for (NodeDescriptor node : files.installIssuedFiles(issuedDirectory)) {
+      System.out.printf("On %s: systemctl enable --now ruvale@%s%n", node.host(), node.name());
+    }
+    System.out.println("Profile: " + files.getProfileDirectory());
+  }
+
+  @Command(
+      name = "renew",
+      description = "Create the next private key of each node, and one request for all.")
+  void requestRenewals(@Parameters(paramLabel = "DIR") Path directory) throws IOException {
+    printRequestFile(new OrganizationDirectory(directory).requestRenewals());
+  }
+
   @Command(name = "init", description = "Create an organization's key file.")
   void createKey(@Parameters(paramLabel = "FILE") Path keyFile) {
     OrganizationKeys.generate().write(keyFile);
@@ -24,5 +100,31 @@ final class OrganizationCommand {
               description = "The replicas' ingest_token_version (default: 1).")
           int version) {
     System.out.println(OrganizationKeys.read(keyFile).getIngestToken(version));
+  }
+
+  private static NodeDescriptor parseNode(
+      String organization, String text, List<NodeDescriptor> earlierNodes) {
+    List<String> parts = List.of(text.split("@", 2));
+    checkArgument(parts.size() == 2, "--node is '%s'; expected ROLE@HOST or ROLE@HOST:PORT", text);
+    Role role = Role.parseLabel(parts.getFirst());
+    checkArgument(role != Role.ADMIN, "admin is not a node role; use --admin");
+    HostAndPort address = HostAndPort.fromString(parts.getLast());
+    int nextPort =
+        earlierNodes.stream()
+            .filter(node -> node.host().equals(address.getHost()))
+            .mapToInt(node -> node.port() + NodeDescriptor.PORT_COUNT)
+            .max()
+            .orElse(7400);
+    long number = earlierNodes.stream().filter(node -> node.role() == role).count() + 1;
+    return new NodeDescriptor(
+        organization + "-" + role.getLabel() + "-" + number,
+        role,
+        organization,
+        address.getHost(),
+        address.getPortOrDefault(nextPort));
+  }
+
+  static void printRequestFile(Path file) {
+    System.out.println("Send " + file + " to the network's authority. It holds no secret.");
   }
 }

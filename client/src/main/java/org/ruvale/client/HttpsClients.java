@@ -21,8 +21,9 @@ public final class HttpsClients {
     try (InputStream input = Files.newInputStream(profile.getCaCertificateFile())) {
       KeyStore authorities = KeyStore.getInstance("JKS");
       authorities.load(null, null);
-      authorities.setCertificateEntry(
-          "ca", CertificateFactory.getInstance("X.509").generateCertificate(input));
+      for (var authority : CertificateFactory.getInstance("X.509").generateCertificates(input)) {
+        authorities.setCertificateEntry("ca-" + authorities.size(), authority);
+      }
       TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
       trust.init(authorities);
       SSLContext tls = SSLContext.getInstance("TLSv1.3");

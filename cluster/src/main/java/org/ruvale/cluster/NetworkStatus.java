@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.wire.NodeServiceGrpc;
@@ -15,8 +16,21 @@ import org.ruvale.protocol.wire.NodeStatusRequest;
 public record NetworkStatus(List<Member> nodes) {
   private static final int TIMEOUT_SECONDS = 5;
 
-  /** One node; its {@code state} is {@code ready}, {@code starting} or {@code unreachable}. */
-  public record Member(String name, Role role, String organization, String address, String state) {}
+  /**
+   * One node.
+   *
+   * @param state {@code ready}, {@code starting}, {@code unreachable}, or the node's first error
+   * @param networkVersion the version of the description that the node uses
+   */
+  public record Member(
+      String name,
+      Role role,
+      String organization,
+      String address,
+      String state,
+      @Nullable String version,
+      @Nullable Long networkVersion,
+      List<String> warnings) {}
 
   public static NetworkStatus fetch(AdminClient admin) throws InterruptedException {
     List<NodeDescriptor> nodes = admin.getNetwork().nodes();
@@ -29,24 +43,39 @@ public record NetworkStatus(List<Member> nodes) {
             .toList();
     List<Member> members = new ArrayList<>();
     for (int index = 0; index < nodes.size(); index++) {
-      NodeDescriptor node = nodes.get(index);
-      members.add(
-          new Member(
-              node.name(),
-              node.role(),
-              node.organization(),
-              node.host() + ":" + node.rpcPort(),
-              awaitState(responses.get(index))));
+      members.add(awaitMember(nodes.get(index), responses.get(index)));
     }
     return new NetworkStatus(members);
   }
 
-  private static String awaitState(ListenableFuture<NodeStatus> response)
+  private static Member awaitMember(NodeDescriptor node, ListenableFuture<NodeStatus> response)
       throws InterruptedException {
+    String address = node.host() + ":" + node.rpcPort();
     try {
-      return response.get().getReady() ? "ready" : "starting";
+      NodeStatus status = response.get();
+      String state =
+          status.getErrorsList().stream()
+              .findFirst()
+              .orElse(status.getReady() ? "ready" : "starting");
+      return new Member(
+          node.name(),
+          node.role(),
+          node.organization(),
+          address,
+          state,
+          status.getVersion(),
+          status.getNetworkVersion(),
+          status.getWarningsList());
     } catch (ExecutionException e) {
-      return "unreachable";
+      return new Member(
+          node.name(),
+          node.role(),
+          node.organization(),
+          address,
+          "unreachable",
+          null,
+          null,
+          List.of());
     }
   }
 }

@@ -7,7 +7,6 @@ import static org.ruvale.integration.CommandResult.runWithInput;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -32,7 +31,7 @@ class IndependentOperatorsTest {
   @TempDir Path root;
   private final Map<String, Path> nodeDirectories = new LinkedHashMap<>();
   private final Map<String, Process> processes = new LinkedHashMap<>();
-  private final Map<String, Object[]> pendingInitCommands = new LinkedHashMap<>();
+  private final Map<String, List<Object>> pendingCommands = new LinkedHashMap<>();
   private int nextPort = PortAllocator.allocateRange(30 * NodeDescriptor.PORT_COUNT);
 
   @AfterEach
@@ -66,19 +65,9 @@ class IndependentOperatorsTest {
       addNodes(operator, "aggregator", 1);
     }
     addNodes("clinic", "site", 2);
+    pendingCommands.get("coordinator").add("--admin=ada");
     admitAddedNodes();
-    Path admin = root.resolve("admin");
-    runSuccessfully(
-        "profile",
-        "request-admin",
-        "--profile",
-        admin,
-        "--name",
-        "ada",
-        "--organization",
-        "coordinator");
-    runSuccessfully("network", "admit", "--authority", authority, admin.resolve("request.yaml"));
-    Files.copy(authority.resolve("issued/ada.pem"), admin.resolve("certificate.pem"));
+    Path admin = root.resolve("coordinator/profile");
     distributeNetworkAndStartNodes();
 
     runSuccessfully("project", "create", "--profile", admin, "study", "--epsilon", "10000");
@@ -115,69 +104,54 @@ class IndependentOperatorsTest {
     assertThat(countPersons(researcher)).isEqualTo(50);
 
     runSuccessfully("node", "renew", nodeDirectories.get(worker));
-    issueCertificates(List.of(worker));
+    runSuccessfully(
+        "network",
+        "admit",
+        "--authority",
+        authority,
+        nodeDirectories.get(worker).resolve("request.yaml"));
+    runSuccessfully(
+        "node",
+        "install",
+        nodeDirectories.get(worker),
+        authority.resolve("issued/" + worker + ".pem"));
     processes.remove(worker).destroyForcibly().waitFor();
     distributeNetworkAndStartNodes();
   }
 
-  private void addNodes(String organization, String role, int count) throws Exception {
-    Path directory = root.resolve(organization);
-    Path keyFile = directory.resolve("organization.key");
-    if (Files.notExists(keyFile)) {
-      runSuccessfully("organization", "init", keyFile);
-    }
+  private void addNodes(String organization, String role, int count) {
+    List<Object> command =
+        pendingCommands.computeIfAbsent(
+            organization,
+            _ ->
+                new ArrayList<>(
+                    List.of(
+                        "organization",
+                        "prepare",
+                        root.resolve(organization),
+                        "--name",
+                        organization)));
     String prefix = organization + "-" + role + "-";
     for (int index = 0; index < count; index++) {
       String name =
           prefix
               + (nodeDirectories.keySet().stream().filter(other -> other.startsWith(prefix)).count()
                   + 1);
-      nodeDirectories.put(name, directory.resolve(name));
-      pendingInitCommands.put(
-          name,
-          new Object[] {
-            "node",
-            "init",
-            directory.resolve(name),
-            "--name",
-            name,
-            "--role",
-            role,
-            "--organization",
-            organization,
-            "--organization-key",
-            keyFile,
-            "--network",
-            directory.resolve("network.yaml"),
-            "--host",
-            "127.0.0.1",
-            "--port",
-            nextPort
-          });
+      nodeDirectories.put(name, root.resolve(organization).resolve(name));
+      command.add("--node=" + role + "@127.0.0.1:" + nextPort);
       nextPort += NodeDescriptor.PORT_COUNT;
     }
   }
 
   private void admitAddedNodes() throws Exception {
-    runConcurrently(pendingInitCommands.values().stream());
-    issueCertificates(List.copyOf(pendingInitCommands.keySet()));
-    pendingInitCommands.clear();
-  }
-
-  private void issueCertificates(List<String> names) throws Exception {
+    runConcurrently(pendingCommands.values().stream().map(List::toArray));
     List<Object> admission =
         new ArrayList<>(List.of("network", "admit", "--authority", root.resolve("authority")));
-    names.forEach(name -> admission.add(nodeDirectories.get(name).resolve("request.yaml")));
+    pendingCommands
+        .keySet()
+        .forEach(organization -> admission.add(root.resolve(organization).resolve("request.yaml")));
     runSuccessfully(admission.toArray());
-    runConcurrently(
-        names.stream()
-            .map(name ->
-                new Object[] {
-                  "node",
-                  "install",
-                  nodeDirectories.get(name),
-                  root.resolve("authority/issued/" + name + ".pem")
-                }));
+    pendingCommands.clear();
   }
 
   private static void runConcurrently(Stream<Object[]> commands) throws Exception {
@@ -190,14 +164,14 @@ class IndependentOperatorsTest {
   }
 
   private void distributeNetwork() throws Exception {
-    Path networkFile = root.resolve("authority/network.yaml");
-    runSuccessfully("network", "check", networkFile);
-    for (Path directory : nodeDirectories.values()) {
-      Path copy = Files.copy(networkFile, directory.resolveSibling("network.yaml.new"));
-      Files.move(copy, directory.resolveSibling("network.yaml"), StandardCopyOption.ATOMIC_MOVE);
-    }
-    runSuccessfully(
-        "profile", "init", "--profile", root.resolve("admin"), "--network", networkFile);
+    runConcurrently(
+        nodeDirectories.values().stream()
+            .map(Path::getParent)
+            .distinct()
+            .map(directory ->
+                new Object[] {
+                  "organization", "install", directory, root.resolve("authority/issued")
+                }));
   }
 
   private void distributeNetworkAndStartNodes() throws Exception {
@@ -224,7 +198,8 @@ class IndependentOperatorsTest {
   private Map<String, String> fetchStates() throws Exception {
     Map<String, String> states = new LinkedHashMap<>();
     for (JsonNode node :
-        runSuccessfully("network", "status", "--profile", root.resolve("admin"), "--json")
+        runSuccessfully(
+                "network", "status", "--profile", root.resolve("coordinator/profile"), "--json")
             .parseOutput()
             .path("nodes")) {
       states.put(node.path("name").asString(), node.path("state").asString());
@@ -265,6 +240,9 @@ class IndependentOperatorsTest {
   }
 
   private Path createStaffProfile(String site) throws Exception {
+    if (site.equals("clinic")) {
+      return root.resolve("clinic/profile");
+    }
     String token =
         runSuccessfully(
                 "organization", "ingest-token", root.resolve(site).resolve("organization.key"))

@@ -22,7 +22,11 @@ import org.ruvale.client.HttpsClients;
 import org.ruvale.client.Profile;
 import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
+import org.ruvale.cluster.NodeState;
+import org.ruvale.cluster.provision.CertificateAuthority;
+import org.ruvale.cluster.provision.MembershipRequest;
 import org.ruvale.cluster.provision.NodeDirectory;
+import org.ruvale.protocol.Versions;
 import org.ruvale.protocol.config.ConfigFiles;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.rpc.RpcChannels;
@@ -180,6 +184,40 @@ class OperationsTest {
     assertThat(result.exitStatus()).isOne();
     assertThat(result.errorOutput())
         .contains("has the " + field, "the stored data needs the order");
+  }
+
+  @Test
+  void expiredCertificateShowsInHealthLogAndMetrics() throws Exception {
+    NodeProcess node = cluster.local.getNode("linker-3");
+    NodeDirectory files = node.getDirectory();
+    var authority = new CertificateAuthority(cluster.local.getDirectory().resolve("authority"));
+    MembershipRequest request = files.requestRenewal();
+    Path certificate = cluster.directory.resolve("certificate.pem");
+    files.installCertificate(
+        Files.writeString(certificate, authority.issueCertificate(request, Duration.ofHours(-1))));
+    node.kill();
+    node.start();
+    try {
+      TestCluster.waitUntil(
+          "the node reports the expiry",
+          TIMEOUT,
+          () ->
+              NodeState.fetch(node).state().equals("certificate_expired")
+                  && Files.readString(node.getLogFile()).contains("certificate_expired fails"));
+      assertThat(NodeMonitor.fetchMetrics(node.getDescriptor()))
+          .contains(
+              "ruvale_ready 0.0",
+              "ruvale_health_error{code=\"certificate_expired\"} 1.0",
+              "ruvale_certificate_expiry_seconds -3",
+              "version=\"" + Versions.RELEASE + "\"");
+    } finally {
+      files.installCertificate(
+          Files.writeString(
+              certificate,
+              authority.issueCertificate(request, CertificateAuthority.DEFAULT_VALIDITY)));
+      node.kill();
+      cluster.startNodes("linker-3");
+    }
   }
 
   private static List<JsonNode> filterEntries(List<JsonNode> entries, String event) {

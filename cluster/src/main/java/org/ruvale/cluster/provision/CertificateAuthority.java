@@ -4,7 +4,6 @@ import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.io.StringReader;
 import java.math.BigInteger;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
@@ -34,6 +33,7 @@ import org.bouncycastle.pkcs.PKCSException;
 import org.bouncycastle.pkcs.jcajce.JcaPKCS10CertificationRequest;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.config.ConfigException;
+import org.ruvale.protocol.file.AtomicFiles;
 import org.ruvale.protocol.security.PemFiles;
 import org.ruvale.protocol.security.Principal;
 import org.ruvale.protocol.security.SecretFiles;
@@ -57,8 +57,13 @@ public final class CertificateAuthority {
   }
 
   public static CertificateAuthority create(Path directory) throws IOException {
+    return create(directory, "Ruvale network CA");
+  }
+
+  /** The authorities that a network trusts at one time need different names. */
+  static CertificateAuthority create(Path directory, String name) throws IOException {
     KeyPair keys = CertificateKeys.generateKeyPair();
-    X500Principal subject = new X500Principal("CN=Ruvale network CA");
+    X500Principal subject = new X500Principal("CN=" + name);
     X509v3CertificateBuilder builder =
         createBuilder(subject, keys.getPublic(), subject, keys.getPublic(), CA_VALIDITY)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
@@ -66,7 +71,7 @@ public final class CertificateAuthority {
                 Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign | KeyUsage.cRLSign));
     SecretFiles.create(
         directory.resolve(KEY_FILE), CertificateKeys.formatPrivateKey(keys.getPrivate()));
-    Files.writeString(
+    AtomicFiles.writeString(
         directory.resolve(CERTIFICATE_FILE),
         CertificateKeys.formatPem(builder.build(CertificateKeys.createSigner(keys.getPrivate()))));
     return new CertificateAuthority(directory);

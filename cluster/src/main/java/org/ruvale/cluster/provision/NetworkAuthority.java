@@ -1,47 +1,143 @@
 package org.ruvale.cluster.provision;
 
+import com.google.common.collect.Iterables;
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.function.Consumer;
+import javax.security.auth.x500.X500Principal;
 import org.ruvale.protocol.config.ConfigException;
 import org.ruvale.protocol.config.ConfigFiles;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NetworkValidator;
+import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.file.AtomicFiles;
 import org.ruvale.protocol.security.PemFiles;
 
-/** The directory of the organization that keeps the network description and the CA key. */
+/**
+ * The directory of the organization that keeps the network description and the CA key. Its
+ * subdirectory {@code issued} has all that members need, and no secret.
+ */
 public record NetworkAuthority(Path directory) {
   public Path getNetworkFile() {
     return directory.resolve(Profiles.NETWORK_FILE);
   }
 
-  /** Adds or renews a member, and returns the file of its new certificate. */
-  public Path admitMember(MembershipRequest request, Duration validity) throws IOException {
-    if (request.formatVersion() != MembershipRequest.FORMAT_VERSION) {
-      throw new ConfigException(
-          "the request has the unknown format_version " + request.formatVersion());
-    }
-    String certificate = new CertificateAuthority(directory).issueCertificate(request, validity);
-    if (request.role() != Role.ADMIN) {
-      editNetwork(editor -> editor.admitNode(request));
-    }
-    Path issuedDirectory = Files.createDirectories(directory.resolve("issued"));
-    // The copy named by serial number stays, so that a replaced certificate can be revoked.
-    String serialNumber = PemFiles.parseCertificate(certificate).getSerialNumber().toString(16);
-    Files.writeString(
-        issuedDirectory.resolve(request.name() + "." + serialNumber + ".pem"), certificate);
-    return Files.writeString(issuedDirectory.resolve(request.name() + ".pem"), certificate);
+  public Path getIssuedDirectory() {
+    return directory.resolve("issued");
   }
 
-  /** Writes the next version of the description, which may still lack required members. */
-  public void editNetwork(Consumer<NetworkEditor> change) {
-    NetworkConfig current = ConfigFiles.read(getNetworkFile(), NetworkConfig.class);
-    NetworkValidator.validateIncomplete(current);
+  public static Path getCertificateFile(Path issuedDirectory, String member) {
+    return issuedDirectory.resolve(member + ".pem");
+  }
+
+  /** Adds or renews all members of {@code requests}, or none, and returns the new description. */
+  public NetworkConfig admitMembers(List<MembershipRequest> requests, Duration validity)
+      throws IOException {
+    CertificateAuthority authority = openCertificateAuthority(readNetwork());
+    Map<String, String> certificates = new LinkedHashMap<>();
+    for (MembershipRequest request : requests) {
+      if (request.formatVersion() != MembershipRequest.FORMAT_VERSION) {
+        throw new ConfigException(
+            "the request has the unknown format_version " + request.formatVersion());
+      }
+      if (certificates.put(request.name(), authority.issueCertificate(request, validity)) != null) {
+        throw new ConfigException("two requests have the name " + request.name());
+      }
+    }
+    List<MembershipRequest> nodes =
+        requests.stream().filter(request -> request.role() != Role.ADMIN).toList();
+    NetworkConfig network =
+        nodes.isEmpty() ? readNetwork() : editNetwork(editor -> nodes.forEach(editor::admitNode));
+    Path issuedDirectory = Files.createDirectories(getIssuedDirectory());
+    for (Map.Entry<String, String> entry : certificates.entrySet()) {
+      // The copy named by serial number stays, so that a replaced certificate can be revoked.
+      String serialNumber =
+          PemFiles.parseCertificate(entry.getValue()).getSerialNumber().toString(16);
+      AtomicFiles.writeString(
+          getCertificateFile(issuedDirectory, entry.getKey() + "." + serialNumber),
+          entry.getValue());
+      AtomicFiles.writeString(
+          getCertificateFile(issuedDirectory, entry.getKey()), entry.getValue());
+    }
+    return network;
+  }
+
+  /**
+   * Writes and returns the next version of the description. It may lack required members only if
+   * the current version does too, so no edit breaks a running network.
+   */
+  public NetworkConfig editNetwork(Consumer<NetworkEditor> change) throws IOException {
+    NetworkConfig current = readNetwork();
     NetworkEditor editor = new NetworkEditor(current);
     change.accept(editor);
-    ConfigFiles.write(getNetworkFile(), editor.build());
+    NetworkConfig next = editor.build();
+    if (NetworkValidator.listErrors(current).isEmpty()) {
+      NetworkValidator.validate(next);
+    } else {
+      NetworkValidator.validateIncomplete(next);
+    }
+    ConfigFiles.write(getNetworkFile(), next);
+    Profiles.copyNetwork(next, directory, Files.createDirectories(getIssuedDirectory()));
+    return next;
+  }
+
+  /** Creates a new CA key, which the description trusts beside the old one. */
+  public void rotateAuthority() throws IOException {
+    String suffix = UUID.randomUUID().toString();
+    Path keyDirectory = directory.resolve("ca-" + suffix);
+    String pem =
+        CertificateAuthority.create(keyDirectory, "Ruvale network CA " + suffix)
+            .getCertificatePem();
+    editNetwork(editor -> editor.addAuthority(pem));
+  }
+
+  /** Stops trusting the old CA key, unless a node has no certificate from the new one yet. */
+  public void retireAuthority() throws IOException {
+    NetworkConfig network = readNetwork();
+    X500Principal issuer =
+        PemFiles.parseCertificate(network.caCertificate()).getSubjectX500Principal();
+    List<String> unrenewedNodes =
+        network.nodes().stream()
+            .map(NodeDescriptor::name)
+            .filter(name ->
+                !PemFiles.readCertificate(getCertificateFile(getIssuedDirectory(), name))
+                    .getIssuerX500Principal()
+                    .equals(issuer))
+            .toList();
+    if (!unrenewedNodes.isEmpty()) {
+      throw new ConfigException(
+          "these nodes have no certificate from the new authority yet: " + unrenewedNodes);
+    }
+    editNetwork(NetworkEditor::retireOldAuthority);
+  }
+
+  private NetworkConfig readNetwork() {
+    NetworkConfig network = ConfigFiles.read(getNetworkFile(), NetworkConfig.class);
+    NetworkValidator.validateIncomplete(network);
+    return network;
+  }
+
+  /**
+   * Opens the newest authority of {@code network}: the first is in this directory, later ones
+   * below.
+   */
+  private CertificateAuthority openCertificateAuthority(NetworkConfig network) throws IOException {
+    X509Certificate newest = PemFiles.parseCertificate(network.caCertificate());
+    for (Path candidate : Iterables.concat(List.of(directory), MoreFiles.listFiles(directory))) {
+      Path file = candidate.resolve(CertificateAuthority.CERTIFICATE_FILE);
+      if (Files.exists(file) && PemFiles.readCertificate(file).equals(newest)) {
+        return new CertificateAuthority(candidate);
+      }
+    }
+    throw new ConfigException(directory + " lacks the key of the description's ca_certificate");
   }
 }

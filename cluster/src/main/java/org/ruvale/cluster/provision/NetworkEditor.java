@@ -8,10 +8,12 @@ import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Organization;
 import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.security.PemFiles;
 
 /** Builds the next version of a network description. */
 public final class NetworkEditor {
   private final NetworkConfig base;
+  private String caCertificate;
   private final List<String> revokedCertificates;
   private final List<Organization> organizations;
   private final List<String> sites;
@@ -20,6 +22,7 @@ public final class NetworkEditor {
 
   public NetworkEditor(NetworkConfig base) {
     this.base = base;
+    caCertificate = base.caCertificate();
     revokedCertificates = new ArrayList<>(base.revokedCertificates());
     organizations = new ArrayList<>(base.organizations());
     sites = new ArrayList<>(base.sites());
@@ -57,11 +60,24 @@ public final class NetworkEditor {
     revokedCertificates.add(certificate.getSerialNumber().toString(16));
   }
 
+  /** Trusts the authority {@code pem} beside the current one, and issues with it from now on. */
+  void addAuthority(String pem) {
+    if (PemFiles.parseCertificates(caCertificate).size() > 1) {
+      throw new ConfigException(
+          "finish the last rotation with 'ruvale network retire-authority' first");
+    }
+    caCertificate = pem + caCertificate;
+  }
+
+  void retireOldAuthority() {
+    caCertificate = CertificateKeys.formatPem(PemFiles.parseCertificate(caCertificate));
+  }
+
   public NetworkConfig build() {
     return new NetworkConfig(
         NetworkConfig.FORMAT_VERSION,
         base.version() + 1,
-        base.caCertificate(),
+        caCertificate,
         List.copyOf(revokedCertificates),
         List.copyOf(organizations),
         List.copyOf(sites),

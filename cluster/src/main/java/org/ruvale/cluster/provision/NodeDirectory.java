@@ -3,7 +3,6 @@ package org.ruvale.cluster.provision;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.security.PublicKey;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.config.ConfigException;
@@ -11,6 +10,7 @@ import org.ruvale.protocol.config.ConfigFiles;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NodeConfig;
 import org.ruvale.protocol.config.NodeDescriptor;
+import org.ruvale.protocol.file.AtomicFiles;
 import org.ruvale.protocol.security.OrganizationKeys;
 import org.ruvale.protocol.security.PemFiles;
 import tools.jackson.databind.JsonNode;
@@ -76,16 +76,15 @@ public record NodeDirectory(Path path) {
     Path nextKeyFile = getNextKeyFile(config);
     if (Files.exists(nextKeyFile)
         && CertificateKeys.isKeyPair(publicKey, PemFiles.readPrivateKey(nextKeyFile))) {
-      Files.move(nextKeyFile, keyFile, StandardCopyOption.ATOMIC_MOVE);
+      AtomicFiles.move(nextKeyFile, keyFile);
     } else if (!CertificateKeys.isKeyPair(publicKey, PemFiles.readPrivateKey(keyFile))) {
       throw new ConfigException(
           certificateFile + " does not certify a private key of node " + config.name());
     }
-    Files.copy(
-        certificateFile, path.resolve(config.certificate()), StandardCopyOption.REPLACE_EXISTING);
+    AtomicFiles.write(path.resolve(config.certificate()), Files.readAllBytes(certificateFile));
   }
 
-  private NodeConfig readConfig() {
+  public NodeConfig readConfig() {
     return ConfigFiles.read(getConfigFile(), NodeConfig.class);
   }
 

@@ -12,6 +12,7 @@ import org.ruvale.protocol.config.ConfigFiles;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.file.AtomicFiles;
 
 /** Derives a user's profile from the network description. */
 public final class Profiles {
@@ -22,12 +23,23 @@ public final class Profiles {
   /** Writes or refreshes the public part of the profile in {@code directory}; tokens stay. */
   public static Profile writeProfile(Path directory, NetworkConfig network) throws IOException {
     Files.createDirectories(directory);
-    Files.writeString(
+    AtomicFiles.writeString(
         directory.resolve(CertificateAuthority.CERTIFICATE_FILE), network.caCertificate());
     ConfigFiles.write(directory.resolve(NETWORK_FILE), network);
     Map<String, List<URI>> sites = new LinkedHashMap<>();
     network.sites().forEach(site -> sites.put(site, listUris(network.getNodes(Role.SITE, site))));
     return Profile.write(directory, listUris(network.getNodes(Role.GATEWAY)), sites);
+  }
+
+  /**
+   * Writes {@code network} to {@code target}, after the name table that it names in {@code source}.
+   */
+  static void copyNetwork(NetworkConfig network, Path source, Path target) throws IOException {
+    String nameTable = network.linkage().nameTable();
+    if (nameTable != null && nameTable.equals(Path.of(nameTable).getFileName().toString())) {
+      AtomicFiles.write(target.resolve(nameTable), Files.readAllBytes(source.resolve(nameTable)));
+    }
+    ConfigFiles.write(target.resolve(NETWORK_FILE), network);
   }
 
   private static List<URI> listUris(List<NodeDescriptor> nodes) {

@@ -18,7 +18,8 @@ import tools.jackson.databind.JsonNode;
  * The public network description that every organization holds a copy of.
  *
  * @param version increases with each change
- * @param caCertificate the PEM certificate of the network's certificate authority
+ * @param caCertificate the PEM certificate of the network's certificate authority; during a
+ *     rotation, those of the new and the old one
  * @param revokedCertificates hexadecimal serial numbers that no node accepts
  * @param sites the site names; a site's index in this append-only list is its position
  * @param aggregatorOperators the three aggregator organizations, in party order

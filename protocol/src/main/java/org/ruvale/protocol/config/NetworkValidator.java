@@ -24,13 +24,12 @@ public final class NetworkValidator {
 
   /** Throws {@link ConfigException} unless nodes can run with {@code network}. */
   public static void validate(NetworkConfig network) {
-    NetworkValidator validator = new NetworkValidator(network);
-    validator.checkFormat();
-    validator.checkNames();
-    validator.checkTopology();
-    validator.checkTrustBoundaries();
-    validator.checkLimits();
-    validator.throwErrors();
+    checkAll(network).throwErrors();
+  }
+
+  /** Returns the errors for which {@link #validate} would throw. */
+  public static List<String> listErrors(NetworkConfig network) {
+    return checkAll(network).errors;
   }
 
   /** As {@link #validate}, for a description that may still lack required members. */
@@ -49,6 +48,16 @@ public final class NetworkValidator {
           "name '%s' must have at most 63 lower-case letters, digits and inner hyphens, and start with a letter"
               .formatted(name));
     }
+  }
+
+  private static NetworkValidator checkAll(NetworkConfig network) {
+    NetworkValidator validator = new NetworkValidator(network);
+    validator.checkFormat();
+    validator.checkNames();
+    validator.checkTopology();
+    validator.checkTrustBoundaries();
+    validator.checkLimits();
+    return validator;
   }
 
   private void throwErrors() {

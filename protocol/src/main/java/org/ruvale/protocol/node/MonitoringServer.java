@@ -11,6 +11,7 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import java.io.IOException;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import org.ruvale.protocol.Versions;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -22,17 +23,16 @@ final class MonitoringServer implements AutoCloseable {
   private final HttpServer server;
   private final JvmGcMetrics gcMetrics = new JvmGcMetrics();
 
-  MonitoringServer(NodeContext context, RoleServer role, BooleanSupplier isReady)
-      throws IOException {
+  MonitoringServer(NodeContext context, RoleServer role) throws IOException {
+    BooleanSupplier isReady = () -> role.isReady() && context.getHealth().listErrors().isEmpty();
     gcMetrics.bindTo(context.metrics());
     new JvmMemoryMetrics().bindTo(context.metrics());
     new ProcessorMetrics().bindTo(context.metrics());
     Gauge.builder("ruvale.ready", () -> isReady.getAsBoolean() ? 1 : 0).register(context.metrics());
     Gauge.builder("ruvale.network.version", () -> context.network().version())
         .register(context.metrics());
-    Gauge.builder(
-            "ruvale.certificate.expiry.seconds",
-            () -> context.tls().getCertificate().getNotAfter().toInstant().getEpochSecond())
+    Gauge.builder("ruvale.build.info", () -> 1)
+        .tags("version", Versions.RELEASE, "role", context.self().role().getLabel())
         .register(context.metrics());
 
     server = HttpServer.create(context.getMonitoringAddress(), 0);
@@ -49,7 +49,11 @@ final class MonitoringServer implements AutoCloseable {
                   "ready",
                   ready,
                   "errors",
-                  context.listFailingChecks(),
+                  context.getHealth().listErrors(),
+                  "warnings",
+                  context.getHealth().listWarnings(),
+                  "version",
+                  Versions.RELEASE,
                   "details",
                   role.getStatusDetails());
           sendResponse(

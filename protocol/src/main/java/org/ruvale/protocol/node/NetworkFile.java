@@ -63,10 +63,9 @@ final class NetworkFile implements Supplier<NetworkConfig> {
     }
     if (!next.aggregatorOperators().equals(current.aggregatorOperators())
         || !next.dictionary().equals(current.dictionary())
-        || !next.linkage().equals(current.linkage())
-        || !next.caCertificate().equals(current.caCertificate())) {
+        || !next.linkage().equals(current.linkage())) {
       throw new ConfigException(
-          "aggregator_operators, dictionary, linkage and ca_certificate cannot change in a running node");
+          "aggregator_operators, dictionary and linkage cannot change in a running node");
     }
   }
 }

@@ -9,9 +9,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import org.ruvale.protocol.Versions;
 import org.ruvale.protocol.config.ConfigException;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.rpc.AccessPolicy;
+import org.ruvale.protocol.rpc.Caller;
 import org.ruvale.protocol.security.SecretFiles;
 import org.ruvale.protocol.wire.NodeServiceGrpc;
 import org.ruvale.protocol.wire.NodeStatus;
@@ -34,6 +36,7 @@ public final class Node implements AutoCloseable {
   public Node(Path configFile, Function<NodeContext, RoleServer> createRole) throws IOException {
     context = new NodeContext(configFile);
     lockFile = lockDirectory(context.dataDirectory());
+    addResourceChecks(context);
     role = createRole.apply(context);
     context
         .rpcServer()
@@ -42,8 +45,10 @@ public final class Node implements AutoCloseable {
             new AccessPolicy().allow(NodeServiceGrpc.getGetStatusMethod(), Role.values()));
     role.start();
     context.rpcServer().start();
-    monitoring = new MonitoringServer(context, role, this::isReady);
+    monitoring = new MonitoringServer(context, role);
     var _ = reloader.scheduleWithFixedDelay(context::reloadNetwork, 1, 1, TimeUnit.SECONDS);
+    var _ =
+        reloader.scheduleWithFixedDelay(context.getHealth()::logChanges, 0, 1, TimeUnit.SECONDS);
   }
 
   public NodeContext getContext() {
@@ -51,7 +56,22 @@ public final class Node implements AutoCloseable {
   }
 
   public boolean isReady() {
-    return role.isReady() && context.listFailingChecks().isEmpty();
+    return role.isReady() && !context.getHealth().isBlocked();
+  }
+
+  private static void addResourceChecks(NodeContext context) {
+    var checks = new ResourceChecks(context.getHealth(), context.metrics(), context.clock());
+    checks.addExpiryChecks(
+        context.tls().getCertificate().getNotAfter().toInstant(),
+        context.tls().getAuthority().getNotAfter().toInstant());
+    checks.addDiskChecks(context.dataDirectory().toFile()::getUsableSpace);
+    String trustedAuthorities = context.network().caCertificate();
+    context
+        .getHealth()
+        .addCheck(
+            "restart_required",
+            NodeHealth.Severity.WARNING,
+            () -> !context.network().caCertificate().equals(trustedAuthorities));
   }
 
   private static FileChannel lockDirectory(Path directory) throws IOException {
@@ -79,7 +99,15 @@ public final class Node implements AutoCloseable {
   private final class StatusService extends NodeServiceGrpc.NodeServiceImplBase {
     @Override
     public void getStatus(NodeStatusRequest request, StreamObserver<NodeStatus> response) {
-      response.onNext(NodeStatus.newBuilder().setReady(isReady()).build());
+      var status = NodeStatus.newBuilder().setReady(isReady());
+      if (Caller.get().role() == Role.ADMIN) {
+        status
+            .setVersion(Versions.RELEASE)
+            .setNetworkVersion(context.network().version())
+            .addAllErrors(context.getHealth().listErrors())
+            .addAllWarnings(context.getHealth().listWarnings());
+      }
+      response.onNext(status.build());
       response.onCompleted();
     }
   }

@@ -10,10 +10,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Clock;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.ruvale.protocol.config.ConfigException;
@@ -37,10 +34,11 @@ public final class NodeContext {
   private final OrganizationKeys keys;
   private final RpcServer rpcServer;
   private final RpcChannels channels;
-  private final Map<String, BooleanSupplier> healthChecks = new ConcurrentHashMap<>();
+
   private final CompletableFuture<ConfigException> fatalError = new CompletableFuture<>();
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final NodeHealth health = new NodeHealth(metrics);
 
   NodeContext(Path configFile) {
     this.configFile = configFile.toAbsolutePath();
@@ -137,7 +135,7 @@ public final class NodeContext {
 
   /** Makes the node report {@code code}, and that it is not ready, while {@code isFailing}. */
   public void addHealthCheck(String code, BooleanSupplier isFailing) {
-    healthChecks.put(code, isFailing);
+    health.addCheck(code, NodeHealth.Severity.BLOCKING_ERROR, isFailing);
   }
 
   /** Ends the node's process, because it would compute wrong results with its configuration. */
@@ -150,11 +148,8 @@ public final class NodeContext {
     return fatalError.join();
   }
 
-  List<String> listFailingChecks() {
-    return healthChecks.entrySet().stream()
-        .filter(check -> check.getValue().getAsBoolean())
-        .map(Map.Entry::getKey)
-        .toList();
+  NodeHealth getHealth() {
+    return health;
   }
 
   InetSocketAddress getMonitoringAddress() {

@@ -61,6 +61,7 @@ public final class RpcChannels implements AutoCloseable {
         .proxyDetector(_ -> null)
         .disableServiceConfigLookUp()
         .disableRetry()
+        .intercept(new ProtocolVersionCheck())
         .maxInboundMessageSize(MAX_MESSAGE_BYTES)
         .initialFlowControlWindow(FLOW_CONTROL_WINDOW_BYTES)
         .keepAliveTime(10, TimeUnit.SECONDS)

@@ -58,6 +58,7 @@ public final class RpcServer implements AutoCloseable {
         ServerInterceptors.intercept(
             service,
             TransmitStatusRuntimeExceptionInterceptor.instance(),
+            new ProtocolVersionCheck(),
             new Authorizer(identity, policy)));
   }
 

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import org.ruvale.protocol.config.ConfigException;
 
 /** Reads PEM certificates and PKCS #8 keys. */
@@ -18,9 +19,13 @@ public final class PemFiles {
   private PemFiles() {}
 
   public static X509Certificate parseCertificate(String pem) {
+    return parseCertificates(pem).getFirst();
+  }
+
+  public static List<X509Certificate> parseCertificates(String pem) {
     try {
-      return CertificateUtils.getX509Certificates(new ByteArrayInputStream(pem.getBytes(US_ASCII)))[
-          0];
+      return List.of(
+          CertificateUtils.getX509Certificates(new ByteArrayInputStream(pem.getBytes(US_ASCII))));
     } catch (GeneralSecurityException e) {
       throw new ConfigException("invalid PEM certificate: " + e.getMessage(), e);
     }

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import org.ruvale.protocol.file.AtomicFiles;
 
 /** Writes files that only their owner can read. */
 public final class SecretFiles {
@@ -26,6 +27,7 @@ public final class SecretFiles {
       Files.createFile(
           file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
       Files.writeString(file, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+      AtomicFiles.syncParent(file);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -12,6 +12,7 @@ import java.security.KeyStore;
 import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.KeyManager;
@@ -35,6 +36,7 @@ public final class TlsIdentity {
 
   private final Supplier<NetworkConfig> network;
   private final X509Certificate certificate;
+  private final X509Certificate authority;
   private final KeyManager keyManager;
   private final X509ExtendedTrustManager chainValidator;
   private final SSLContext sslContext;
@@ -61,8 +63,19 @@ public final class TlsIdentity {
       keyManager = keyManagers.getKeyManagers()[0];
 
       KeyStore authorities = createKeyStore();
-      authorities.setCertificateEntry(
-          "ca", PemFiles.parseCertificate(network.get().caCertificate()));
+      List<X509Certificate> trusted = PemFiles.parseCertificates(network.get().caCertificate());
+      for (X509Certificate anchor : trusted) {
+        authorities.setCertificateEntry(anchor.getSerialNumber().toString(), anchor);
+      }
+      authority =
+          trusted.stream()
+              .filter(anchor ->
+                  anchor.getSubjectX500Principal().equals(certificate.getIssuerX500Principal()))
+              .findFirst()
+              .orElseThrow(() ->
+                  new ConfigException(
+                      certificateFile
+                          + " is not issued by an authority in the network description; renew it"));
       TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
       trustManagers.init(authorities);
       chainValidator = (X509ExtendedTrustManager) trustManagers.getTrustManagers()[0];
@@ -76,6 +89,11 @@ public final class TlsIdentity {
 
   public X509Certificate getCertificate() {
     return certificate;
+  }
+
+  /** Returns the certificate of the authority that issued {@link #getCertificate}. */
+  public X509Certificate getAuthority() {
+    return authority;
   }
 
   public KeyManager getKeyManager() {

@@ -1,0 +1,168 @@
+package org.ruvale.cluster.provision;
+
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.ruvale.client.Profile;
+import org.ruvale.protocol.config.ConfigException;
+import org.ruvale.protocol.config.ConfigFiles;
+import org.ruvale.protocol.config.NetworkConfig;
+import org.ruvale.protocol.config.NodeDescriptor;
+import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.file.AtomicFiles;
+import org.ruvale.protocol.security.OrganizationKeys;
+import org.ruvale.protocol.security.Principal;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * All files of one organization: its key, the description, a directory for each node, and the
+ * {@code profile} of its own staff.
+ */
+public record OrganizationDirectory(Path path) {
+  private static final String REQUEST_FILE = "request.yaml";
+
+  public Path getProfileDirectory() {
+    return path.resolve("profile");
+  }
+
+  /**
+   * Creates the key unless it exists, the nodes, and an administrator's key if one is named.
+   * Returns the file with the requests of all members that have no certificate yet.
+   */
+  public Path prepareMembers(
+      String organization, List<NodeDescriptor> nodes, @Nullable String admin) throws IOException {
+    nodes.forEach(Principal::fromNode);
+    Files.createDirectories(path);
+    if (Files.notExists(getKeyFile())) {
+      OrganizationKeys.generate().write(getKeyFile());
+    }
+    for (NodeDescriptor node : nodes) {
+      Path directory = path.resolve(node.name());
+      ConfigFiles.write(
+          directory.resolve(REQUEST_FILE),
+          new NodeDirectory(directory)
+              .initialize(node, path.resolve(Profiles.NETWORK_FILE), getKeyFile(), null, null));
+    }
+    if (admin != null) {
+      ConfigFiles.write(
+          getProfileDirectory().resolve(REQUEST_FILE),
+          MembershipRequest.createForAdmin(
+              admin, organization, getProfileDirectory().resolve(NodeDirectory.PRIVATE_KEY_FILE)));
+    }
+    return writeRequests(
+        listDirectories(REQUEST_FILE).stream()
+            .filter(directory -> Files.notExists(directory.resolve(NodeDirectory.CERTIFICATE_FILE)))
+            .map(directory ->
+                ConfigFiles.read(directory.resolve(REQUEST_FILE), MembershipRequest.class))
+            .toList());
+  }
+
+  /**
+   * Returns the file that requests new certificates for all nodes, with new keys, and the
+   * administrator.
+   */
+  public Path requestRenewals() throws IOException {
+    List<MembershipRequest> requests = new ArrayList<>();
+    for (Path directory : listNodeDirectories()) {
+      requests.add(new NodeDirectory(directory).requestRenewal());
+    }
+    findAdminRequest().ifPresent(requests::add);
+    return writeRequests(requests);
+  }
+
+  /**
+   * Installs the description and the certificates in {@code issuedDirectory}; returns the nodes.
+   */
+  public List<NodeDescriptor> installIssuedFiles(Path issuedDirectory) throws IOException {
+    NetworkConfig network = NetworkConfig.read(issuedDirectory.resolve(Profiles.NETWORK_FILE));
+    checkNewer(network);
+    OrganizationKeys keys = OrganizationKeys.read(getKeyFile());
+    List<NodeDescriptor> nodes = new ArrayList<>();
+    for (Path directory : listNodeDirectories()) {
+      NodeDirectory node = new NodeDirectory(directory);
+      // A removed node keeps its directory, and a new one may not be admitted yet.
+      Optional<NodeDescriptor> admitted = network.findNode(node.readConfig().name());
+      if (admitted.isPresent()) {
+        node.installCertificate(
+            NetworkAuthority.getCertificateFile(issuedDirectory, admitted.get().name()));
+        nodes.add(admitted.get());
+      }
+    }
+    Profiles.copyNetwork(network, issuedDirectory, path);
+    Profile profile = Profiles.writeProfile(getProfileDirectory(), network);
+    for (NodeDescriptor node : nodes) {
+      if (node.role() == Role.SITE) {
+        JsonNode settings = new NodeDirectory(path.resolve(node.name())).readConfig().settings();
+        profile.saveSiteToken(
+            node.organization(),
+            keys.getIngestToken(
+                settings == null ? 1 : settings.path("ingest_token_version").asInt(1)));
+      }
+    }
+    Optional<Path> adminCertificate =
+        findAdminRequest()
+            .map(request -> NetworkAuthority.getCertificateFile(issuedDirectory, request.name()))
+            .filter(Files::exists);
+    if (adminCertificate.isPresent()) {
+      AtomicFiles.write(
+          getProfileDirectory().resolve(NodeDirectory.CERTIFICATE_FILE),
+          Files.readAllBytes(adminCertificate.get()));
+    }
+    return nodes;
+  }
+
+  /** Returns a new list of the nodes that were prepared in this directory. */
+  public List<NodeDescriptor> listPreparedNodes() throws IOException {
+    return listNodeDirectories().stream()
+        .map(directory ->
+            ConfigFiles.read(directory.resolve(REQUEST_FILE), MembershipRequest.class).toNode())
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  private List<Path> listNodeDirectories() throws IOException {
+    return listDirectories("node.yaml");
+  }
+
+  private void checkNewer(NetworkConfig network) {
+    Path file = path.resolve(Profiles.NETWORK_FILE);
+    if (Files.exists(file)) {
+      long installedVersion = ConfigFiles.read(file, NetworkConfig.class).version();
+      if (network.version() < installedVersion) {
+        throw new ConfigException(
+            "the description has version %d, but version %d is installed"
+                .formatted(network.version(), installedVersion));
+      }
+    }
+  }
+
+  private Optional<MembershipRequest> findAdminRequest() {
+    return Optional.of(getProfileDirectory().resolve(REQUEST_FILE))
+        .filter(Files::exists)
+        .map(file -> ConfigFiles.read(file, MembershipRequest.class));
+  }
+
+  private List<Path> listDirectories(String withFile) throws IOException {
+    return Files.notExists(path)
+        ? List.of()
+        : MoreFiles.listFiles(path).stream()
+            .filter(directory -> Files.exists(directory.resolve(withFile)))
+            .sorted()
+            .toList();
+  }
+
+  private Path writeRequests(List<MembershipRequest> requests) {
+    Path file = path.resolve(REQUEST_FILE);
+    ConfigFiles.write(file, new RequestFile(requests));
+    return file;
+  }
+
+  private Path getKeyFile() {
+    return path.resolve("organization.key");
+  }
+}

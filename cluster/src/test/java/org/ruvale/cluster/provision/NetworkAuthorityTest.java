@@ -1,0 +1,139 @@
+package org.ruvale.cluster.provision;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import javax.net.ssl.X509TrustManager;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.ruvale.cluster.ClusterOptions;
+import org.ruvale.protocol.config.ConfigFiles;
+import org.ruvale.protocol.config.NetworkConfig;
+import org.ruvale.protocol.config.NodeDescriptor;
+import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.security.TlsIdentity;
+
+/** Edits the description of a complete network, whose organizations share one directory. */
+class NetworkAuthorityTest {
+  @TempDir Path directory;
+  private NetworkAuthority authority;
+  private final List<OrganizationDirectory> organizations = new ArrayList<>();
+  private int nextPort = 7400;
+
+  @BeforeEach
+  void createNetwork() throws IOException {
+    Path authorityDirectory = directory.resolve("authority");
+    authority = new NetworkAuthority(authorityDirectory);
+    ConfigFiles.write(
+        Files.createDirectories(authorityDirectory).resolve(Profiles.NETWORK_FILE),
+        new ClusterOptions()
+            .createEmptyNetwork(
+                CertificateAuthority.create(authorityDirectory), authorityDirectory));
+    Map<String, Role> roles =
+        Map.of(
+            "north",
+            Role.SITE,
+            "mixing",
+            Role.SHUFFLER,
+            "linking",
+            Role.LINKER,
+            "log",
+            Role.CONTROL,
+            "portal",
+            Role.GATEWAY,
+            "a",
+            Role.AGGREGATOR,
+            "b",
+            Role.AGGREGATOR,
+            "c",
+            Role.AGGREGATOR);
+    for (var role : roles.entrySet()) {
+      admitRequests(prepareNodes(role.getKey(), role.getValue(), 3));
+    }
+    installIssuedFiles();
+  }
+
+  @Test
+  void refusesAnEditAfterWhichNodesCouldNotRun() throws IOException {
+    String description = Files.readString(authority.getNetworkFile());
+    assertThatThrownBy(() -> admitRequests(prepareNodes("south", Role.SITE, 1)))
+        .hasMessageContaining("site south needs two replicas");
+    assertThatThrownBy(() -> admitRequests(prepareNodes("d", Role.AGGREGATOR, 1)))
+        .hasMessageContaining("three organizations");
+    assertThatThrownBy(() -> authority.editNetwork(editor -> editor.removeNode("linking-1")))
+        .hasMessageContaining("2 linker nodes");
+    assertThat(authority.getNetworkFile()).hasContent(description);
+    assertThat(authority.getIssuedDirectory().resolve("south-1.pem")).doesNotExist();
+  }
+
+  @Test
+  void rotatesTheAuthorityWithoutAMomentOfDistrust() throws Exception {
+    X509Certificate oldCertificate = loadIdentity("north").getCertificate();
+    authority.rotateAuthority();
+    installIssuedFiles();
+    TlsIdentity unrenewed = loadIdentity("mixing");
+    assertThatThrownBy(authority::retireAuthority).hasMessageContaining("north-1");
+
+    for (OrganizationDirectory organization : organizations) {
+      admitRequests(organization.requestRenewals());
+    }
+    installIssuedFiles();
+    X509Certificate newCertificate = loadIdentity("north").getCertificate();
+    assertThat(loadIdentity("north").getAuthority()).isNotEqualTo(unrenewed.getAuthority());
+    checkTrust(unrenewed, newCertificate);
+    checkTrust(loadIdentity("mixing"), oldCertificate);
+
+    authority.retireAuthority();
+    installIssuedFiles();
+    checkTrust(loadIdentity("mixing"), newCertificate);
+    assertThatThrownBy(() -> checkTrust(loadIdentity("mixing"), oldCertificate))
+        .isInstanceOf(CertificateException.class);
+  }
+
+  private Path prepareNodes(String organization, Role role, int count) throws IOException {
+    List<NodeDescriptor> nodes = new ArrayList<>();
+    for (int number = 1; number <= count; number++) {
+      nodes.add(
+          new NodeDescriptor(
+              organization + "-" + number, role, organization, "127.0.0.1", nextPort));
+      nextPort += NodeDescriptor.PORT_COUNT;
+    }
+    organizations.add(new OrganizationDirectory(directory.resolve(organization)));
+    return organizations.getLast().prepareMembers(organization, nodes, null);
+  }
+
+  private void admitRequests(Path requestFile) throws IOException {
+    authority.admitMembers(
+        RequestFile.readRequests(requestFile), CertificateAuthority.DEFAULT_VALIDITY);
+  }
+
+  private void installIssuedFiles() throws IOException {
+    for (OrganizationDirectory organization : organizations) {
+      organization.installIssuedFiles(authority.getIssuedDirectory());
+    }
+  }
+
+  private TlsIdentity loadIdentity(String organization) {
+    Path node = directory.resolve(organization).resolve(organization + "-1");
+    NetworkConfig network = NetworkConfig.read(node.resolveSibling(Profiles.NETWORK_FILE));
+    return new TlsIdentity(
+        node.resolve(NodeDirectory.CERTIFICATE_FILE),
+        node.resolve(NodeDirectory.PRIVATE_KEY_FILE),
+        () -> network);
+  }
+
+  private static void checkTrust(TlsIdentity identity, X509Certificate peer)
+      throws CertificateException {
+    ((X509TrustManager) identity.getTrustManager())
+        .checkClientTrusted(new X509Certificate[] {peer}, "EC");
+  }
+}
