@@ -11,6 +11,7 @@ import io.grpc.ServerInterceptors;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import org.junit.jupiter.api.Test;
 import org.ruvale.protocol.wire.NodeServiceGrpc;
@@ -39,7 +40,7 @@ class ProtocolVersionCheckTest {
           }
         };
     Server server =
-        NettyServerBuilder.forAddress(new InetSocketAddress("127.0.0.1", 0))
+        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0))
             .addService(
                 serverHasCheck
                     ? ServerInterceptors.intercept(service, new ProtocolVersionCheck())
