@@ -214,8 +214,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <!-- Inlined by JDK 25.0.3, a bulk copy can corrupt data; see journal/standby-shares.md. -->
-          <argLine>-Xmx4g --add-modules=jdk.incubator.vector --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:CompileCommand=quiet -XX:CompileCommand=dontinline,jdk.internal.misc.Unsafe::copyMemory</argLine>
+          <argLine>-Xmx4g --add-modules=jdk.incubator.vector "@${maven.multiModuleProjectDirectory}/packaging/jvm.options"</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <systemPropertyVariables>
             <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>

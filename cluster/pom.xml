@@ -20,4 +20,14 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+  <build>
+    <resources>
+      <resource>
+        <directory>../packaging</directory>
+        <includes>
+          <include>jvm.options</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -117,4 +117,5 @@ standalone program did not reproduce it.
 The live path had the same idiom in `ColumnSharing`, and other roles have bulk copies too. So every
 JVM gets the `dontinline` option, which keeps the fast copy routine, and shares are read with plain
 loops. No test of the suite runs long enough to trigger the bug; the benchmark's oracle found it.
+That option proved incomplete; [jvm-options.md](jvm-options.md) has the cause and the option that replaced it.
 With both changes, a benchmark with `standby_always` at 1.6M records gave 117 answers, none wrong.

@@ -26,10 +26,19 @@ final class NodeCommand implements Callable<Integer> {
       description = "The node.yaml of the node to run.")
   @Nullable Path configFile;
 
+  @Option(
+      names = "--print-jvm-options",
+      description = "Only print the JVM options that the node gets on this machine.")
+  boolean printJvmOptions;
+
   @Override
   public Integer call() {
     if (configFile == null) {
       throw new ParameterException(command.commandLine(), "Missing --config or a subcommand");
+    }
+    if (printJvmOptions) {
+      NodeMain.printJvmOptions(configFile);
+      return 0;
     }
     NodeMain.main(new String[] {configFile.toString()});
     return 1;

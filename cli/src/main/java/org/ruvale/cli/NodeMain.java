@@ -3,6 +3,7 @@ package org.ruvale.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.ruvale.aggregator.AggregatorNode;
+import org.ruvale.cluster.JvmOptions;
 import org.ruvale.control.ControlNode;
 import org.ruvale.gateway.GatewayNode;
 import org.ruvale.linker.LinkerNode;
@@ -18,13 +19,22 @@ import org.slf4j.LoggerFactory;
 public final class NodeMain {
   private NodeMain() {}
 
-  /** Runs the node that the configuration file {@code arguments[0]} describes. */
-  public static void main(String[] arguments) {
-    System.setProperty("logback.configurationFile", "logback-node.xml");
-    runNode(Path.of(arguments[0]));
+  private interface Step {
+    void runStep() throws IOException;
   }
 
-  private static void runNode(Path configFile) {
+  /** Runs the node that the configuration file {@code arguments[0]} describes. */
+  public static void main(String[] arguments) {
+    exitOnFailure(() -> runNode(Path.of(arguments[0])));
+  }
+
+  /** Prints the node's JVM options, one on each line, with which the launcher then starts it. */
+  static void printJvmOptions(Path configFile) {
+    exitOnFailure(() -> JvmOptions.prepareOptions(configFile).forEach(System.out::println));
+  }
+
+  private static void runNode(Path configFile) throws IOException {
+    JvmOptions.checkRunningJvm();
     var log = LoggerFactory.getLogger(NodeMain.class);
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, e) -> log.error("uncaught exception in {}", thread.getName(), e));
@@ -32,10 +42,18 @@ public final class NodeMain {
       log.info("started {}", node.getContext().self());
       log.error("cannot run: {}", node.getContext().awaitFatalError().getMessage());
       System.exit(1);
+    }
+  }
+
+  private static void exitOnFailure(Step step) {
+    System.setProperty("logback.configurationFile", "logback-node.xml");
+    try {
+      step.runStep();
+      return;
     } catch (ConfigException e) {
-      log.error("cannot start: {}", e.getMessage());
+      LoggerFactory.getLogger(NodeMain.class).error("cannot start: {}", e.getMessage());
     } catch (IOException | RuntimeException e) {
-      log.error("cannot start: {}", e.getMessage(), e);
+      LoggerFactory.getLogger(NodeMain.class).error("cannot start: {}", e.getMessage(), e);
     }
     System.exit(1);
   }

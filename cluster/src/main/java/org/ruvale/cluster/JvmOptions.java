@@ -1,23 +1,29 @@
 package org.ruvale.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.Resources;
+import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
+import org.ruvale.protocol.config.ConfigException;
+import org.ruvale.protocol.config.ConfigFiles;
+import org.ruvale.protocol.config.NetworkConfig;
+import org.ruvale.protocol.config.NodeConfig;
+import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 
-/** The JVM options of a node that shares its machine with the rest of a local cluster. */
-final class JvmOptions {
-  private static final List<String> COMMON =
+/** The JVM options of every node, in production as in local clusters, tests and benchmarks. */
+public final class JvmOptions {
+  private static final List<String> ALL_ROLES =
       List.of(
           "--add-modules=jdk.incubator.vector",
-          "--enable-native-access=ALL-UNNAMED",
-          "--sun-misc-unsafe-memory-access=allow",
-          // Inlined by JDK 25.0.3, a bulk copy can use an array's address from before a garbage
-          // collection, which gives wrong answers; see journal/standby-shares.md.
           "-XX:CompileCommand=quiet",
-          "-XX:CompileCommand=dontinline,jdk.internal.misc.Unsafe::copyMemory",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:+UseG1GC",
           "-XX:G1PeriodicGCInterval=60000",
@@ -29,8 +35,8 @@ final class JvmOptions {
           "-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=2",
           "-Dorg.apache.ratis.thirdparty.io.netty.eventLoopThreads=2");
 
-  /** Beyond this many sites, their replicas would not fit 128 GB with the usual options. */
-  private static final int MAX_LARGE_SITE_COUNT = 32;
+  /** More site replicas than this on one machine would not fit 128 GB with the usual options. */
+  private static final int MAX_LARGE_REPLICA_COUNT = 64;
 
   /** These override a site's usual options, for half of the memory and a slower ingest. */
   private static final List<String> SMALL_SITE =
@@ -60,17 +66,49 @@ final class JvmOptions {
 
   private JvmOptions() {}
 
+  /** Returns the options of packaging/jvm.options, which every JVM needs. */
+  public static List<String> readCommonOptions() throws IOException {
+    return Resources.readLines(Resources.getResource("jvm.options"), UTF_8).stream()
+        .filter(line -> !line.startsWith("#"))
+        .toList();
+  }
+
+  /** Throws {@link ConfigException} if this JVM may miscompile accesses to arrays. */
+  public static void checkRunningJvm() {
+    if (ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+        .getVMOption("LoopUnswitching")
+        .getValue()
+        .equals("true")) {
+      throw new ConfigException(
+          "the JVM lacks -XX:-LoopUnswitching, without which it can corrupt data; start the node"
+              + " with 'ruvale node', and do not override that option");
+    }
+  }
+
+  /** Returns the options of the node that {@code configFile} describes, on this machine. */
+  public static List<String> prepareOptions(Path configFile) throws IOException {
+    NodeConfig config = ConfigFiles.read(configFile, NodeConfig.class);
+    Path absoluteFile = configFile.toAbsolutePath();
+    NetworkConfig network = NetworkConfig.read(absoluteFile.resolveSibling(config.network()));
+    NodeDescriptor node = network.getNode(config.name());
+    return prepareOptions(
+        node.role(), Machine.describeLocalMachine(node, network), absoluteFile.resolveSibling(""));
+  }
+
   /** Returns the options, and writes the files that they name to {@code nodeDirectory}. */
-  static List<String> prepareOptions(Role role, int siteCount, Path nodeDirectory)
+  static List<String> prepareOptions(Role role, Machine machine, Path nodeDirectory)
       throws IOException {
-    List<String> options = new ArrayList<>(COMMON);
+    double heapPercent = machine.computeHeapPercent(role);
+    long heapMebibytes = (long) ((machine.memoryBytes() >> 20) * heapPercent / 100);
+    List<String> options = new ArrayList<>(readCommonOptions());
+    options.addAll(ALL_ROLES);
+    options.add(String.format(Locale.ROOT, "-XX:MaxRAMPercentage=%.3f", heapPercent));
     options.addAll(
         switch (role) {
           // With the default heap sizing, an upload grows each replica to gigabytes.
           case SITE ->
               List.of(
                   "-Xms192m",
-                  "-XX:MaxRAMPercentage=10",
                   "-XX:NewSize=128m",
                   "-XX:MaxNewSize=256m",
                   "-XX:SurvivorRatio=3",
@@ -79,12 +117,11 @@ final class JvmOptions {
                   "-XX:CompileCommand=dontinline,org.ruvale.site.share.ColumnShareSource::shareChunk",
                   "-XX:+UnlockExperimentalVMOptions",
                   "-XX:G1ExpandByPercentOfAvailable=0",
-                  limitGcThreads(2));
+                  formatGcThreads(machine, 2));
           // Heaps that follow the live data, and TLS on more threads; see journal/initial-load.md.
           case SHUFFLER, LINKER ->
               List.of(
                   "-Xms640m",
-                  "-XX:MaxRAMPercentage=25",
                   "-XX:NewSize=512m",
                   "-XX:MaxNewSize=1g",
                   "-XX:MinHeapFreeRatio=10",
@@ -92,14 +129,13 @@ final class JvmOptions {
                   "-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=6",
                   "-XX:+UnlockExperimentalVMOptions",
                   "-XX:G1ExpandByPercentOfAvailable=0",
-                  limitGcThreads(4));
+                  formatGcThreads(machine, 4));
           // The heap grows with the caches only, not with the allocation rate.
           case AGGREGATOR ->
               List.of(
                   "-Xms256m",
-                  "-Xmx5600m",
                   "-XX:NewSize=192m",
-                  "-XX:MaxNewSize=640m",
+                  "-XX:MaxNewSize=" + Math.max(192, heapMebibytes / 9) + "m",
                   // By default, the peak of a segment merge stays resident; see journal/layouts.md.
                   "-XX:MaxHeapFreeRatio=45",
                   "-XX:G1HeapRegionSize=8m",
@@ -109,12 +145,12 @@ final class JvmOptions {
                   "-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=8",
                   "-XX:+UnlockExperimentalVMOptions",
                   "-XX:G1ExpandByPercentOfAvailable=0",
-                  limitGcThreads(8));
+                  formatGcThreads(machine, 8));
           // These roles have no hot loop; see journal/query-path.md.
           case CONTROL, GATEWAY, ADMIN ->
-              List.of("-Xms64m", "-Xmx1g", "-XX:TieredStopAtLevel=1", limitGcThreads(2));
+              List.of("-Xms64m", "-XX:TieredStopAtLevel=1", formatGcThreads(machine, 2));
         });
-    if (role == Role.SITE && siteCount > MAX_LARGE_SITE_COUNT) {
+    if (role == Role.SITE && machine.roles().count(Role.SITE) > MAX_LARGE_REPLICA_COUNT) {
       options.addAll(SMALL_SITE);
       Path file = Files.writeString(nodeDirectory.resolve("jvm.directives"), SMALL_SITE_DIRECTIVES);
       options.addAll(
@@ -123,8 +159,7 @@ final class JvmOptions {
     return options;
   }
 
-  private static String limitGcThreads(int threadCount) {
-    return "-XX:ParallelGCThreads="
-        + Math.min(threadCount, Runtime.getRuntime().availableProcessors());
+  private static String formatGcThreads(Machine machine, int minCount) {
+    return "-XX:ParallelGCThreads=" + machine.countThreads(minCount);
   }
 }

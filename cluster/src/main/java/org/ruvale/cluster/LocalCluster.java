@@ -171,6 +171,8 @@ public final class LocalCluster {
 
   private NodeProcess createProcess(NodeDescriptor node) {
     return new NodeProcess(
-        node, getNodeDirectory(directory, node.name()), getNetwork().sites().size());
+        node,
+        getNodeDirectory(directory, node.name()),
+        Machine.describeLocalMachine(node, network));
   }
 }

@@ -27,10 +27,10 @@ public final class NodeProcess {
 
   private final NodeDescriptor node;
   private final NodeDirectory directory;
-  private final int siteCount;
+  private final Machine machine;
 
-  NodeProcess(NodeDescriptor node, NodeDirectory directory, int siteCount) {
-    this.siteCount = siteCount;
+  NodeProcess(NodeDescriptor node, NodeDirectory directory, Machine machine) {
+    this.machine = machine;
     this.node = node;
     this.directory = directory;
   }
@@ -74,7 +74,7 @@ public final class NodeProcess {
     if (findProcess().isPresent()) {
       return;
     }
-    List<String> options = JvmOptions.prepareOptions(node.role(), siteCount, directory.path());
+    List<String> options = JvmOptions.prepareOptions(node.role(), machine, directory.path());
     options.addAll(List.of("-cp", System.getProperty("java.class.path")));
     options.addAll(extraJvmOptions);
     List<String> lines =

@@ -2,6 +2,7 @@ package org.ruvale.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableMultiset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,7 +23,7 @@ class NodeProcessTest {
         new NodeProcess(
             new NodeDescriptor("gateway-1", Role.GATEWAY, "gateway", "127.0.0.1", 1),
             new NodeDirectory(directory),
-            1);
+            new Machine(8L << 30, 2, ImmutableMultiset.of(Role.GATEWAY)));
     List<String> commandPrefix = new ArrayList<>(Collections.nCopies(100, "env"));
     commandPrefix.addAll(List.of("sh", "-c", "echo started; while sleep 0.1; do :; done"));
 

@@ -3,12 +3,14 @@ package org.ruvale.integration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.ruvale.cli.Main;
+import org.ruvale.cluster.JvmOptions;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -39,21 +41,14 @@ record CommandResult(int exitStatus, String output, String errorOutput) {
     }
   }
 
-  static ProcessBuilder createProcessBuilder(Object... arguments) {
+  static ProcessBuilder createProcessBuilder(Object... arguments) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(
-        List.of(
-            "--enable-native-access=ALL-UNNAMED",
-            "--sun-misc-unsafe-memory-access=allow",
-            // Inlined by JDK 25.0.3, a bulk copy can corrupt data; see journal/standby-shares.md.
-            "-XX:CompileCommand=quiet",
-            "-XX:CompileCommand=dontinline,jdk.internal.misc.Unsafe::copyMemory",
-            "-XX:+UseSerialGC",
-            "-XX:TieredStopAtLevel=1",
-            "-Xms32m"));
-    if (arguments.length > 0 && arguments[0].equals("node")) {
-      command.add("--add-modules=jdk.incubator.vector");
+    if (arguments.length > 2 && arguments[0].equals("node") && arguments[1].equals("--config")) {
+      command.addAll(JvmOptions.prepareOptions(Path.of(arguments[2].toString())));
+    } else {
+      command.addAll(JvmOptions.readCommonOptions());
+      command.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xms32m"));
     }
     command.add(Main.class.getName());
     Stream.of(arguments).map(Object::toString).forEach(command::add);
