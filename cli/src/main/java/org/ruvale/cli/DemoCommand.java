@@ -134,7 +134,10 @@ final class DemoCommand implements Callable<Integer> {
             Oracles.createOracle(
                 files.outputDirectory(), sites, cluster.getNetwork().dictionary());
         LinkReader links = new LinkReader(cluster)) {
-      sites.forEach(site -> oracle.addBatch(site, files.getSiteFile(site)));
+      for (String site : sites) {
+        oracle.setRowOrder(site, links.writeRowOrder(files.outputDirectory(), site));
+        oracle.addBatch(site, files.getSiteFile(site));
+      }
       oracle.addEpoch(links.readLinks(epoch));
       return oracle.evaluateUnlinked(query, epoch).listGroups().stream()
           .collect(Collectors.toMap(GroupCounts::labels, group -> group));

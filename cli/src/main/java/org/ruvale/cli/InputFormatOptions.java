@@ -28,6 +28,12 @@ final class InputFormatOptions {
   @Nullable String decimalSeparator;
 
   @Option(
+      names = "--time-zone",
+      paramLabel = "ZONE",
+      description = "The zone in which UTC timestamps have their date, such as Europe/Berlin.")
+  @Nullable String timeZone;
+
+  @Option(
       names = "--column",
       paramLabel = "HEADER=COLUMN",
       description = "Read the file's HEADER as COLUMN.")
@@ -36,7 +42,7 @@ final class InputFormatOptions {
   @Option(
       names = "--ignore-column",
       paramLabel = "HEADER",
-      description = "Leave the file's HEADER out.")
+      description = "Leave the file's HEADER out. '#1' is the first column, if it has no name.")
   List<String> ignoredColumns = new ArrayList<>();
 
   List<Map.Entry<String, String>> listParameters() {
@@ -45,6 +51,7 @@ final class InputFormatOptions {
     Stream.ofNullable(charset).forEach(value -> parameters.add(Map.entry("charset", value)));
     Stream.ofNullable(decimalSeparator)
         .forEach(value -> parameters.add(Map.entry("decimal_separator", value)));
+    Stream.ofNullable(timeZone).forEach(value -> parameters.add(Map.entry("time_zone", value)));
     columnMappings.forEach(value -> parameters.add(Map.entry("column", value)));
     ignoredColumns.forEach(value -> parameters.add(Map.entry("ignore_column", value)));
     return parameters;

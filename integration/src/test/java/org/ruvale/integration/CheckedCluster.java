@@ -40,6 +40,7 @@ final class CheckedCluster implements AutoCloseable {
   /** Ingests a file and returns the epoch that acknowledged it. */
   long ingestFile(String site, Path file) throws Exception {
     long epoch = cluster.createSiteClient(site).ingestFile(file).path("epoch").asLong();
+    oracle.setRowOrder(site, links.writeRowOrder(cluster.directory, site));
     oracle.addBatch(site, file);
     return epoch;
   }

@@ -4,14 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.ruvale.integration.CommandResult.runCommand;
 import static org.ruvale.integration.CommandResult.runProgram;
 import static org.ruvale.integration.CommandResult.runSuccessfully;
 
+import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -22,10 +25,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -180,6 +186,81 @@ class SiteTest {
                 .asString())
         .isEqualTo("idempotency_key_reused");
     assertThat(countBatches()).isEqualTo(batchCount + 1);
+  }
+
+  @Test
+  void unchangedTableCommitsNoBatchAndItsLateRetryUndoesNothing() throws Exception {
+    String table = formatTwelvePersons("UA");
+    ingestText(table);
+    long batchCount = countBatches();
+    JsonNode receipt = parseBody(postBatch(1, table, "Idempotency-Key", "table"));
+    assertThat(receipt.get("status").asString()).isNotEqualTo("committed");
+    assertThat(receipt.get("row_count").asInt()).isEqualTo(12);
+    assertThat(receipt.get("unchanged").asInt()).isEqualTo(12);
+    assertThat(countBatches()).isEqualTo(batchCount);
+
+    ingestText("record_id,deleted\nUA1,true\n");
+    JsonNode retry = parseBody(postBatch(0, table, "Idempotency-Key", "table"));
+    assertThat(retry.get("replayed").asBoolean()).isTrue();
+    assertThat(retry.get("batch_id")).isEqualTo(receipt.get("batch_id"));
+    assertThat(postBatch(0, table).statusCode()).isEqualTo(409);
+    assertThat(countPersons("has_code(procedures, 'UA')")).isEqualTo(11);
+
+    JsonNode reversal =
+        parseBody(postBatch(0, table, "Idempotency-Key", "reversal", "Prefer", "wait=200"));
+    assertThat(reversal.get("added").asInt()).isOne();
+    assertThat(reversal.get("unchanged").asInt()).isEqualTo(11);
+    cluster.admin.waitUntilPublished(TIMEOUT);
+    assertThat(countPersons("has_code(procedures, 'UA')")).isEqualTo(12);
+  }
+
+  @Test
+  void concurrentUploadsOfOneRecordToBothReplicasAddItOnce() throws Exception {
+    List<Future<JsonNode>> receipts = new ArrayList<>();
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int upload = 0; upload < 8; upload++) {
+        int replica = upload % 2;
+        String csv = "record_id\nconcurrent\nconcurrent-" + upload + "\n";
+        receipts.add(executor.submit(() -> parseBody(postBatch(replica, csv))));
+      }
+    }
+    assertThat(receipts.stream().map(receipt -> receipt.resultNow().get("added").asInt()).sorted())
+        .containsExactly(1, 1, 1, 1, 1, 1, 1, 2);
+    cluster.admin.waitUntilPublished(TIMEOUT);
+  }
+
+  @Test
+  void stalledUploadsDoNotBlockAReplica() throws Exception {
+    URI address = cluster.local.getProfile().getSiteReplicas(SITE).getFirst();
+    String request =
+        "POST /v1/batches HTTP/1.1\r\nHost: %s\r\nAuthorization: Bearer %s\r\nContent-Length: 1000\r\n\r\n"
+            .formatted(address.getAuthority(), cluster.local.getProfile().readSiteToken(SITE));
+    long batchCount = countBatches();
+    try (Closer sockets = Closer.create()) {
+      for (int upload = 0; upload < 20; upload++) {
+        Socket socket =
+            sockets.register(
+                http.sslContext()
+                    .getSocketFactory()
+                    .createSocket(address.getHost(), address.getPort()));
+        socket.getOutputStream().write((request + "record_id\nstalled\n").getBytes(UTF_8));
+      }
+      assertTimeoutPreemptively(
+          Duration.ofSeconds(60),
+          () ->
+              assertThat(postBatch(0, "record_id\nbeside-stalled\n").statusCode()).isIn(200, 202));
+    }
+    NodeProcess replica = getReplica(0);
+    TestCluster.waitUntil(
+        "the replica deletes the partial uploads",
+        TIMEOUT,
+        () -> {
+          try (Stream<Path> files = Files.list(getSegmentDirectory(replica))) {
+            return files.noneMatch(file -> file.toString().endsWith(".tmp"));
+          }
+        });
+    assertThat(countBatches()).isEqualTo(batchCount + 1);
+    cluster.admin.waitUntilPublished(TIMEOUT);
   }
 
   @Test

@@ -48,6 +48,7 @@ import org.ruvale.site.log.BatchEntries;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.BatchRecovery;
 import org.ruvale.site.log.LogFollower;
+import org.ruvale.site.log.RecordIndex;
 import org.ruvale.site.share.ColumnShareSource;
 import org.ruvale.site.standby.StandbyChunkService;
 import org.ruvale.site.standby.StandbyPublisher;
@@ -72,6 +73,7 @@ public final class SiteNode implements RoleServer {
   private final ReplicatedStore store;
   private final ControlClient control;
   private final BatchLog log;
+  private final RecordIndex recordIndex;
   private final LogFollower follower;
   private final EncodingSettings encodingSettings;
   private final LinkageKeys keys;
@@ -97,6 +99,7 @@ public final class SiteNode implements RoleServer {
     var entries = new BatchEntries(context.dataDirectory(), context.clock());
     log = new BatchLog(directory, entries, store, secrets);
     var recovery = new BatchRecovery(site, secrets, directory, entries, store, control);
+    recordIndex = new RecordIndex(log, secrets::computeRecordKey, settings.threadCount());
     follower = new LogFollower(site, context::network, control, log, recovery);
     LinkageSettings linkage = context.network().linkage();
     encodingSettings = createEncodingSettings(linkage);
@@ -249,8 +252,8 @@ public final class SiteNode implements RoleServer {
             store.getLocalStore(),
             directory.getSegmentDirectory(),
             settings.threadCount());
-    var committer = new BatchCommitter(site, secrets, store, control, log, follower);
-    return new Ingester(environment, control, log, committer);
+    var committer = new BatchCommitter(environment, store, control, log, recordIndex, follower);
+    return new Ingester(environment, control, committer);
   }
 
   private EncodingSettings createEncodingSettings(LinkageSettings linkage) {
@@ -272,6 +275,7 @@ public final class SiteNode implements RoleServer {
             site, secrets, encodingSettings, linkage.extraIdentifiers(), settings.threadCount()),
         keys,
         log,
+        recordIndex,
         new NameCountStore(FileStore.open(context.dataDirectory().resolve("name-counts"))));
   }
 

@@ -6,15 +6,19 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Function;
+import org.ruvale.site.input.NumericText;
 
 /**
  * The pseudorandom functions under the site key, which all replicas of a site share: HMAC-SHA256,
- * each with its own derived key. Nothing outside the site can test a guess against their outputs.
+ * or SipHash for the order of rows, each with its own derived key. Nothing outside the site can
+ * test a guess against their outputs.
  */
 public record SiteSecrets(
     HashFunction recordTokens,
+    HashFunction recordKeys,
     HashFunction segmentDigests,
     HashFunction uploadDigests,
     HashFunction batchIds,
@@ -30,13 +34,23 @@ public record SiteSecrets(
    */
   public static SiteSecrets derive(Function<String, byte[]> deriveKey, List<String> operators) {
     Function<String, HashFunction> derive = deriveKey.andThen(Hashing::hmacSha256);
+    ByteBuffer orderKey = ByteBuffer.wrap(deriveKey.apply("record key"));
     return new SiteSecrets(
         derive.apply("record token"),
+        Hashing.sipHash24(orderKey.getLong(), orderKey.getLong()),
         derive.apply("segment digest"),
         derive.apply("upload digest"),
         derive.apply("batch id"),
         derive.apply("column mask for " + String.join(" ", operators)),
         derive.apply("standby mask for " + String.join(" ", operators)));
+  }
+
+  /**
+   * Returns the key by which a batch is sorted. It is independent of the record's token, which
+   * linkers see, and equal for all spellings of an integer.
+   */
+  public long computeRecordKey(String recordId) {
+    return recordKeys.hashBytes(NumericText.normalizeInteger(recordId).getBytes(UTF_8)).asLong();
   }
 
   /** Returns the batch digest that control stores for a segment file. */

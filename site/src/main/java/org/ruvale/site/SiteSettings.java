@@ -8,7 +8,7 @@ import org.ruvale.site.standby.StandbySettings;
 
 /**
  * The {@code settings} of a site replica's configuration file. {@link InputFormat} describes the
- * first five, and {@link StandbySettings} those of standby shares.
+ * first six, and {@link StandbySettings} those of standby shares.
  *
  * @param standbyShares lets queries go on while the whole site is offline. Off by default, as two
  *     colluding aggregator operators could then read every clinical column. Turn it on if the
@@ -26,6 +26,7 @@ public record SiteSettings(
     @Nullable String dateFormat,
     String charset,
     @Nullable String decimalSeparator,
+    @Nullable String timeZone,
     boolean standbyShares,
     boolean standbyAlways,
     Map<String, Integer> standbyCodeSlots,
@@ -39,6 +40,7 @@ public record SiteSettings(
           null,
           "UTF-8",
           null,
+          null,
           false,
           false,
           Map.of(),
@@ -51,6 +53,7 @@ public record SiteSettings(
   }
 
   public InputFormat toInputFormat() {
-    return new InputFormat(columnNames, ignoredColumns, dateFormat, charset, decimalSeparator);
+    return new InputFormat(
+        columnNames, ignoredColumns, dateFormat, charset, decimalSeparator, timeZone);
   }
 }

@@ -137,7 +137,8 @@ public final class FileStore {
     return NAME.matcher(name).matches() && !name.endsWith(TemporaryFile.SUFFIX);
   }
 
-  TemporaryFile createTemporaryFile() throws IOException {
+  /** Starts a file that is deleted on close, or at the next start. It keeps the disk's reserve. */
+  public TemporaryFile createTemporaryFile() throws IOException {
     return new TemporaryFile(directory, reservedBytes);
   }
 

@@ -11,7 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** A file that is deleted on close unless it was durably renamed to its final name. */
-final class TemporaryFile extends OutputStream {
+public final class TemporaryFile extends OutputStream {
   static final String SUFFIX = ".tmp";
   private static final long SPACE_CHECK_INTERVAL_BYTES = 8 << 20;
 
@@ -35,7 +35,7 @@ final class TemporaryFile extends OutputStream {
     }
   }
 
-  Path getPath() {
+  public Path getPath() {
     return path;
   }
 

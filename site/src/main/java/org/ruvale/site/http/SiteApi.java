@@ -61,7 +61,14 @@ public record SiteApi(
   private static final Pattern WAIT = Pattern.compile("\\bwait\\s*=\\s*(\\d{1,9})");
   private static final long MAX_WAIT_SECONDS = 240;
   private static final Set<String> UPLOAD_PARAMETERS =
-      Set.of("dry_run", "date_format", "charset", "decimal_separator", "ignore_column", "column");
+      Set.of(
+          "dry_run",
+          "date_format",
+          "charset",
+          "decimal_separator",
+          "time_zone",
+          "ignore_column",
+          "column");
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -156,6 +163,7 @@ public record SiteApi(
     }
     String dateFormat = request.queryParam("date_format");
     String decimalSeparator = request.queryParam("decimal_separator");
+    String timeZone = request.queryParam("time_zone");
     try {
       return new InputFormat(
           columnNames,
@@ -165,7 +173,8 @@ public record SiteApi(
               .build(),
           dateFormat == null ? defaultFormat.dateFormat() : dateFormat,
           requireNonNullElse(request.queryParam("charset"), defaultFormat.charset()),
-          decimalSeparator == null ? defaultFormat.decimalSeparator() : decimalSeparator);
+          decimalSeparator == null ? defaultFormat.decimalSeparator() : decimalSeparator,
+          timeZone == null ? defaultFormat.timeZone() : timeZone);
     } catch (IllegalArgumentException e) {
       throw new IngestRefusedException(INVALID_REQUEST, String.valueOf(e.getMessage()));
     }

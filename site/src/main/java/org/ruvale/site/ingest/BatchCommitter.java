@@ -9,27 +9,34 @@ import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.wire.ControlBatch;
+import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.protocol.wire.SiteUnchangedUpload;
 import org.ruvale.site.SiteDirectory;
 import org.ruvale.site.SiteSecrets;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.LogFollower;
-import org.ruvale.site.log.StoredBatch;
+import org.ruvale.site.log.RecordIndex;
+import org.ruvale.site.segment.BatchSummary;
+import org.ruvale.site.segment.Segment;
 import org.ruvale.storage.FileOutput;
 import org.ruvale.storage.ReplicatedStore;
 import org.ruvale.storage.StoredFile;
 
 /**
- * Makes a validated segment durable on two replicas and then commits it to control's log, unless it
- * is a retry. Control orders the batches of concurrent replicas, and commits each batch id once.
+ * Makes the changed rows of a file durable on two replicas and then commits them to control's log,
+ * unless the upload is a retry. Control orders the batches of concurrent replicas, and commits each
+ * batch id once.
  */
 public final class BatchCommitter {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
@@ -39,94 +46,197 @@ public final class BatchCommitter {
   private final ReplicatedStore store;
   private final ControlClient control;
   private final BatchLog log;
+  private final RecordIndex index;
   private final LogFollower follower;
+  private final int threadCount;
+  private final UnchangedUploads unchangedUploads;
   private final Lock commitLock = new ReentrantLock(true);
 
-  /** A batch in the log, and whether an earlier upload put it there. */
-  record Outcome(ControlBatch entry, boolean replayed) {}
+  /**
+   * An upload that has taken effect.
+   *
+   * @param entry its batch. For an upload without changes, the last batch before it, if any
+   * @param replayed whether this is a retry of that upload
+   */
+  record Outcome(
+      String batchId, @Nullable ControlBatch entry, boolean replayed, BatchSummary summary) {}
+
+  /** An earlier upload, and the rows of the log after it. */
+  private record Upload(String batchId, ByteString digest, long endRow) {}
 
   public BatchCommitter(
-      String site,
-      SiteSecrets secrets,
+      Ingester.Environment environment,
       ReplicatedStore store,
       ControlClient control,
       BatchLog log,
+      RecordIndex index,
       LogFollower follower) {
-    this.site = site;
-    this.secrets = secrets;
+    site = environment.site();
+    secrets = environment.secrets();
+    threadCount = environment.threadCount();
     this.store = store;
     this.control = control;
     this.log = log;
+    this.index = index;
     this.follower = follower;
+    unchangedUploads = new UnchangedUploads(site, control);
+  }
+
+  /** Returns what committing {@code batch} would do now. */
+  BatchSummary previewBatch(ParsedBatch batch) {
+    return findChanges(batch, catchUpWithLog()).summarizeBatch();
   }
 
   /**
-   * Commits a segment, or finds the batch of which it is a retry.
+   * Commits the rows that change a record, or finds the upload of which this is a retry.
    *
    * @param uploadDigest the keyed digest of the uploaded bytes and their input format
    */
-  Outcome commitSegment(
-      FileOutput segment, long rowCount, ByteString uploadDigest, @Nullable String idempotencyKey)
+  Outcome commitBatch(ParsedBatch batch, ByteString uploadDigest, @Nullable String idempotencyKey)
       throws IOException, InterruptedException {
     String batchId =
         secrets.computeBatchId(
             idempotencyKey == null
                 ? "upload " + HexFormat.of().formatHex(uploadDigest.toByteArray())
                 : "key " + idempotencyKey);
-    Optional<ControlBatch> earlier =
-        idempotencyKey == null ? findRetriedUpload(uploadDigest) : control.findBatch(site, batchId);
-    if (earlier.isPresent()) {
-      return new Outcome(requireSameUpload(earlier.get(), uploadDigest), true);
+    while (true) {
+      long endRow = catchUpWithLog();
+      Optional<Upload> earlier =
+          idempotencyKey == null ? findRetriedUpload(batch, uploadDigest) : findUpload(batchId);
+      if (earlier.isPresent()) {
+        requireSameUpload(earlier.get().batchId(), earlier.get().digest(), uploadDigest);
+        return findOutcome(earlier.get().batchId(), true).orElseThrow();
+      }
+      ChangeSet changes = findChanges(batch, endRow);
+      if (changes.getRowCount() == 0) {
+        unchangedUploads.addUpload(batchId, uploadDigest, endRow, changes.countChanges());
+        return new Outcome(batchId, findLastEntry(endRow), false, changes.summarizeBatch());
+      }
+      StoredFile file = storeSegment(changes);
+      Optional<ControlBatch> entry =
+          appendEntry(
+              ControlBatch.newBuilder()
+                  .setSite(site)
+                  .setIdempotencyKey(batchId)
+                  .setDigest(secrets.computeBatchDigest(file.digest()))
+                  .setRowCount(changes.getRowCount())
+                  .setMetadata(uploadDigest),
+              batch,
+              endRow);
+      if (entry.isPresent()) {
+        Failpoints.hit("site.batch-committed");
+        requireSameUpload(batchId, entry.get().getMetadata(), uploadDigest);
+        return new Outcome(batchId, entry.get(), false, changes.summarizeBatch());
+      }
     }
+  }
 
-    StoredFile file =
-        segment.commit(digest -> SiteDirectory.getSegmentName(secrets.computeBatchDigest(digest)));
-    Failpoints.hit("site.segment-stored");
-    replicateSegment(file);
-    Failpoints.hit("site.segment-replicated");
-    ControlBatch entry =
-        appendEntry(
-            ControlBatch.newBuilder()
-                .setSite(site)
-                .setIdempotencyKey(batchId)
-                .setDigest(secrets.computeBatchDigest(file.digest()))
-                .setRowCount(rowCount)
-                .setMetadata(uploadDigest));
-    Failpoints.hit("site.batch-committed");
-    return new Outcome(requireSameUpload(entry, uploadDigest), false);
+  /** Returns the outcome of an earlier upload. */
+  Optional<Outcome> findOutcome(String batchId, boolean replayed) {
+    Optional<ControlBatch> entry = control.findBatch(site, batchId);
+    if (entry.isPresent()) {
+      requireRows(entry.get().getFirstRow() + entry.get().getRowCount());
+      BatchSummary summary = log.readSummary(log.getBatchOfRow(entry.get().getFirstRow()));
+      return Optional.of(new Outcome(batchId, entry.get(), replayed, summary));
+    }
+    return unchangedUploads
+        .findLatest(upload -> upload.getBatchId().equals(batchId))
+        .map(upload ->
+            new Outcome(
+                batchId,
+                findLastEntry(upload.getEndRow()),
+                replayed,
+                UnchangedUploads.summarizeUpload(upload)));
+  }
+
+  /** Returns the rows of this replica's log, once it has every batch that is committed now. */
+  private long catchUpWithLog() {
+    requireRows(control.readState().getHead(site).getRowCount());
+    return log.getRowCount();
   }
 
   /** Waits until this replica holds the first {@code rowCount} rows, or refuses. */
-  void requireRows(long rowCount) {
+  private void requireRows(long rowCount) {
     if (!follower.awaitRows(rowCount, CATCH_UP_TIMEOUT)) {
       throw new IngestRefusedException(
           UNAVAILABLE, "This replica has not caught up with the site's " + rowCount + " rows");
     }
   }
 
-  private Optional<ControlBatch> findRetriedUpload(ByteString uploadDigest) {
-    requireRows(control.readState().getHead(site).getRowCount());
-    Optional<StoredBatch> earlier = log.findLastBatch(uploadDigest);
-    if (earlier.isPresent() && RecordOverlap.isTouchedByLaterBatch(log, earlier.get())) {
+  private @Nullable ControlBatch findLastEntry(long endRow) {
+    requireRows(endRow);
+    return endRow == 0 ? null : log.getBatchOfRow(endRow - 1).entry();
+  }
+
+  private ChangeSet findChanges(ParsedBatch batch, long endRow) {
+    return new ChangeSet(batch, new StoredVersions(batch, log, index, endRow, threadCount));
+  }
+
+  private boolean hasRecordOf(ParsedBatch batch, long firstRow, long endRow) {
+    return index.findBlocks(firstRow, endRow, batch.rows()::containsKey).findAny().isPresent();
+  }
+
+  private Optional<Upload> findUpload(String batchId) {
+    return control
+        .findBatch(site, batchId)
+        .map(BatchCommitter::describeUpload)
+        .or(() ->
+            unchangedUploads
+                .findLatest(upload -> upload.getBatchId().equals(batchId))
+                .map(BatchCommitter::describeUpload));
+  }
+
+  private Optional<Upload> findRetriedUpload(ParsedBatch batch, ByteString uploadDigest) {
+    Optional<Upload> earlier =
+        Stream.concat(
+                log.findLastBatch(uploadDigest).map(last -> describeUpload(last.entry())).stream(),
+                unchangedUploads
+                    .findLatest(upload -> upload.getUploadDigest().equals(uploadDigest))
+                    .map(BatchCommitter::describeUpload)
+                    .stream())
+            .max(Comparator.comparingLong(Upload::endRow));
+    if (earlier.isPresent() && hasRecordOf(batch, earlier.get().endRow(), catchUpWithLog())) {
       throw new IngestRefusedException(
           IDEMPOTENCY_KEY_REQUIRED,
           "The same bytes were ingested as batch "
-              + earlier.get().entry().getIdempotencyKey()
+              + earlier.get().batchId()
               + ", and a later batch changed one of its records. To apply them again, send them"
               + " with a new Idempotency-Key");
     }
-    return earlier.map(StoredBatch::entry);
+    return earlier;
   }
 
-  private static ControlBatch requireSameUpload(ControlBatch entry, ByteString uploadDigest) {
-    if (!entry.getMetadata().equals(uploadDigest)) {
+  private static Upload describeUpload(ControlBatch entry) {
+    return new Upload(
+        entry.getIdempotencyKey(), entry.getMetadata(), entry.getFirstRow() + entry.getRowCount());
+  }
+
+  private static Upload describeUpload(SiteUnchangedUpload upload) {
+    return new Upload(upload.getBatchId(), upload.getUploadDigest(), upload.getEndRow());
+  }
+
+  private static void requireSameUpload(String batchId, ByteString digest, ByteString newDigest) {
+    if (!digest.equals(newDigest)) {
       throw new IngestRefusedException(
           IDEMPOTENCY_KEY_REUSED,
           "The Idempotency-Key belongs to batch "
-              + entry.getIdempotencyKey()
+              + batchId
               + ", which has other contents or another input format");
     }
-    return entry;
+  }
+
+  private StoredFile storeSegment(ChangeSet changes) throws IOException, InterruptedException {
+    StoredFile file;
+    try (FileOutput segment = store.getLocalStore().create(Segment.FORMAT)) {
+      changes.writeSegment(segment, threadCount);
+      file =
+          segment.commit(
+              digest -> SiteDirectory.getSegmentName(secrets.computeBatchDigest(digest)));
+    }
+    Failpoints.hit("site.segment-stored");
+    replicateSegment(file);
+    Failpoints.hit("site.segment-replicated");
+    return file;
   }
 
   private void replicateSegment(StoredFile file) throws InterruptedException {
@@ -140,13 +250,22 @@ public final class BatchCommitter {
     }
   }
 
-  private ControlBatch appendEntry(ControlBatch.Builder entry) {
+  /**
+   * Commits {@code entry}, unless a row from {@code comparedRowCount} on has a record of {@code
+   * batch}: its changes are then out of date.
+   */
+  private Optional<ControlBatch> appendEntry(
+      ControlBatch.Builder entry, ParsedBatch batch, long comparedRowCount) {
     commitLock.lock();
     try {
       while (true) {
-        entry.setSequence(control.readState().getHead(site).getBatchCount());
+        ControlWatermark head = control.readState().getHead(site);
+        requireRows(head.getRowCount());
+        if (hasRecordOf(batch, comparedRowCount, head.getRowCount())) {
+          return Optional.empty();
+        }
         try {
-          return control.commitBatch(entry.build());
+          return Optional.of(control.commitBatch(entry.setSequence(head.getBatchCount()).build()));
         } catch (ControlException e) {
           // After a conflict, another replica has committed a batch at this sequence number.
           if (!e.hasCode(ControlException.CONFLICT)) {

@@ -2,7 +2,7 @@ package org.ruvale.site.ingest;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.site.segment.QualitySummary;
+import org.ruvale.site.segment.BatchSummary;
 
 /**
  * The answer to an upload.
@@ -13,6 +13,5 @@ import org.ruvale.site.segment.QualitySummary;
 public record BatchReceipt(
     @Nullable String batchId,
     @JsonUnwrapped BatchProgress progress,
-    long rowCount,
     boolean replayed,
-    QualitySummary quality) {}
+    @JsonUnwrapped BatchSummary summary) {}

@@ -3,10 +3,10 @@ package org.ruvale.site.ingest;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import org.ruvale.site.input.InputError;
 import org.ruvale.site.input.InvalidBatchException;
 import org.ruvale.site.segment.QualitySummary;
@@ -15,21 +15,15 @@ import org.ruvale.site.segment.QualitySummary;
 final class BatchStatistics {
   private static final int MAX_LISTED_ERRORS = 1000;
 
-  // Fewer such dates could be typing errors, which never reject a batch. More are the format of the
-  // export, also where a spreadsheet has converted only those with a day up to 12.
-  private static final int MIN_UNREADABLE_BIRTH_DATES = 10;
-  private static final double MIN_UNREADABLE_RATIO = 0.25;
-
   final Multiset<String> emptyCells = HashMultiset.create();
   final Multiset<String> identifierProblems = HashMultiset.create();
+  final UnreadableCells birthDates = new UnreadableCells("birth dates that give no age");
+  final UnreadableCells sexes = new UnreadableCells("values of sex that count as unknown");
   long rowCount;
   long withdrawalCount;
-  long validBirthDateCount;
 
   private final List<InputError> errors = new ArrayList<>();
   private long errorCount;
-  private long unreadableBirthDateCount;
-  private @Nullable InputError firstUnreadableBirthDate;
 
   void addError(InputError error) {
     errorCount++;
@@ -38,16 +32,16 @@ final class BatchStatistics {
     }
   }
 
-  /** Counts a complete birth date that has several readings. */
-  void addUnreadableBirthDate(InputError error) {
-    unreadableBirthDateCount++;
-    if (firstUnreadableBirthDate == null) {
-      firstUnreadableBirthDate = error;
-    }
-  }
-
   boolean hasErrors() {
     return errorCount > 0;
+  }
+
+  /** Throws {@link InvalidBatchException} if there is an error. */
+  void checkErrors() {
+    if (hasErrors()) {
+      errors.sort(Comparator.comparingLong(InputError::line));
+      throw new InvalidBatchException(errors, errorCount);
+    }
   }
 
   /** Adds the statistics of the following block. */
@@ -56,11 +50,8 @@ final class BatchStatistics {
     identifierProblems.addAll(other.identifierProblems);
     rowCount += other.rowCount;
     withdrawalCount += other.withdrawalCount;
-    validBirthDateCount += other.validBirthDateCount;
-    unreadableBirthDateCount += other.unreadableBirthDateCount;
-    if (firstUnreadableBirthDate == null) {
-      firstUnreadableBirthDate = other.firstUnreadableBirthDate;
-    }
+    birthDates.addAll(other.birthDates);
+    sexes.addAll(other.sexes);
     other.errors.forEach(this::addError);
     errorCount += other.errorCount - other.errors.size();
   }
@@ -72,21 +63,11 @@ final class BatchStatistics {
    */
   QualitySummary summarizeBatch(List<String> ignoredColumns, List<String> sourceNotes) {
     List<String> notes = new ArrayList<>(sourceNotes);
-    if (firstUnreadableBirthDate != null) {
-      if (unreadableBirthDateCount >= MIN_UNREADABLE_BIRTH_DATES
-          && unreadableBirthDateCount >= MIN_UNREADABLE_RATIO * validBirthDateCount) {
-        addError(firstUnreadableBirthDate);
-      }
-      notes.add(
-          "ambiguous birth dates, which give no age: %d, the first on line %d (%s)"
-              .formatted(
-                  unreadableBirthDateCount,
-                  firstUnreadableBirthDate.line(),
-                  firstUnreadableBirthDate.cause()));
+    for (UnreadableCells cells : List.of(birthDates, sexes)) {
+      cells.findRejection().ifPresent(this::addError);
+      cells.findNote().ifPresent(notes::add);
     }
-    if (hasErrors()) {
-      throw new InvalidBatchException(errors, errorCount);
-    }
+    checkErrors();
     return new QualitySummary(
         withdrawalCount, toCounts(emptyCells), toCounts(identifierProblems), ignoredColumns, notes);
   }

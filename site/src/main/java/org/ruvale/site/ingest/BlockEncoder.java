@@ -3,12 +3,16 @@ package org.ruvale.site.ingest;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.encoding.DataQualityFlag;
 import org.ruvale.encoding.Encoder;
@@ -18,55 +22,62 @@ import org.ruvale.query.schema.DataDictionary.Kind;
 import org.ruvale.site.input.CsvSource;
 import org.ruvale.site.input.Header;
 import org.ruvale.site.input.InputError;
+import org.ruvale.site.input.NullMarkers;
+import org.ruvale.site.input.NumericText;
 import org.ruvale.site.input.Row;
+import org.ruvale.site.input.RowSource.CellType;
 import org.ruvale.site.linkage.Identities;
 import org.ruvale.site.segment.Block;
-import org.ruvale.site.segment.ColumnBuffer;
+import org.ruvale.site.segment.CellBuffer;
 
-/** Validates the rows of one block and encodes them in the order of {@link #listColumnNames}. */
+/** Validates the rows of one block and encodes each as an {@link EncodedRow}. */
 final class BlockEncoder {
   private static final int MAX_RECORD_ID_CHARS = 256;
+  private static final int MIN_BIRTH_YEAR = 1000;
   private static final Set<String> TOTAL_LABELS =
       Set.of("total", "total:", "totals", "subtotal", "grand total", "sum");
 
   private final RecordSchema schema;
   private final Header header;
+  private final List<CellType> cellTypes;
   private final CellParser parser;
+  private final ToLongFunction<String> computeKey;
   private final List<String> identifiers;
   private final List<Column> clinicalColumns;
   private final int birthDateIndex;
   private final int startDateIndex;
   private final int endDateIndex;
+  private final int sexIndex;
 
   private final BatchStatistics statistics = new BatchStatistics();
-  private final List<ColumnBuffer> buffers;
+  private final CellBuffer cells = new CellBuffer();
+  private final LongArrayList keys = new LongArrayList();
+  private final IntArrayList rowEnds = new IntArrayList();
   private final int[] emptyCellCounts;
   private final int[] flagCounts = new int[Integer.SIZE];
 
-  record Result(byte[] block, BatchStatistics statistics) {}
+  /** The rows one after another, with the record key and the end offset of each. */
+  record Result(byte[] rows, LongList keys, IntList rowEnds, BatchStatistics statistics) {}
 
-  BlockEncoder(RecordSchema schema, Header header, CellParser parser) {
+  BlockEncoder(
+      RecordSchema schema,
+      Header header,
+      List<CellType> cellTypes,
+      CellParser parser,
+      ToLongFunction<String> computeKey) {
     this.schema = schema;
     this.header = header;
+    this.cellTypes = cellTypes;
     this.parser = parser;
+    this.computeKey = computeKey;
     identifiers = schema.listIdentifiers();
     clinicalColumns = schema.dictionary().columns();
     birthDateIndex = identifiers.indexOf(Identities.BIRTH_DATE);
     List<String> clinicalNames = clinicalColumns.stream().map(Column::name).toList();
     startDateIndex = clinicalNames.indexOf("start_date");
     endDateIndex = clinicalNames.indexOf("end_date");
-    buffers = listColumnNames(schema).stream().map(_ -> new ColumnBuffer()).toList();
+    sexIndex = clinicalNames.indexOf("sex");
     emptyCellCounts = new int[header.row().cells().size()];
-  }
-
-  static List<String> listColumnNames(RecordSchema schema) {
-    return Stream.of(
-            Stream.of(Header.RECORD_ID, Block.DELETED),
-            schema.listIdentifiers().stream().map(Block::getIdentifierColumn),
-            schema.dictionary().columns().stream().map(Column::name),
-            Stream.of(ColumnEncoding.AGE.name()))
-        .flatMap(names -> names)
-        .toList();
   }
 
   Result encodeRows(PackedRows rows) {
@@ -88,7 +99,7 @@ final class BlockEncoder {
           Ascii.toLowerCase(flag.name()),
           flagCounts[Integer.numberOfTrailingZeros(flag.getMask())]);
     }
-    return new Result(Block.encodeBlock(rows.getRowCount(), buffers), statistics);
+    return new Result(cells.toByteArray(), keys, rowEnds, statistics);
   }
 
   /** Returns whether the row has the header's shape, so that its cells can be interpreted. */
@@ -110,11 +121,12 @@ final class BlockEncoder {
     }
     for (int index : header.unnamedIndexes()) {
       if (!row.getCell(index).isEmpty()) {
-        statistics.addError(
-            new InputError(
-                row.line(),
-                "#" + (index + 1),
-                "the cell is not empty, and its column has no name"));
+        String name = "#" + (index + 1);
+        String cause =
+            "the column has no name and is not empty; list '"
+                + name
+                + "' in ignored_columns, or map it in column_names";
+        statistics.addError(new InputError(row.line(), name, cause));
       }
     }
     return true;
@@ -123,8 +135,9 @@ final class BlockEncoder {
   private void encodeRow(Row row) {
     String recordId = parseCell(row, Header.RECORD_ID, BlockEncoder::checkRecordId, "");
     boolean isWithdrawal = parseCell(row, Block.DELETED, CellParser::parseDeleted, false);
-    buffers.get(0).addText(recordId);
-    buffers.get(1).addValue(isWithdrawal ? 1 : Block.NULL);
+    cells.addValue(row.line());
+    cells.addText(recordId);
+    cells.addValue(isWithdrawal ? 1 : Block.NULL);
 
     // A withdrawal stores nothing but its record_id.
     String[] identity = new String[identifiers.size()];
@@ -140,19 +153,23 @@ final class BlockEncoder {
       LocalDate birthDate = parseIdentity(row, recordId, identity);
       parseClinicalCells(row, codes, values);
       deriveValues(row, birthDate, values);
+      if (birthDate != null) {
+        checkCentury(row, birthDate, values[startDateIndex]);
+      }
     }
 
-    int bufferIndex = 2;
     for (String cell : identity) {
-      buffers.get(bufferIndex++).addText(cell);
+      cells.addText(cell);
     }
     for (int index = 0; index < values.length; index++) {
       if (index < codes.length && clinicalColumns.get(index).kind() == Kind.CODES) {
-        buffers.get(bufferIndex++).addText(codes[index]);
+        cells.addText(codes[index]);
       } else {
-        buffers.get(bufferIndex++).addValue(values[index]);
+        cells.addValue(values[index]);
       }
     }
+    keys.add(computeKey.applyAsLong(recordId));
+    rowEnds.add(cells.getSize());
   }
 
   private void countEmptyCells(Row row) {
@@ -168,11 +185,9 @@ final class BlockEncoder {
     }
     CellParser.BirthDate birthDate = parser.parseBirthDate(identity[birthDateIndex]);
     identity[birthDateIndex] = birthDate.text();
-    if (birthDate.ambiguity() != null) {
-      statistics.addUnreadableBirthDate(
-          new InputError(row.line(), getHeaderName(Identities.BIRTH_DATE), birthDate.ambiguity()));
-    } else if (birthDate.date() != null) {
-      statistics.validBirthDateCount++;
+    if (birthDate.failure() != null) {
+      statistics.birthDates.addUnreadable(
+          createError(row, Identities.BIRTH_DATE, birthDate.failure()));
     }
     int flags = Encoder.inspect(Identities.createIdentity(recordId, Arrays.asList(identity)));
     for (; flags != 0; flags &= flags - 1) {
@@ -185,15 +200,38 @@ final class BlockEncoder {
     for (int index = 0; index < codes.length; index++) {
       Column column = clinicalColumns.get(index);
       if (column.kind() == Kind.CODES) {
-        codes[index] = parseCell(row, column.name(), text -> parser.parseCodes(column, text), "");
+        codes[index] = parseCell(row, column.name(), text -> parseCodes(column, text), "");
       } else {
         values[index] =
-            parseCell(
-                row,
-                column.name(),
-                text -> text.isEmpty() ? Block.NULL : parser.parseValue(column, text),
-                Block.NULL);
+            parseCell(row, column.name(), text -> parser.parseValue(column, text), Block.NULL);
       }
+    }
+    if (values[sexIndex] != Block.NULL) {
+      statistics.sexes.addReadable();
+    } else if (!parseCell(row, "sex", CellParser::isUnknownSex, true)) {
+      statistics.sexes.addUnreadable(
+          createError(row, "sex", "expected female, male, other, F, M, unknown or an empty cell"));
+    }
+  }
+
+  private String parseCodes(Column column, String text) {
+    return parser.parseCodes(column, text, cellTypes.get(header.getCellIndex(column.name())));
+  }
+
+  /** A spreadsheet that completes a two-digit year puts 1930 to 1949 into the next century. */
+  private void checkCentury(Row row, LocalDate birthDate, long startDate) {
+    int year = birthDate.getYear();
+    if ((year > 1 && year < MIN_BIRTH_YEAR)
+        || (startDate != Block.NULL
+            && birthDate.toEpochDay() > startDate
+            && year < ColumnEncoding.MAX_DATE.getYear())) {
+      statistics.birthDates.addUnreadable(
+          createError(
+              row,
+              Identities.BIRTH_DATE,
+              "the date is after start_date, or before the year 1000; check its century"));
+    } else {
+      statistics.birthDates.addReadable();
     }
   }
 
@@ -203,8 +241,7 @@ final class BlockEncoder {
     if (values[endDateIndex] == Block.NULL) {
       values[endDateIndex] = startDate;
     } else if (values[endDateIndex] < startDate) {
-      statistics.addError(
-          new InputError(row.line(), getHeaderName("end_date"), "the date is before start_date"));
+      statistics.addError(createError(row, "end_date", "the date is before start_date"));
     }
     if (birthDate != null && startDate != Block.NULL) {
       ColumnEncoding.computeAge(birthDate, LocalDate.ofEpochDay(startDate))
@@ -226,24 +263,25 @@ final class BlockEncoder {
               + " or set charset, such as windows-1252");
       return parse.apply(text);
     } catch (IllegalArgumentException e) {
-      statistics.addError(
-          new InputError(row.line(), getHeaderName(column), String.valueOf(e.getMessage())));
+      statistics.addError(createError(row, column, String.valueOf(e.getMessage())));
       return absentValue;
     }
   }
 
-  private String getHeaderName(String column) {
-    return header.row().getCell(header.getCellIndex(column));
+  private InputError createError(Row row, String column, String cause) {
+    return new InputError(row.line(), header.getFileColumn(column), cause);
   }
 
   private static String checkRecordId(String recordId) {
-    checkArgument(!recordId.isEmpty(), "the cell is empty, and every row needs a record_id");
+    checkArgument(
+        !NullMarkers.isNull(recordId),
+        "the cell is empty or null, and every row needs a record_id");
     checkArgument(
         recordId.length() <= MAX_RECORD_ID_CHARS,
         "expected at most %s characters",
         MAX_RECORD_ID_CHARS);
     checkArgument(
         !TOTAL_LABELS.contains(Ascii.toLowerCase(recordId)), "the line is a total; delete it");
-    return CellParser.checkExactIdentifier(recordId);
+    return NumericText.checkExact(recordId);
   }
 }

@@ -1,15 +1,14 @@
 package org.ruvale.site.ingest;
 
-import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.CharMatcher;
-import com.google.common.base.Splitter;
 import java.time.DateTimeException;
 import java.time.LocalDate;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.StringJoiner;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -17,29 +16,38 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.site.StandbyLayout;
 import org.ruvale.query.schema.ColumnEncoding;
 import org.ruvale.query.schema.DataDictionary.Column;
+import org.ruvale.site.input.CodeListParser;
 import org.ruvale.site.input.DateParser;
+import org.ruvale.site.input.InputFormat;
+import org.ruvale.site.input.NullMarkers;
 import org.ruvale.site.input.NumberParser;
+import org.ruvale.site.input.NumericText;
+import org.ruvale.site.input.RowSource.CellType;
 import org.ruvale.site.segment.Block;
 import org.ruvale.site.standby.CodeLimits;
 
 /**
- * Parses the non-empty cells of one batch, and throws {@link IllegalArgumentException} with the
- * cause for an invalid one. It remembers values, as most cells repeat. Thread-safe.
+ * Parses the cells of one batch, and throws {@link IllegalArgumentException} with the cause for an
+ * invalid one. It remembers values, as most cells repeat. Thread-safe.
  */
 final class CellParser {
   private static final int MAX_CACHED_CELLS = 1 << 16;
 
-  // In a shorter code, such as 81.0 of ICD-9, the zero is significant.
-  private static final int MIN_FLOAT_CODE_DIGITS = 4;
+  /** No digit from 1 to 8, as in "unknown" or "9999-99-99", or a year with or without a month. */
+  private static final Pattern UNKNOWN_OR_PARTIAL_DATE =
+      Pattern.compile(
+          "[^1-8]*|(\\D*|0?0\\D0?0\\D|(0?0\\D)?\\d\\d?\\D)(1[5-9]|20)\\d\\d"
+              + "|(1[5-9]|20)\\d\\d(\\D?(0?\\d|1[0-2]|99))?(\\D?(00|99)|\\D*)"
+              + "|(1[5-9]|20)\\d\\d\\D?00\\D?\\d\\d");
 
-  private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
-  private static final Splitter CODES = Splitter.on('|').trimResults().omitEmptyStrings();
-  private static final Pattern SCIENTIFIC_NOTATION = Pattern.compile("\\d([.,]\\d+)?[eE]\\+\\d+");
+  private static final Set<String> UNKNOWN_SEXES =
+      Set.of("u", "un", "unk", "unknown", "x", "?", "0", "9", "not stated");
 
   private final StandbyLayout standbyLayout;
   private final DateParser dates;
   private final NumberParser numbers;
   private final Map<String, Map<String, Long>> valueCaches = new ConcurrentHashMap<>();
+  private final Map<String, Map<String, String>> codeCaches = new ConcurrentHashMap<>();
   private final Map<String, BirthDate> birthDates = new ConcurrentHashMap<>();
 
   /**
@@ -47,76 +55,52 @@ final class CellParser {
    *
    * @param text in ISO 8601 if it could be converted, and otherwise as it was typed
    * @param date null if the text is not a complete, existing date
-   * @param ambiguity why a complete date cannot be read; null for any other text
+   * @param failure why the text gives no date; null if it is a date, a partial one or "unknown"
    */
-  record BirthDate(String text, @Nullable LocalDate date, @Nullable String ambiguity) {}
+  record BirthDate(String text, @Nullable LocalDate date, @Nullable String failure) {}
 
-  CellParser(
-      @Nullable String dateFormat, @Nullable String decimalSeparator, StandbyLayout standbyLayout) {
+  CellParser(InputFormat format, @Nullable String decimalSeparator, StandbyLayout standbyLayout) {
     this.standbyLayout = standbyLayout;
-    dates = new DateParser(dateFormat);
+    dates = new DateParser(format);
     numbers = new NumberParser(decimalSeparator);
   }
 
   static boolean parseDeleted(String text) {
-    return switch (Ascii.toLowerCase(text)) {
-      case "true", "yes", "1" -> true;
-      case "false", "no", "0", "" -> false;
-      default -> throw new IllegalArgumentException("expected true, false or an empty cell");
-    };
-  }
-
-  /**
-   * Rejects a long number that a spreadsheet has rounded, as in {@code 1.23457E+11}: different
-   * records or patients would silently become one.
-   */
-  static String checkExactIdentifier(String text) {
-    checkArgument(
-        text.indexOf('+') < 0 || !SCIENTIFIC_NOTATION.matcher(text).matches(),
-        "a spreadsheet has rounded the value to scientific notation; export the column as text");
-    return text;
+    return !NullMarkers.isNull(text)
+        && switch (Ascii.toLowerCase(NumericText.removeZeroFraction(text))) {
+          case "true", "t", "yes", "y", "1" -> true;
+          case "false", "f", "no", "n", "0" -> false;
+          default -> throw new IllegalArgumentException("expected true, false or an empty cell");
+        };
   }
 
   static String parseIdentifier(String text) {
-    return checkExactIdentifier(removeFloatSuffix(text, 1));
+    return NumericText.checkExact(NumericText.removeZeroFraction(text));
   }
 
-  /** Removes the {@code .0} that an export adds to a code or number that it stored as a float. */
-  private static String removeFloatSuffix(String text, int minDigitCount) {
-    int digitCount = text.length() - 2;
-    return text.endsWith(".0")
-            && digitCount >= minDigitCount
-            && DIGITS.matchesAllOf(text.substring(0, digitCount))
-        ? text.substring(0, digitCount)
-        : text;
+  /** Returns whether a {@code sex} without a value says that the sex is unknown. */
+  static boolean isUnknownSex(String text) {
+    return NullMarkers.isNull(text) || UNKNOWN_SEXES.contains(Ascii.toLowerCase(text));
   }
 
   /** Returns the value of a date, category or number cell; null for an unknown {@code sex}. */
   long parseValue(Column column, String text) {
-    return getCached(
-        valueCaches.computeIfAbsent(column.name(), _ -> new ConcurrentHashMap<>()),
-        text,
-        _ -> computeValue(column, text));
+    return text.isEmpty()
+        ? Block.NULL
+        : getCached(
+            valueCaches.computeIfAbsent(column.name(), _ -> new ConcurrentHashMap<>()),
+            text,
+            _ -> computeValue(column, text));
   }
 
   /** Returns the normalized codes of a cell, in their order. */
-  String parseCodes(Column column, String text) {
-    boolean isDiagnosis = column.name().equals("diagnoses");
-    StringJoiner codes = new StringJoiner(String.valueOf(Block.CODE_SEPARATOR));
-    Optional<StandbyLayout.Placement> limits = standbyLayout.findColumn(column.name());
-    int slot = 0;
-    for (String code : CODES.split(text)) {
-      checkArgument(
-          !isDiagnosis || isDiagnosisCode(code),
-          "expected ICD-10 codes such as I50.9, separated by |");
-      String normalized =
-          ColumnEncoding.normalizeCode(removeFloatSuffix(code, MIN_FLOAT_CODE_DIGITS));
-      if (limits.isPresent()) {
-        CodeLimits.checkCode(limits.get().column(), slot++, normalized);
-      }
-      codes.add(normalized);
-    }
-    return codes.toString();
+  String parseCodes(Column column, String text, CellType type) {
+    return text.isEmpty()
+        ? text
+        : getCached(
+            codeCaches.computeIfAbsent(column.name(), _ -> new ConcurrentHashMap<>()),
+            text,
+            _ -> computeCodes(column, text, type));
   }
 
   /** Never fails: a defective birth date is still linkage evidence. */
@@ -133,37 +117,44 @@ final class CellParser {
         default -> Block.NULL;
       };
     }
+    List<String> levels = requireNonNullElse(column.levels(), List.of());
+    if (NullMarkers.isNull(text) && levels.stream().noneMatch(text::equalsIgnoreCase)) {
+      return Block.NULL;
+    }
     return switch (column.kind()) {
       case NUMBER -> numbers.parseNumber(column, text);
-      case DATE ->
+      case DATE -> ColumnEncoding.encodeValue(column, dates.convertToIso(text, false));
+      default ->
           ColumnEncoding.encodeValue(
-              column,
-              dates
-                  .convertToIso(text)
-                  .orElseThrow(() -> new IllegalArgumentException(dates.describeFailure(text))));
-      default -> ColumnEncoding.encodeValue(column, text);
+              column, levels.contains(text) ? text : NumericText.removeZeroFraction(text));
     };
   }
 
-  /** Rejects free text, and lists with another separator, which normalization would merge. */
-  private static boolean isDiagnosisCode(String code) {
-    return code.length() > 1
-        && Character.isLetter(code.charAt(0))
-        && Character.isDigit(code.charAt(1))
-        && code.indexOf(' ') < 0;
+  private String computeCodes(Column column, String text, CellType type) {
+    List<String> codes =
+        column.name().equals("diagnoses")
+            ? CodeListParser.parseDiagnoses(text)
+            : CodeListParser.parseCodes(text, type == CellType.FRACTIONAL);
+    Optional<StandbyLayout.Placement> limits = standbyLayout.findColumn(column.name());
+    for (int slot = 0; limits.isPresent() && slot < codes.size(); slot++) {
+      CodeLimits.checkCode(limits.get().column(), slot, codes.get(slot));
+    }
+    return String.join(String.valueOf(Block.CODE_SEPARATOR), codes);
   }
 
   private BirthDate computeBirthDate(String text) {
-    Optional<String> iso = dates.convertToIso(text);
-    if (iso.isEmpty()) {
-      return new BirthDate(
-          text, null, DateParser.isAmbiguous(text) ? dates.describeFailure(text) : null);
-    }
+    String iso = text;
+    String failure;
     try {
-      return new BirthDate(iso.get(), LocalDate.parse(iso.get()), null);
+      iso = dates.convertToIso(text, true);
+      return new BirthDate(iso, LocalDate.parse(iso), null);
+    } catch (IllegalArgumentException e) {
+      failure = e.getMessage();
     } catch (DateTimeException e) {
-      return new BirthDate(iso.get(), null, null);
+      failure = "the date does not exist; if the day comes before the month, set date_format";
     }
+    return new BirthDate(
+        iso, null, UNKNOWN_OR_PARTIAL_DATE.matcher(iso).matches() ? null : failure);
   }
 
   private static <T> T getCached(Map<String, T> cache, String text, Function<String, T> compute) {

@@ -1,22 +1,13 @@
 package org.ruvale.site.ingest;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.ruvale.site.ingest.IngestRefusedException.Reason.NOT_FOUND;
 
-import com.google.common.hash.Funnels;
-import com.google.common.hash.Hasher;
-import com.google.protobuf.ByteString;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
-import java.util.zip.ZipException;
-import org.apache.commons.io.input.TeeInputStream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.control.ControlClient;
@@ -25,24 +16,16 @@ import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.site.SiteSecrets;
+import org.ruvale.site.ingest.BatchCommitter.Outcome;
 import org.ruvale.site.input.InputFormat;
-import org.ruvale.site.input.InvalidBatchException;
-import org.ruvale.site.input.RowSource;
-import org.ruvale.site.log.BatchLog;
-import org.ruvale.site.segment.QualitySummary;
-import org.ruvale.site.segment.Segment;
-import org.ruvale.storage.FileOutput;
 import org.ruvale.storage.FileStore;
 
 /** The steps of an upload: validate, store, commit, and wait for the acknowledgement. */
 public final class Ingester {
-  private static final int MAX_CONCURRENT_PARSERS = 4;
-
   private final Environment environment;
   private final ControlClient control;
-  private final BatchLog log;
   private final BatchCommitter committer;
-  private final Semaphore parsers = new Semaphore(MAX_CONCURRENT_PARSERS, true);
+  private final UploadReader reader;
 
   /**
    * What an upload needs of its replica.
@@ -59,42 +42,39 @@ public final class Ingester {
       Path spoolDirectory,
       int threadCount) {}
 
-  public Ingester(
-      Environment environment, ControlClient control, BatchLog log, BatchCommitter committer) {
+  public Ingester(Environment environment, ControlClient control, BatchCommitter committer) {
     this.environment = environment;
     this.control = control;
-    this.log = log;
     this.committer = committer;
+    reader = new UploadReader(environment);
   }
 
   /** Validates a file and stores nothing. */
   public BatchReceipt validateUpload(InputStream upload, InputFormat format)
       throws IOException, InterruptedException {
-    var summary =
-        encodeUpload(upload, format, createUploadHasher(format), OutputStream.nullOutputStream());
-    return new BatchReceipt(
-        null, BatchProgress.VALID, summary.rowCount(), false, summary.quality());
+    try (UploadReader.Upload parsed = reader.readUpload(upload, format)) {
+      return new BatchReceipt(
+          null, BatchProgress.VALID, false, committer.previewBatch(parsed.batch()));
+    }
   }
 
   /** Commits a file as a batch, and waits up to {@code timeout} for its acknowledgement. */
   public BatchReceipt ingestUpload(
       InputStream upload, InputFormat format, @Nullable String idempotencyKey, Duration timeout)
       throws IOException, InterruptedException {
-    Hasher uploadHasher = createUploadHasher(format);
-    SegmentEncoder.Summary summary;
-    BatchCommitter.Outcome outcome;
-    try (FileOutput segment = environment.segments().create(Segment.FORMAT)) {
-      summary = encodeUpload(upload, format, uploadHasher, segment);
+    Outcome outcome;
+    try (UploadReader.Upload parsed = reader.readUpload(upload, format)) {
       Failpoints.hit("site.batch-validated");
-      if (summary.rowCount() == 0) {
-        long epoch = control.getState().latestEpoch().getNumber();
+      if (parsed.batch().rows().getRowCount() == 0) {
         return new BatchReceipt(
-            null, BatchProgress.createPublished(epoch), 0, false, summary.quality());
+            null,
+            BatchProgress.createPublished(control.getState().latestEpoch().getNumber()),
+            false,
+            committer.previewBatch(parsed.batch()));
       }
-      ByteString uploadDigest = ByteString.copyFrom(uploadHasher.hash().asBytes());
-      outcome = committer.commitSegment(segment, summary.rowCount(), uploadDigest, idempotencyKey);
+      outcome = committer.commitBatch(parsed.batch(), parsed.digest(), idempotencyKey);
     }
-    return awaitAcknowledgement(outcome.entry(), outcome.replayed(), summary.quality(), timeout);
+    return awaitOutcome(outcome, timeout);
   }
 
   /**
@@ -102,20 +82,19 @@ public final class Ingester {
    * acknowledgement.
    */
   public BatchReceipt getReceipt(String batchId, Duration timeout) {
-    ControlBatch entry = getEntry(batchId);
-    committer.requireRows(entry.getFirstRow() + entry.getRowCount());
-    return awaitAcknowledgement(
-        entry, false, log.readQuality(log.getBatchOfRow(entry.getFirstRow())), timeout);
+    return awaitOutcome(
+        committer.findOutcome(batchId, false).orElseThrow(Ingester::createNotFound), timeout);
   }
 
-  private BatchReceipt awaitAcknowledgement(
-      ControlBatch entry, boolean replayed, QualitySummary quality, Duration timeout) {
-    return new BatchReceipt(
-        entry.getIdempotencyKey(),
-        awaitProgress(entry, timeout),
-        entry.getRowCount(),
-        replayed,
-        quality);
+  /** An upload without changes has the status of the last batch before it, in the latest epoch. */
+  private BatchReceipt awaitOutcome(Outcome outcome, Duration timeout) {
+    ControlBatch entry = outcome.entry();
+    BatchProgress progress = entry == null ? null : awaitProgress(entry, timeout);
+    boolean isOwnBatch = entry != null && entry.getIdempotencyKey().equals(outcome.batchId());
+    if (progress == null || (!isOwnBatch && progress.epoch() != null)) {
+      progress = BatchProgress.createPublished(control.readState().latestEpoch().getNumber());
+    }
+    return new BatchReceipt(outcome.batchId(), progress, outcome.replayed(), outcome.summary());
   }
 
   private BatchProgress awaitProgress(ControlBatch entry, Duration timeout) {
@@ -143,38 +122,10 @@ public final class Ingester {
   }
 
   private ControlBatch getEntry(String batchId) {
-    return control
-        .findBatch(environment.site(), batchId)
-        .orElseThrow(() -> new IngestRefusedException(NOT_FOUND, "The site has no such batch"));
+    return control.findBatch(environment.site(), batchId).orElseThrow(Ingester::createNotFound);
   }
 
-  private Hasher createUploadHasher(InputFormat format) {
-    String options = format.formatOptions();
-    return environment
-        .secrets()
-        .uploadDigests()
-        .newHasher()
-        .putInt(options.length())
-        .putString(options, UTF_8);
-  }
-
-  private SegmentEncoder.Summary encodeUpload(
-      InputStream upload, InputFormat format, Hasher uploadHasher, OutputStream output)
-      throws IOException, InterruptedException {
-    parsers.acquire();
-    try (RowSource source =
-        RowSource.open(
-            upload,
-            format,
-            content -> new TeeInputStream(content, Funnels.asOutputStream(uploadHasher)),
-            environment.spoolDirectory())) {
-      return SegmentEncoder.encodeSegment(
-          source, environment.schema().get(), format, environment.threadCount(), output);
-    } catch (ZipException | EOFException e) {
-      throw new InvalidBatchException(
-          1, "the upload is truncated or its gzip stream is damaged: " + e.getMessage());
-    } finally {
-      parsers.release();
-    }
+  private static IngestRefusedException createNotFound() {
+    return new IngestRefusedException(NOT_FOUND, "The site has no such batch");
   }
 }

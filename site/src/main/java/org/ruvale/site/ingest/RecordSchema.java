@@ -3,7 +3,9 @@ package org.ruvale.site.ingest;
 import java.util.List;
 import java.util.stream.Stream;
 import org.ruvale.protocol.site.StandbyLayout;
+import org.ruvale.query.schema.ColumnEncoding;
 import org.ruvale.query.schema.DataDictionary;
+import org.ruvale.query.schema.DataDictionary.Kind;
 import org.ruvale.site.input.Header;
 import org.ruvale.site.linkage.Identities;
 import org.ruvale.site.segment.Block;
@@ -17,6 +19,23 @@ public record RecordSchema(
     DataDictionary dictionary, List<String> extraIdentifiers, StandbyLayout standbyLayout) {
   List<String> listIdentifiers() {
     return Identities.listIdentifiers(extraIdentifiers);
+  }
+
+  /** A column of a segment. */
+  record StoredColumn(String name, boolean isText) {}
+
+  /** Returns the columns of a stored row, in their order. */
+  List<StoredColumn> listStoredColumns() {
+    return Stream.of(
+            Stream.of(
+                new StoredColumn(Header.RECORD_ID, true), new StoredColumn(Block.DELETED, false)),
+            listIdentifiers().stream()
+                .map(name -> new StoredColumn(Block.getIdentifierColumn(name), true)),
+            dictionary.columns().stream()
+                .map(column -> new StoredColumn(column.name(), column.kind() == Kind.CODES)),
+            Stream.of(new StoredColumn(ColumnEncoding.AGE.name(), false)))
+        .flatMap(columns -> columns)
+        .toList();
   }
 
   List<String> listColumnNames() {

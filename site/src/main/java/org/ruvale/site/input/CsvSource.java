@@ -107,8 +107,7 @@ public final class CsvSource implements RowSource {
   private static boolean isHeader(String line, char separator, InputFormat format) {
     try {
       return createReader(new StringReader(line), separator).stream()
-          .flatMap(record -> record.getFields().stream())
-          .anyMatch(name -> Header.isRecordId(name, format));
+          .anyMatch(record -> Header.hasRecordId(new Row(0, record.getFields()), format));
     } catch (CsvParseException e) {
       return false;
     }
@@ -180,6 +179,11 @@ public final class CsvSource implements RowSource {
   @Override
   public @Nullable String getDecimalSeparator() {
     return format.decimalSeparator();
+  }
+
+  @Override
+  public CellType getCellType(int index) {
+    return CellType.TEXT;
   }
 
   @Override

@@ -5,15 +5,21 @@ import static java.time.temporal.ChronoField.DAY_OF_MONTH;
 import static java.time.temporal.ChronoField.MONTH_OF_YEAR;
 import static java.time.temporal.ChronoField.YEAR;
 import static java.time.temporal.ChronoField.YEAR_OF_ERA;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Strings;
 import java.text.ParsePosition;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.TemporalAccessor;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,24 +32,32 @@ public final class DateParser {
               "uuuu/M/d",
               "uuuu.M.d",
               "uuuuMMdd",
+              "uuuuMMddHHmmss",
+              "uuuuMMddHHmm",
               "d[ ][-][MMMM][MMM][ ][-]uuuu",
               "[MMMM][MMM] d[,] uuuu")
           .map(DateParser::createFormatter)
           .toList();
   private static final Pattern TIME_OF_DAY =
-      Pattern.compile("([T ]\\d{1,2}:\\d\\d(:\\d\\d([.,]\\d+)?)? ?([AaPp][Mm]|Z|[+-][\\d:]+)?)?");
+      Pattern.compile(
+          "([T :-](?<hour>\\d{1,2})[:.](?<minute>\\d\\d)([:.](?<second>\\d\\d)([.,:]\\d+)?)?"
+              + "( ?(?<half>[AP])M)?"
+              + "( ?((?<utc>Z|UTC|GMT)|(?<offset>[+-]\\d\\d(:?\\d\\d)?)|[A-Z]{2,4}T))?)?",
+          Pattern.CASE_INSENSITIVE);
   private static final Pattern DAY_AND_MONTH_FIRST =
-      Pattern.compile("\\d{1,2}[./-]\\d{1,2}[./-]\\d{4}( .*)?");
+      Pattern.compile("(\\d{1,2}[./-]\\d{1,2}[./-]\\d{4}|\\d{3,4}(19|20)\\d\\d)( .*)?");
   private static final Pattern SPREADSHEET_DAY_NUMBER = Pattern.compile("[1-4]\\d{4}([.,]\\d+)?");
   private static final Pattern TWO_DIGIT_YEAR =
       Pattern.compile("\\d{1,2}[ ./-](\\d{1,2}|\\p{L}{3,9})[ ./-]\\d\\d( .*)?");
 
   private final List<DateTimeFormatter> formats;
   private final @Nullable String pattern;
+  private final @Nullable ZoneId timeZone;
 
-  /** Accepts the site's {@code pattern}, if it has one, and the unambiguous formats. */
-  public DateParser(@Nullable String pattern) {
-    this.pattern = pattern;
+  /** Accepts the site's date format, if it has one, and the unambiguous formats. */
+  public DateParser(InputFormat format) {
+    pattern = format.dateFormat();
+    timeZone = format.timeZone() == null ? null : ZoneId.of(format.timeZone());
     formats =
         Stream.concat(
                 // A single letter also accepts the days and months that spreadsheets do not pad.
@@ -62,34 +76,74 @@ public final class DateParser {
     var _ = createFormatter(pattern);
   }
 
-  /** Returns {@code yyyy-MM-dd} without checking that the date exists. A time is dropped. */
-  public Optional<String> convertToIso(String text) {
+  /**
+   * Returns {@code yyyy-MM-dd} without checking that the date exists. A time is dropped.
+   *
+   * @param isCalendarDate whether the column has no time of day, so that midnight UTC only pads it
+   * @throws IllegalArgumentException with the cause, if {@code text} has no or several readings
+   */
+  public String convertToIso(String text, boolean isCalendarDate) {
     for (DateTimeFormatter format : formats) {
       ParsePosition position = new ParsePosition(0);
       TemporalAccessor fields = format.parseUnresolved(text, position);
-      if (fields != null
-          && fields.isSupported(MONTH_OF_YEAR)
-          && fields.isSupported(DAY_OF_MONTH)
-          && TIME_OF_DAY.matcher(text.substring(position.getIndex())).matches()) {
-        return Optional.of(
-            padNumber(fields.getLong(fields.isSupported(YEAR) ? YEAR : YEAR_OF_ERA), 4)
+      if (fields == null
+          || !fields.isSupported(MONTH_OF_YEAR)
+          || !fields.isSupported(DAY_OF_MONTH)) {
+        continue;
+      }
+      long year = fields.getLong(fields.isSupported(YEAR) ? YEAR : YEAR_OF_ERA);
+      long month = fields.getLong(MONTH_OF_YEAR);
+      Matcher time = TIME_OF_DAY.matcher(text).region(position.getIndex(), text.length());
+      // As uuuuMMdd, 03141950 has the month 19.
+      if (time.matches() && !(month > 12 && DAY_AND_MONTH_FIRST.matcher(text).matches())) {
+        String date =
+            padNumber(year, 4)
                 + "-"
-                + padNumber(fields.getLong(MONTH_OF_YEAR), 2)
+                + padNumber(month, 2)
                 + "-"
-                + padNumber(fields.getLong(DAY_OF_MONTH), 2));
+                + padNumber(fields.getLong(DAY_OF_MONTH), 2);
+        return time.group("utc") == null && time.group("offset") == null
+            ? date
+            : convertToLocalDate(date, time, isCalendarDate);
       }
     }
-    return Optional.empty();
+    throw new IllegalArgumentException(describeFailure(text));
   }
 
-  /** Returns whether {@code text} is a complete date that has several readings. */
-  public static boolean isAmbiguous(String text) {
-    return Stream.of(DAY_AND_MONTH_FIRST, SPREADSHEET_DAY_NUMBER, TWO_DIGIT_YEAR)
-        .anyMatch(shape -> shape.matcher(text).matches());
+  /**
+   * A timestamp with an offset is local time, unless the offset is zero: databases and data frames
+   * export every instant in UTC, where a local midnight falls on another date.
+   */
+  private String convertToLocalDate(String date, Matcher time, boolean isCalendarDate) {
+    try {
+      ZoneOffset offset = ZoneOffset.of(requireNonNullElse(time.group("offset"), "Z"));
+      int hour = Integer.parseInt(time.group("hour"));
+      if (time.group("half") != null) {
+        hour = hour % 12 + (time.group("half").equalsIgnoreCase("P") ? 12 : 0);
+      }
+      LocalTime timeOfDay =
+          LocalTime.of(
+              hour,
+              Integer.parseInt(time.group("minute")),
+              Integer.parseInt(requireNonNullElse(time.group("second"), "0")));
+      boolean isMidnight = timeOfDay.equals(LocalTime.MIDNIGHT);
+      if (!offset.equals(ZoneOffset.UTC) || (isMidnight && (isCalendarDate || timeZone == null))) {
+        return date;
+      }
+      if (timeZone == null) {
+        throw new IllegalArgumentException(
+            "the date of a UTC timestamp depends on the time zone; set time_zone, such as"
+                + " Europe/Berlin");
+      }
+      return LocalDate.ofInstant(
+              LocalDate.parse(date).atTime(timeOfDay).toInstant(offset), timeZone)
+          .toString();
+    } catch (DateTimeException e) {
+      throw new IllegalArgumentException("expected a timestamp that exists");
+    }
   }
 
-  /** Returns why {@link #convertToIso} does not accept {@code text}. */
-  public String describeFailure(String text) {
+  private String describeFailure(String text) {
     if (SPREADSHEET_DAY_NUMBER.matcher(text).matches()) {
       return "the value is a spreadsheet's day number; format the column as an ISO 8601 date";
     }
@@ -100,7 +154,7 @@ public final class DateParser {
       return "expected a date in the configured date_format " + pattern + " or in ISO 8601";
     }
     return DAY_AND_MONTH_FIRST.matcher(text).matches()
-        ? "the order of day and month is ambiguous; set date_format, such as dd/MM/yyyy"
+        ? "the order of day and month is ambiguous; set date_format, such as dd/MM/yyyy or MMddyyyy"
         : "expected an ISO 8601 date such as 2025-01-31, or set date_format";
   }
 

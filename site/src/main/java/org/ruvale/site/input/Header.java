@@ -7,10 +7,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Which cell of a row holds each of the network's columns. Names match whatever their letter case,
- * spaces and punctuation.
+ * spaces and punctuation. A column without a name is called {@code #1}, {@code #2} and so on.
  *
  * @param cellIndexes by the network's column name
  * @param ignoredColumns the header names that the site's configuration ignores
@@ -32,12 +33,12 @@ public record Header(
     List<Integer> unnamedIndexes = new ArrayList<>();
     List<InputError> errors = new ArrayList<>();
     for (int index = 0; index < row.cells().size(); index++) {
-      String name = row.getCell(index);
+      String name = getName(row, index);
       String key = normalizeName(name);
       String column = columnsByKey.get(mapName(name, format));
       if (format.ignoredColumns().stream().map(Header::normalizeName).anyMatch(key::equals)) {
         ignoredColumns.add(name);
-      } else if (name.isEmpty()) {
+      } else if (column == null && row.getCell(index).isEmpty()) {
         unnamedIndexes.add(index);
       } else if (column == null) {
         String cause =
@@ -61,8 +62,18 @@ public record Header(
     return cellIndexes.getOrDefault(column, -1);
   }
 
-  static boolean isRecordId(String name, InputFormat format) {
-    return mapName(name, format).equals(normalizeName(RECORD_ID));
+  /** Returns the file's name for one of the network's columns, which the file must have. */
+  public String getFileColumn(String column) {
+    return getName(row, getCellIndex(column));
+  }
+
+  static boolean hasRecordId(Row row, InputFormat format) {
+    return IntStream.range(0, row.cells().size())
+        .anyMatch(index -> mapName(getName(row, index), format).equals(normalizeName(RECORD_ID)));
+  }
+
+  private static String getName(Row row, int index) {
+    return row.getCell(index).isEmpty() ? "#" + (index + 1) : row.getCell(index);
   }
 
   private static String mapName(String name, InputFormat format) {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.collect.ImmutableSortedMap;
 import java.nio.charset.Charset;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -18,15 +19,18 @@ import org.jspecify.annotations.Nullable;
  *     that have one reading
  * @param charset the character set of a file without a byte-order mark
  * @param decimalSeparator "." or ","; null accepts only numbers that have one reading
+ * @param timeZone the zone in which a timestamp with an offset has its date; null refuses a UTC
+ *     timestamp that is not at midnight
  */
 public record InputFormat(
     Map<String, String> columnNames,
     List<String> ignoredColumns,
     @Nullable String dateFormat,
     String charset,
-    @Nullable String decimalSeparator) {
+    @Nullable String decimalSeparator,
+    @Nullable String timeZone) {
   public static final InputFormat DEFAULT =
-      new InputFormat(Map.of(), List.of(), null, "UTF-8", null);
+      new InputFormat(Map.of(), List.of(), null, "UTF-8", null, null);
 
   public InputFormat {
     columnNames = ImmutableSortedMap.copyOf(columnNames);
@@ -39,6 +43,10 @@ public record InputFormat(
         decimalSeparator == null || decimalSeparator.matches("[.,]"),
         "decimal_separator is '%s'; expected '.' or ','",
         decimalSeparator);
+    checkArgument(
+        timeZone == null || ZoneId.getAvailableZoneIds().contains(timeZone),
+        "time_zone '%s' is unknown; examples: Europe/Berlin, America/New_York, UTC",
+        timeZone);
     if (dateFormat != null) {
       DateParser.checkPattern(dateFormat);
     }
@@ -52,6 +60,6 @@ public record InputFormat(
         ignoredColumns.toString(),
         String.valueOf(dateFormat),
         Charset.forName(charset).name(),
-        String.valueOf(decimalSeparator));
+        decimalSeparator + (timeZone == null ? "" : "\n" + timeZone));
   }
 }

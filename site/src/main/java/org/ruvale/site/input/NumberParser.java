@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -31,7 +32,7 @@ public final class NumberParser {
   }
 
   /**
-   * Returns the column's integer encoding of {@code text}.
+   * Returns the column's integer encoding of {@code text}, rounded half up to its precision.
    *
    * @throws IllegalArgumentException with the cause, if {@code text} is invalid for the column
    */
@@ -54,7 +55,12 @@ public final class NumberParser {
     checkArgument(
         readings.size() == 1 || !isInRange(column, readings.getLast()),
         "the separator could mark decimals or thousands; set decimal_separator");
-    return ColumnEncoding.encodeValue(column, readings.getFirst().toString());
+    return ColumnEncoding.encodeValue(
+        column,
+        readings
+            .getFirst()
+            .setScale(ColumnEncoding.getScale(column), RoundingMode.HALF_UP)
+            .toString());
   }
 
   private static boolean isInteger(String text) {

@@ -1,7 +1,6 @@
 package org.ruvale.site.input;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
-import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,14 +12,17 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Properties;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** A Parquet file, read through DuckDB. Each value becomes text, and a list is joined by bars. */
+/** A Parquet file, read through DuckDB. {@link ParquetColumn} converts each column by its type. */
 final class ParquetSource implements RowSource {
   private final Path file;
   private final Connection connection;
+  private final List<ParquetColumn> columns = new ArrayList<>();
   private final Row header;
   private final ResultSet results;
   private long rowCount;
@@ -28,20 +30,28 @@ final class ParquetSource implements RowSource {
   private ParquetSource(Path file, Connection connection) throws SQLException {
     this.file = file;
     this.connection = connection;
+    String path = "'" + file.toString().replace("'", "''") + "'";
+    Set<String> int96Names = new HashSet<>();
+    try (ResultSet schema =
+        executeQuery("SELECT name FROM parquet_schema(" + path + ") WHERE type = 'INT96'")) {
+      while (schema.next()) {
+        int96Names.add(schema.getString(1));
+      }
+    }
+    String table = " FROM read_parquet(" + path + ", hive_partitioning = false)";
     List<String> names = new ArrayList<>();
     List<String> selections = new ArrayList<>();
-    try (ResultSet columns = executeQuery("DESCRIBE SELECT *")) {
-      while (columns.next()) {
-        names.add(columns.getString("column_name"));
-        boolean isList = columns.getString("column_type").endsWith("[]");
-        selections.add(
-            isList
-                ? "array_to_string(#%d, '|')".formatted(names.size())
-                : "#%d::VARCHAR".formatted(names.size()));
+    try (ResultSet description = executeQuery("DESCRIBE SELECT *" + table)) {
+      while (description.next()) {
+        names.add(description.getString("column_name"));
+        columns.add(
+            ParquetColumn.fromType(
+                description.getString("column_type"), int96Names.contains(names.getLast())));
+        selections.add(columns.getLast().formatSelection("#" + names.size()));
       }
     }
     header = new Row(0, names);
-    results = executeQuery("SELECT " + String.join(", ", selections));
+    results = executeQuery("SELECT " + String.join(", ", selections) + table);
   }
 
   static ParquetSource open(InputStream input, Path spoolDirectory) throws IOException {
@@ -65,11 +75,8 @@ final class ParquetSource implements RowSource {
     }
   }
 
-  private ResultSet executeQuery(String select) throws SQLException {
-    PreparedStatement statement =
-        connection.prepareStatement(
-            "%s FROM read_parquet('%s', hive_partitioning = false)"
-                .formatted(select, file.toString().replace("'", "''")));
+  private ResultSet executeQuery(String query) throws SQLException {
+    PreparedStatement statement = connection.prepareStatement(query);
     statement.closeOnCompletion();
     return statement.executeQuery();
   }
@@ -80,12 +87,17 @@ final class ParquetSource implements RowSource {
   }
 
   @Override
+  public CellType getCellType(int index) {
+    return columns.get(index).getCellType();
+  }
+
+  @Override
   public @Nullable Row readRow() {
     try {
       while (results.next()) {
         List<String> cells = new ArrayList<>(header.cells().size());
         for (int column = 1; column <= header.cells().size(); column++) {
-          cells.add(requireNonNullElse(results.getString(column), ""));
+          cells.add(ParquetColumn.formatCell(results.getObject(column)));
         }
         Row row = new Row(++rowCount, cells);
         if (!row.isBlank()) {

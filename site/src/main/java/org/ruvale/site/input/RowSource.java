@@ -8,14 +8,25 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of an uploaded file. Methods throw {@link InvalidBatchException} if it is malformed. */
 public interface RowSource extends Closeable {
   int BUFFER_BYTES = 1 << 16;
 
+  /** What the file's schema says about a column, beyond the text of its cells. */
+  enum CellType {
+    /** The text is the exact value. */
+    TEXT,
+    /** A floating-point or decimal number, which does not keep the trailing zeros of a code. */
+    FRACTIONAL,
+    /** A structure, map, time of day or other type that no column has. Its cells are empty. */
+    UNSUPPORTED
+  }
+
   Row getHeader();
+
+  CellType getCellType(int index);
 
   /** Returns the next row that is not blank, or null at the end. */
   @Nullable Row readRow() throws IOException;
@@ -40,7 +51,7 @@ public interface RowSource extends Closeable {
       throws IOException {
     InputStream input = new BufferedInputStream(upload, BUFFER_BYTES);
     if (hasPrefix(input, 0x1f, 0x8b)) {
-      input = new GZIPInputStream(input, BUFFER_BYTES);
+      input = new GzipInput(input);
     }
     input = new BufferedInputStream(observeContent.apply(input), BUFFER_BYTES);
     if (hasPrefix(input, 'P', 'K', 3, 4) || hasPrefix(input, 0xd0, 0xcf, 0x11, 0xe0)) {

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntPredicate;
-import java.util.function.LongPredicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,6 +31,7 @@ import org.ruvale.protocol.wire.SiteStrangerRequest;
 import org.ruvale.site.SiteSecrets;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.BlockReference;
+import org.ruvale.site.log.RecordIndex;
 
 /**
  * Encodes and encrypts rows when the shuffler asks for them. Encodings are never stored: they are
@@ -41,6 +41,7 @@ public final class EncodingSource {
   private final Parameters parameters;
   private final LinkageKeys keys;
   private final BatchLog log;
+  private final RecordIndex recordIndex;
   private final LoadingCache<Long, NameCounts> nameCountsByHorizon;
 
   /** The inputs of an encoding, beside the row and the keys. */
@@ -55,10 +56,15 @@ public final class EncodingSource {
   private record Worker(NameCounts nameCounts, Encoder encoder, TransportCipher cipher) {}
 
   public EncodingSource(
-      Parameters parameters, LinkageKeys keys, BatchLog log, NameCountStore nameCounts) {
+      Parameters parameters,
+      LinkageKeys keys,
+      BatchLog log,
+      RecordIndex recordIndex,
+      NameCountStore nameCounts) {
     this.parameters = parameters;
     this.keys = keys;
     this.log = log;
+    this.recordIndex = recordIndex;
     nameCountsByHorizon =
         Caffeine.newBuilder()
             .maximumSize(2)
@@ -108,8 +114,9 @@ public final class EncodingSource {
     if (!settings.smallNetwork()) {
       return SiteStrangerCounts.getDefaultInstance();
     }
+    BitSet liveRows = recordIndex.findLiveRows(endRow);
     return new StrangerCounter(settings, nameCountsByHorizon.get(NameCounts.getHorizon(endRow)))
-        .countStrangers(sampleIdentities(endRow, _ -> true), endRow);
+        .countStrangers(readIdentities(liveRows), liveRows.cardinality());
   }
 
   private Worker acquireWorker(
@@ -202,28 +209,35 @@ public final class EncodingSource {
         .setWithdrawals(ByteString.copyFrom(withdrawals.toByteArray()));
   }
 
-  /** Counts the names of a fixed prefix of the log, so that a row's encoding never changes. */
+  /**
+   * Counts the names of the records that are live in a fixed prefix of the log, so that a row's
+   * encoding never changes.
+   */
   private NameCounts countNames(long horizon) {
-    NameCounts.Builder builder = NameCounts.builder(horizon);
-    sampleIdentities(horizon, builder::isSampled).forEachOrdered(builder::add);
+    BitSet liveRows = recordIndex.findLiveRows(horizon);
+    NameCounts.Builder builder = NameCounts.builder(liveRows.cardinality());
+    var sampledRows = new BitSet();
+    for (int row = liveRows.nextSetBit(0), rank = 0; row >= 0; row = liveRows.nextSetBit(row + 1)) {
+      if (builder.isSampled(rank++)) {
+        sampledRows.set(row);
+      }
+    }
+    readIdentities(sampledRows).forEachOrdered(builder::add);
     return builder.build();
   }
 
-  private Stream<Identity> sampleIdentities(long endRow, LongPredicate isSampled) {
-    return log.listBlocks(0, endRow)
+  private Stream<Identity> readIdentities(BitSet rows) {
+    return log.listBlocks(0, rows.length())
         .gather(
-            Gatherers.mapConcurrent(
-                parameters.threadCount(), block -> sampleBlock(block, endRow, isSampled)))
+            Gatherers.mapConcurrent(parameters.threadCount(), block -> sampleBlock(block, rows)))
         .flatMap(List::stream);
   }
 
-  private List<Identity> sampleBlock(BlockReference block, long endRow, LongPredicate isSampled) {
-    IntPredicate isSelected = row -> isSampled.test(block.getFirstRow() + row);
-    Identities identities = readIdentities(block, isSelected);
-    return IntStream.range(0, (int) (Math.min(endRow, block.getEndRow()) - block.getFirstRow()))
+  private List<Identity> sampleBlock(BlockReference block, BitSet rows) {
+    IntPredicate isSelected = row -> rows.get((int) block.getFirstRow() + row);
+    return IntStream.range(0, block.frame().rowCount())
         .filter(isSelected)
-        .filter(row -> !identities.isWithdrawal(row))
-        .mapToObj(identities::getIdentity)
+        .mapToObj(readIdentities(block, isSelected)::getIdentity)
         .toList();
   }
 

@@ -20,8 +20,8 @@ import java.util.stream.Stream;
 import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.site.SiteDirectory;
 import org.ruvale.site.SiteSecrets;
+import org.ruvale.site.segment.BatchSummary;
 import org.ruvale.site.segment.Block;
-import org.ruvale.site.segment.QualitySummary;
 import org.ruvale.site.segment.Segment;
 import org.ruvale.storage.FileStore;
 import org.ruvale.storage.MappedFile;
@@ -104,8 +104,8 @@ public final class BatchLog {
     return readWithRepair(block.batch(), segment -> segment.readBlock(block.frame()));
   }
 
-  public QualitySummary readQuality(StoredBatch batch) {
-    return readWithRepair(batch, Segment::readQuality);
+  public BatchSummary readSummary(StoredBatch batch) {
+    return readWithRepair(batch, Segment::readSummary);
   }
 
   /** Verifies every segment, so that a damaged copy is repaired while the other one is intact. */

@@ -41,10 +41,10 @@ public final class Block {
     }
   }
 
-  public static byte[] encodeBlock(int rowCount, List<ColumnBuffer> columns) {
+  public static byte[] encodeBlock(int rowCount, List<CellBuffer> columns) {
     ByteArrayDataOutput output = ByteStreams.newDataOutput();
     output.writeInt(rowCount);
-    for (ColumnBuffer column : columns) {
+    for (CellBuffer column : columns) {
       byte[] compressed = Zstd.compress(column.toByteArray());
       output.writeInt(compressed.length);
       output.write(compressed);
@@ -85,21 +85,22 @@ public final class Block {
   /** Returns the cells of a value column; {@link #NULL} if the batch lacks the column. */
   public long[] readValues(String name) {
     long[] values = new long[rowCount];
-    Arrays.fill(values, NULL);
     readCells(
         name,
         (row, input) -> values[row] = CodedInputStream.decodeZigZag64(input.readUInt64() - 1));
     return values;
   }
 
-  private void readCells(String name, CellReader reader) {
+  /** Returns a column as {@link CellBuffer} encodes it; empty cells if the batch lacks it. */
+  public byte[] readEncodedCells(String name) {
     byte[] compressed = compressedColumns.get(name);
-    if (compressed == null) {
-      return;
-    }
-    CodedInputStream input =
-        CodedInputStream.newInstance(
-            Zstd.decompress(compressed, Math.toIntExact(Zstd.getFrameContentSize(compressed))));
+    return compressed == null
+        ? new byte[rowCount]
+        : Zstd.decompress(compressed, Math.toIntExact(Zstd.getFrameContentSize(compressed)));
+  }
+
+  private void readCells(String name, CellReader reader) {
+    CodedInputStream input = CodedInputStream.newInstance(readEncodedCells(name));
     try {
       for (int row = 0; row < rowCount; row++) {
         reader.readCell(row, input);

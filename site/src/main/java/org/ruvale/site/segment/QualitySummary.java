@@ -2,6 +2,7 @@ package org.ruvale.site.segment;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The data quality of one batch, for the site's own staff.
@@ -10,11 +11,20 @@ import java.util.Map;
  * @param emptyCells the number of empty cells in each column of the file that has any
  * @param identifierProblems the number of rows with each kind of defective identifier
  * @param ignoredColumns the file's columns that were not stored
- * @param notes how the file was read
+ * @param notes how the file was read, and what its sender should check
  */
 public record QualitySummary(
     long withdrawals,
     Map<String, Long> emptyCells,
     Map<String, Long> identifierProblems,
     List<String> ignoredColumns,
-    List<String> notes) {}
+    List<String> notes) {
+  public QualitySummary withNotes(List<String> furtherNotes) {
+    return new QualitySummary(
+        withdrawals,
+        emptyCells,
+        identifierProblems,
+        ignoredColumns,
+        Stream.concat(notes.stream(), furtherNotes.stream()).toList());
+  }
+}

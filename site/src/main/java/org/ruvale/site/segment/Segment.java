@@ -25,7 +25,7 @@ import tools.jackson.databind.json.JsonMapper;
  * keeps a CRC of each frame, so that a later read detects corruption without rereading the file.
  */
 public final class Segment {
-  public static final FileFormat FORMAT = new FileFormat("site-segment", 1);
+  public static final FileFormat FORMAT = new FileFormat("site-segment", 2);
   private static final JsonMapper JSON = new JsonMapper();
   private static final Interner<Schema> SCHEMAS = Interners.newWeakInterner();
 
@@ -91,8 +91,11 @@ public final class Segment {
     return new Block(schema.columnNames(), ByteBuffer.wrap(readFrame(frame)));
   }
 
-  public QualitySummary readQuality() throws IOException {
-    return JSON.readValue(readFrame(footer), SegmentFooter.class).quality();
+  public BatchSummary readSummary() throws IOException {
+    SegmentFooter parsed = JSON.readValue(readFrame(footer), SegmentFooter.class);
+    RowChanges changes = parsed.changes();
+    return new BatchSummary(
+        changes == null ? countRows() : changes.countFileRows(), changes, parsed.quality());
   }
 
   private byte[] readFrame(Frame frame) throws IOException {

@@ -1,6 +1,7 @@
 package org.ruvale.site.segment;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.query.schema.DataDictionary.Column;
 
 /**
@@ -8,6 +9,10 @@ import org.ruvale.query.schema.DataDictionary.Column;
  *
  * @param columnNames the columns of each block, in order; any other column is null in every row
  * @param clinicalColumns the definitions under which the stored clinical values were encoded
+ * @param changes null in version 1
  */
 public record SegmentFooter(
-    List<String> columnNames, List<Column> clinicalColumns, QualitySummary quality) {}
+    List<String> columnNames,
+    List<Column> clinicalColumns,
+    QualitySummary quality,
+    @Nullable RowChanges changes) {}

@@ -7,7 +7,7 @@ import static org.ruvale.protocol.site.ColumnSharing.CHUNK_ROWS;
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
-import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,8 +20,8 @@ import org.ruvale.protocol.wire.SiteColumnChunk;
 import org.ruvale.query.expression.RecordExpression;
 import org.ruvale.query.schema.ColumnEncoding;
 import org.ruvale.query.schema.DataDictionary;
-import org.ruvale.site.TestSegments;
 import org.ruvale.site.columns.ColumnStore;
+import org.ruvale.site.ingest.TestSite;
 
 class ColumnShareSourceTest {
   private static final RecordExpression COST = createColumn("cost");
@@ -32,7 +32,7 @@ class ColumnShareSourceTest {
   @TempDir Path directory;
 
   @Test
-  void reconstructsValuesFromExactlyTwoOperators() throws IOException {
+  void reconstructsValuesFromExactlyTwoOperators() throws Exception {
     var snapshot = loadColumns(ColumnShareSourceTest::computeCost, 1, 63, 5000, WATERMARK);
     List<Integer> values = new ArrayList<>();
     List<List<SiteColumnChunk>> shares =
@@ -56,7 +56,7 @@ class ColumnShareSourceTest {
   }
 
   @Test
-  void returnsSameBytesFromReplicaThatHasLaterBatches() throws IOException {
+  void returnsSameBytesFromReplicaThatHasLaterBatches() throws Exception {
     var atWatermark = loadColumns(ColumnShareSourceTest::computeCost, WATERMARK);
     var ahead =
         loadColumns(
@@ -68,7 +68,7 @@ class ColumnShareSourceTest {
   }
 
   @Test
-  void neverCoversTwoValuesWithOneMask() throws IOException {
+  void neverCoversTwoValuesWithOneMask() throws Exception {
     var zeros = loadColumns(_ -> 0, 2 * CHUNK_ROWS);
     var changed = loadColumns(row -> row == 5 ? 1 : 0, CHUNK_ROWS);
     RecordExpression startDate = createColumn("start_date");
@@ -120,14 +120,23 @@ class ColumnShareSourceTest {
   }
 
   private ColumnStore.Snapshot loadColumns(IntUnaryOperator costs, int... batchEnds)
-      throws IOException {
+      throws Exception {
     ColumnStore store = new ColumnStore(DataDictionary.DEFAULT, 0);
     for (int batchEnd : batchEnds) {
-      String rows =
-          IntStream.range((int) store.getRowCount(), batchEnd)
-              .mapToObj(row -> "r" + row + "," + costs.applyAsInt(row))
-              .collect(joining("\n"));
-      new TestSegments(directory).readBlocks("record_id,cost\n" + rows).forEach(store::appendBlock);
+      // The first batch shows the order of the ids, and the second one gives them their costs.
+      int firstRow = (int) store.getRowCount();
+      var site = new TestSite(Files.createTempDirectory(directory, ""), "site");
+      site.ingestText(
+          IntStream.range(firstRow, batchEnd)
+              .mapToObj(row -> "r" + row)
+              .collect(joining("\n", "record_id\n", "")));
+      int blockCount = site.readBlocks().size();
+      site.ingestText(
+          Streams.mapWithIndex(
+                  site.readRecordIds().stream(),
+                  (recordId, index) -> recordId + "," + costs.applyAsInt(firstRow + (int) index))
+              .collect(joining("\n", "record_id,cost\n", "")));
+      site.readBlocks().stream().skip(blockCount).forEach(store::appendBlock);
     }
     return store.createSnapshot();
   }

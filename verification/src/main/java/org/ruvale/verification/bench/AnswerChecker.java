@@ -43,6 +43,9 @@ final class AnswerChecker {
     long personCount = workspace.getState().population().personCount();
     try (Oracle oracle =
         Oracles.createOracle(workspace.getDirectory(), network.sites(), network.dictionary())) {
+      for (String site : network.sites()) {
+        oracle.setRowOrder(site, LinkReader.getRowOrderFile(workspace.getDirectory(), site));
+      }
       network.sites().parallelStream()
           .forEach(site -> oracle.addBatch(site, workspace.getSiteFile(site)));
       workspace

@@ -69,6 +69,9 @@ record Benchmark(
         checker.addAnswers(outcome.answers());
       }
       checker.addAnswers(runner.askSequentially(exact));
+      for (String site : network.sites()) {
+        links.writeRowOrder(workspace.getDirectory(), site);
+      }
     }
     beforeCheck.run();
     System.err.println("Checking the answers");

@@ -1,8 +1,12 @@
 package org.ruvale.verification.evaluation;
 
+import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.protocol.config.NetworkConfig;
@@ -91,12 +95,39 @@ public final class LinkReader implements AutoCloseable {
     return readSnapshot(epochNumber).expandLinks();
   }
 
-  /** Passes every live record of an epoch, by site and in ingest order. */
+  /** Passes every live record of an epoch, by site and row index. */
   public void exportLinks(long epochNumber, LinkConsumer consumer) throws IOException {
     long[][] personIds = readLinks(epochNumber).personIds();
     for (int site = 0; site < personIds.length; site++) {
-      exportSite(cluster.getNetwork().sites().get(site), personIds[site], consumer);
+      String name = cluster.getNetwork().sites().get(site);
+      long[] sitePersons = personIds[site];
+      readRecordIds(
+          name,
+          sitePersons.length,
+          (recordId, row) -> {
+            if (sitePersons[row] != EpochLinks.NO_PERSON) {
+              consumer.acceptLink(name, recordId, sitePersons[row]);
+            }
+          });
     }
+  }
+
+  /** Returns the file of {@link #writeRowOrder} for a site. */
+  public static Path getRowOrderFile(Path directory, String site) {
+    return directory.resolve("row-order").resolve(site + ".csv");
+  }
+
+  /** Writes the {@code record_id} of each published row of a site, which an oracle needs. */
+  public Path writeRowOrder(Path directory, String site) throws IOException {
+    Path file = getRowOrderFile(directory, site);
+    Files.createDirectories(file.getParent());
+    long rowCount =
+        NetworkState.getWatermark(control.readState().latestEpoch(), site).getRowCount();
+    try (CsvWriter output = CsvWriter.builder().build(file)) {
+      output.writeRecord("record_id");
+      readRecordIds(site, rowCount, (recordId, _) -> output.writeRecord(recordId));
+    }
+    return file;
   }
 
   @Override
@@ -104,7 +135,8 @@ public final class LinkReader implements AutoCloseable {
     connection.close();
   }
 
-  private void exportSite(String site, long[] personIds, LinkConsumer consumer) throws IOException {
+  private void readRecordIds(String site, long rowCount, ObjIntConsumer<String> consumer)
+      throws IOException {
     IOException failure = new IOException("no replica's data directory has all rows of " + site);
     int[] exportedCount = {0};
     for (NodeProcess replica : cluster.getNodes(Role.SITE)) {
@@ -115,15 +147,13 @@ public final class LinkReader implements AutoCloseable {
       try {
         SiteDirectory.readRecordIds(
             replica.getDirectory().getDataDirectory(),
-            personIds.length,
+            rowCount,
             recordId -> {
               // After a read error, the next replica skips the rows that are already exported.
               int row = rowIndex[0]++;
               if (row == exportedCount[0]) {
                 exportedCount[0]++;
-                if (personIds[row] != EpochLinks.NO_PERSON) {
-                  consumer.acceptLink(site, recordId, personIds[row]);
-                }
+                consumer.accept(recordId, row);
               }
             });
         return;

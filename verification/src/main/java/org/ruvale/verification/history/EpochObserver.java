@@ -57,6 +57,13 @@ final class EpochObserver implements AutoCloseable {
     if (!Retries.waitUntil(timeout, this::recordNewEpochs)) {
       history.appendFailure("cannot read the links of " + lastError);
     }
+    for (String site : sites) {
+      try {
+        links.writeRowOrder(history.getDirectory(), site);
+      } catch (IOException | RuntimeException e) {
+        history.appendFailure("cannot read the record ids of " + site + ": " + e);
+      }
+    }
     for (ControlEpoch epoch : admin.getControl().listEpochs()) {
       if (epoch.getNumber() <= recordedEpoch) {
         try {

@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.ruvale.query.schema.DataDictionary;
+import org.ruvale.verification.evaluation.LinkReader;
 import org.ruvale.verification.evaluation.Oracles;
 import org.ruvale.verification.oracle.EpochLinks;
 import org.ruvale.verification.oracle.Oracle;
@@ -62,18 +63,38 @@ final class ResultCheck {
 
   private void loadBatches(Oracle oracle) throws IOException {
     for (int siteIndex = 0; siteIndex < sites.size(); siteIndex++) {
+      String site = sites.get(siteIndex);
+      Path orderFile = LinkReader.getRowOrderFile(history.directory(), site);
+      List<String> recordIds = List.of();
+      if (Files.exists(orderFile)) {
+        oracle.setRowOrder(site, orderFile);
+        recordIds = Files.readAllLines(orderFile);
+        recordIds = recordIds.subList(1, recordIds.size());
+      }
       int firstRow = 0;
-      for (Event.Upload upload : history.listUploads(sites.get(siteIndex))) {
+      for (Event.Upload upload : history.listUploads(site)) {
         Path file = history.directory().resolve(upload.file());
-        oracle.addBatch(upload.site(), file);
-        List<String> lines = upload.index() == 0 ? List.of() : Files.readAllLines(file);
-        for (int line = 1; line < lines.size(); line++) {
-          Optional<String> identity = PlantedRecords.parseIdentity(lines.get(line));
-          if (identity.isPresent()) {
-            plantedRows.add(new PlantedRow(siteIndex, firstRow + line - 1, identity.get()));
-          }
+        try {
+          oracle.addBatch(site, file);
+        } catch (IllegalStateException e) {
+          violations.add(Violation.Promise.BATCHES.createViolation("%s", e));
         }
-        firstRow += Math.toIntExact(upload.rowCount());
+        int endRow = Math.min(recordIds.size(), firstRow + Math.toIntExact(upload.rowCount()));
+        if (upload.index() > 0) {
+          addPlantedRows(siteIndex, file, firstRow, recordIds.subList(firstRow, endRow));
+        }
+        firstRow = endRow;
+      }
+    }
+  }
+
+  private void addPlantedRows(int siteIndex, Path file, int firstRow, List<String> storedIds)
+      throws IOException {
+    for (String line : Files.readAllLines(file)) {
+      Optional<String> identity = PlantedRecords.parseIdentity(line);
+      int index = identity.isEmpty() ? -1 : storedIds.indexOf(line.substring(0, line.indexOf(',')));
+      if (index >= 0) {
+        plantedRows.add(new PlantedRow(siteIndex, firstRow + index, identity.get()));
       }
     }
   }

@@ -1,12 +1,17 @@
 package org.ruvale.verification.history;
 
+import com.google.common.base.Splitter;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -35,6 +40,7 @@ final class SiteStaff {
   private final String site;
   private final RandomGenerator random;
   private final List<Event.Upload> uploads = new ArrayList<>();
+  private final Map<String, HashCode> liveRecords = new HashMap<>();
 
   SiteStaff(Clients clients, Population population, String site) {
     this.clients = clients;
@@ -130,7 +136,7 @@ final class SiteStaff {
               site,
               uploads.size(),
               history.getDirectory().relativize(file).toString(),
-              lines.count() - 1);
+              lines.skip(1).filter(this::applyLine).count());
       history.appendEvent(upload);
       uploads.add(upload);
       return upload;
@@ -143,6 +149,16 @@ final class SiteStaff {
       history.appendEvent(new Event.Acknowledgement(site, upload.index(), latestEpoch));
       return true;
     });
+  }
+
+  /** Returns whether a CSV line changes a record, so that the site has to store it. */
+  private boolean applyLine(String line) {
+    List<String> cells = Splitter.on(',').trimResults().splitToList(line);
+    if (cells.get(1).equals("true")) {
+      return liveRecords.remove(cells.getFirst()) != null;
+    }
+    HashCode content = Hashing.murmur3_128().hashUnencodedChars(String.join(",", cells));
+    return !content.equals(liveRecords.put(cells.getFirst(), content));
   }
 
   /** Records one attempt, and returns whether the site answered with a receipt. */
@@ -163,7 +179,9 @@ final class SiteStaff {
               upload.index(),
               receipt.path("status").asString(),
               receipt.path("batch_id").asString(),
-              receipt.path("row_count").asLong(),
+              Stream.of("added", "corrected", "withdrawn")
+                  .mapToLong(name -> receipt.path(name).asLong())
+                  .sum(),
               receipt.path("epoch").asLong(0)));
       if (receipt.path("status").asString().equals(Event.Receipt.ACKNOWLEDGED)) {
         recordAcknowledgement(upload);

@@ -1,29 +1,33 @@
 package org.ruvale.verification.oracle;
 
+import static java.util.stream.Collectors.joining;
 import static org.ruvale.verification.oracle.Database.quoteText;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.ruvale.verification.oracle.ClinicalColumn.Kind;
 
 /**
- * Loads CSV batches into the table {@code ingested}. A row's {@code row_key} is its site position
- * times 2^32 plus its row index. Query columns have the prefix {@code c_}; a date is its epoch day,
- * and a list of codes is one string with "|" around each code.
+ * Loads the rows of CSV batches that change a record into the table {@code ingested}. A row's
+ * {@code row_key} is its site position times 2^32 plus its row index. Query columns have the prefix
+ * {@code c_}; a date is its epoch day, and a list of codes is one string with "|" around each code.
  */
 final class IngestedRows {
   private final Database database;
   private final List<String> sites;
   private final List<ClinicalColumn> dictionary;
   private final AtomicLongArray rowCounts;
+  private final StoredRows storedRows;
 
   IngestedRows(Database database, List<String> sites, List<ClinicalColumn> dictionary) {
     this.database = database;
     this.sites = sites;
     this.dictionary = dictionary;
+    storedRows = new StoredRows(database);
     rowCounts = new AtomicLongArray(sites.size());
     database.executeSql("CREATE TABLE ingested AS " + formatSelect("", 0, "range(0)", Set.of()));
   }
@@ -39,6 +43,10 @@ final class IngestedRows {
         .toList();
   }
 
+  void loadRowOrder(String site, Path file) {
+    storedRows.loadOrder(sites.indexOf(site), file);
+  }
+
   /** Appends a batch. Different sites may load concurrently. */
   void loadBatch(String site, Path file) {
     int siteIndex = sites.indexOf(site);
@@ -52,7 +60,7 @@ final class IngestedRows {
             firstRowKey,
             Database.formatCsvSource(file),
             Set.copyOf(database.listCsvColumns(file)));
-    rowCounts.addAndGet(siteIndex, database.insertRows("INSERT INTO ingested " + select));
+    rowCounts.addAndGet(siteIndex, storedRows.insertChanges(firstRowKey, select));
   }
 
   /** A window without an order numbers the rows in the order of the file. */
@@ -61,6 +69,7 @@ final class IngestedRows {
     for (ClinicalColumn column : dictionary) {
       columns.add(formatValue(column, header) + " AS \"c_" + column.name() + "\"");
     }
+    columns.add(formatContentHash(header) + " AS content_hash");
     return """
     WITH parsed AS (
       SELECT %d::BIGINT + row_number() OVER () - 1 AS row_key, %s AS record_id,
@@ -81,6 +90,22 @@ final class IngestedRows {
             source,
             quoteText(site),
             formatYears());
+  }
+
+  /** Clinical values count as parsed, and identifiers as typed. */
+  private String formatContentHash(Set<String> header) {
+    Set<String> identifiers = new TreeSet<>(header);
+    dictionary.forEach(column -> identifiers.remove(column.name()));
+    identifiers.removeAll(Set.of("record_id", "deleted"));
+    identifiers.add("sex");
+    return "hash(concat_ws('|', %s), %s)"
+        .formatted(
+            identifiers.stream()
+                .map(name -> quoteText(name + "=") + " || " + formatCell(name, header))
+                .collect(joining(", ")),
+            dictionary.stream()
+                .map(column -> "\"c_" + column.name() + "\"")
+                .collect(joining(", ")));
   }
 
   /** Completed years at the start date; negative before the birth. */

@@ -38,6 +38,15 @@ public final class Oracle implements AutoCloseable {
   }
 
   /**
+   * Sets the order in which a site has stored its rows, for the batches that are added from now on.
+   *
+   * @param file CSV with the {@code record_id} of each row, from the site's first
+   */
+  public void setRowOrder(String site, Path file) {
+    rows.loadRowOrder(site, file);
+  }
+
+  /**
    * Appends a .csv or .csv.gz file that the site has committed. Different sites may load
    * concurrently.
    */
@@ -103,7 +112,7 @@ public final class Oracle implements AutoCloseable {
     database.executeSql(
         """
         CREATE OR REPLACE TABLE records AS
-        SELECT * EXCLUDE (record_id, deleted) FROM ingested JOIN (%s) USING (row_key) ORDER BY person;
+        SELECT * EXCLUDE (record_id, deleted, content_hash) FROM ingested JOIN (%s) USING (row_key) ORDER BY person;
         CHECKPOINT
         """
             .formatted(LinkHistory.formatLinksQuery()));

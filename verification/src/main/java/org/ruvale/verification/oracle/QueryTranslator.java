@@ -14,7 +14,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Translates a query document to one SQL statement whose rows are {@link Stratum}s. */
 final class QueryTranslator {
-  /** Record order: start date, site position, ingest order. The row key is below 2^44. */
+  /** Record order: start date, site position, row index. The row key is below 2^44. */
   private static final String ORDER_KEY = "(c_start_date * 17592186044416 + row_key)";
 
   private final JsonNode query;

@@ -5,8 +5,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
-/** Collects the cells of one column of a block: either texts or integer values. */
-public final class ColumnBuffer {
+/**
+ * Collects encoded cells: a text is its size and its UTF-8 bytes, and a value is a varint. An empty
+ * cell of either kind is one zero byte.
+ */
+public final class CellBuffer {
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
   private final CodedOutputStream output = CodedOutputStream.newInstance(bytes);
 
@@ -28,7 +31,30 @@ public final class ColumnBuffer {
     }
   }
 
-  byte[] toByteArray() {
+  /** Adds cells that are already encoded. */
+  public void addEncoded(byte[] cells, int start, int end) {
+    try {
+      output.writeRawBytes(cells, start, end - start);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns the offset after the encoded cell that starts at {@code offset}. */
+  public static int skipCell(byte[] cells, int offset, boolean isText) {
+    int end = offset;
+    int textSize = 0;
+    do {
+      textSize |= (cells[end] & 0x7f) << (7 * (end - offset));
+    } while (cells[end++] < 0);
+    return isText ? end + textSize : end;
+  }
+
+  public int getSize() {
+    return output.getTotalBytesWritten();
+  }
+
+  public byte[] toByteArray() {
     try {
       output.flush();
     } catch (IOException e) {

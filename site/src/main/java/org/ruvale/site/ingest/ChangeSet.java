@@ -1,0 +1,203 @@
+package org.ruvale.site.ingest;
+
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Gatherers;
+import org.ruvale.site.ingest.RecordSchema.StoredColumn;
+import org.ruvale.site.ingest.StoredVersions.Version;
+import org.ruvale.site.input.InputError;
+import org.ruvale.site.input.InvalidBatchException;
+import org.ruvale.site.input.NumericText;
+import org.ruvale.site.segment.BatchSummary;
+import org.ruvale.site.segment.Block;
+import org.ruvale.site.segment.CellBuffer;
+import org.ruvale.site.segment.QualitySummary;
+import org.ruvale.site.segment.RowChanges;
+import org.ruvale.site.segment.Segment;
+import org.ruvale.site.segment.SegmentFooter;
+
+/** The rows of a batch that change the site's records. Only these are stored. */
+final class ChangeSet {
+  private static final int MAX_BLOCK_BYTES = 2 << 20;
+
+  private final ParsedBatch batch;
+  private final SortedRows rows;
+  private final IntArrayList changedIndexes = new IntArrayList();
+  private final Multiset<Effect> effects = EnumMultiset.create(Effect.class);
+  private final BatchStatistics errors = new BatchStatistics();
+
+  /** The stored spelling of an id that the file has with or without a fraction of zeros. */
+  private final Int2ObjectMap<String> storedIds = new Int2ObjectOpenHashMap<>();
+
+  private enum Effect {
+    ADDED,
+    CORRECTED,
+    WITHDRAWN,
+    UNCHANGED,
+    UNKNOWN_WITHDRAWAL
+  }
+
+  /**
+   * Classifies each row.
+   *
+   * @throws InvalidBatchException if it is ambiguous which record a row means
+   */
+  ChangeSet(ParsedBatch batch, StoredVersions versions) {
+    this.batch = batch;
+    rows = batch.rows();
+    boolean hasWithdrawals = batch.quality().withdrawals() > 0;
+    for (int index = 0; index < rows.getRowCount(); index++) {
+      Version version = versions.getVersion(index);
+      if (!version.isLive() && !versions.getOtherIds(index).isEmpty()) {
+        version = resolveSpelling(index, version, versions.getOtherIds(index));
+      }
+      Effect effect = classifyRow(hasWithdrawals && rows.getRow(index).isWithdrawal(), version);
+      effects.add(effect);
+      if (effect != Effect.UNCHANGED && effect != Effect.UNKNOWN_WITHDRAWAL) {
+        changedIndexes.add(index);
+      }
+    }
+    errors.checkErrors();
+  }
+
+  private static Effect classifyRow(boolean isWithdrawal, Version version) {
+    return switch (version) {
+      case ABSENT -> isWithdrawal ? Effect.UNKNOWN_WITHDRAWAL : Effect.ADDED;
+      case WITHDRAWN -> isWithdrawal ? Effect.UNCHANGED : Effect.ADDED;
+      case EQUAL -> Effect.UNCHANGED;
+      case DIFFERENT -> isWithdrawal ? Effect.WITHDRAWN : Effect.CORRECTED;
+    };
+  }
+
+  /**
+   * {@code 6000.0} means the record {@code 6000}. {@code 7} and {@code 007} are different records,
+   * but a row that would withdraw or duplicate the other one has probably lost its zeros.
+   */
+  private Version resolveSpelling(int index, Version ownVersion, Map<String, Version> otherIds) {
+    EncodedRow row = rows.getRow(index);
+    String recordId = row.getRecordId();
+    Version version = ownVersion;
+    for (Map.Entry<String, Version> other : otherIds.entrySet()) {
+      if (!version.isLive()
+          && NumericText.removeZeroFraction(other.getKey())
+              .equals(NumericText.removeZeroFraction(recordId))) {
+        version = other.getValue();
+        storedIds.put(index, other.getKey());
+      }
+    }
+    if (version == Version.ABSENT && !rows.sharesKey(index)) {
+      otherIds.forEach((otherId, other) -> {
+        if (row.isWithdrawal() ? other.isLive() : other == Version.EQUAL) {
+          String cause =
+              ("the site has no record %s, but the row would %s the record %s; export the column as"
+                      + " text, which keeps zeros")
+                  .formatted(recordId, row.isWithdrawal() ? "withdraw" : "equal", otherId);
+          errors.addError(new InputError(row.getLine(), batch.recordIdColumn(), cause));
+        }
+      });
+    }
+    return version;
+  }
+
+  int getRowCount() {
+    return changedIndexes.size();
+  }
+
+  RowChanges countChanges() {
+    return new RowChanges(
+        effects.count(Effect.ADDED),
+        effects.count(Effect.CORRECTED),
+        effects.count(Effect.WITHDRAWN),
+        effects.count(Effect.UNCHANGED),
+        rows.getReplacedCount(),
+        effects.count(Effect.UNKNOWN_WITHDRAWAL));
+  }
+
+  BatchSummary summarizeBatch() {
+    RowChanges changes = countChanges();
+    return new BatchSummary(changes.countFileRows(), changes, summarizeQuality());
+  }
+
+  private QualitySummary summarizeQuality() {
+    RowChanges changes = countChanges();
+    List<String> notes = new ArrayList<>();
+    if (changes.replacedInFile() > 0) {
+      notes.add(
+          ("rows replaced by a later row with the same record_id: %d. Their values are not stored,"
+                  + " so put all codes of a record in one row")
+              .formatted(changes.replacedInFile()));
+    }
+    if (changes.unknownWithdrawals() > 0) {
+      notes.add(
+          "withdrawals of a record_id that the site does not have: "
+              + changes.unknownWithdrawals());
+    }
+    return batch.quality().withNotes(notes);
+  }
+
+  /** Writes the payload of the batch's segment. */
+  void writeSegment(OutputStream output, int threadCount) throws IOException {
+    List<StoredColumn> columns = batch.schema().listStoredColumns();
+    try {
+      splitBlocks().stream()
+          .gather(Gatherers.mapConcurrent(threadCount, indexes -> encodeBlock(indexes, columns)))
+          .forEachOrdered(block -> {
+            try {
+              Segment.writeBlock(output, block);
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+    Segment.writeFooter(
+        output,
+        new SegmentFooter(
+            columns.stream().map(StoredColumn::name).toList(),
+            batch.schema().dictionary().columns(),
+            summarizeQuality(),
+            countChanges()));
+  }
+
+  private List<IntList> splitBlocks() {
+    List<IntList> blocks = new ArrayList<>();
+    for (int start = 0, end = 0; start < changedIndexes.size(); start = end) {
+      int maxEnd = Math.min(changedIndexes.size(), start + Block.MAX_ROW_COUNT);
+      for (int size = 0; end < maxEnd && size < MAX_BLOCK_BYTES; end++) {
+        size += rows.getRowSize(changedIndexes.getInt(end));
+      }
+      blocks.add(changedIndexes.subList(start, end));
+    }
+    return blocks;
+  }
+
+  private byte[] encodeBlock(IntList indexes, List<StoredColumn> columns) {
+    List<CellBuffer> buffers = columns.stream().map(_ -> new CellBuffer()).toList();
+    indexes.forEach((int index) -> {
+      EncodedRow row = rows.getRow(index);
+      int offset = row.getContentOffset();
+      if (storedIds.containsKey(index)) {
+        buffers.getFirst().addText(storedIds.get(index));
+      } else {
+        buffers.getFirst().addEncoded(row.bytes(), row.getRecordIdOffset(), offset);
+      }
+      for (int column = 1; column < columns.size(); column++) {
+        int end = CellBuffer.skipCell(row.bytes(), offset, columns.get(column).isText());
+        buffers.get(column).addEncoded(row.bytes(), offset, end);
+        offset = end;
+      }
+    });
+    return Block.encodeBlock(indexes.size(), buffers);
+  }
+}

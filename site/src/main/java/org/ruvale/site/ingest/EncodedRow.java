@@ -1,0 +1,42 @@
+package org.ruvale.site.ingest;
+
+import com.google.protobuf.CodedInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.ruvale.site.segment.CellBuffer;
+
+/**
+ * A validated row, as {@link CellBuffer} encodes it: its line in the file, and then a cell for each
+ * of {@link RecordSchema#listStoredColumns}, of which the first two are its id and {@code deleted}.
+ */
+record EncodedRow(byte[] bytes) {
+  long getLine() {
+    try {
+      return CodedInputStream.decodeZigZag64(CodedInputStream.newInstance(bytes).readUInt64() - 1);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  String getRecordId() {
+    int offset = getRecordIdOffset();
+    try {
+      return CodedInputStream.newInstance(bytes, offset, bytes.length - offset).readString();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  boolean isWithdrawal() {
+    return bytes[getContentOffset()] != 0;
+  }
+
+  int getRecordIdOffset() {
+    return CellBuffer.skipCell(bytes, 0, false);
+  }
+
+  /** Returns the offset of the cells after {@code record_id}. */
+  int getContentOffset() {
+    return CellBuffer.skipCell(bytes, getRecordIdOffset(), true);
+  }
+}

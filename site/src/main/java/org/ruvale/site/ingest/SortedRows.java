@@ -1,0 +1,158 @@
+package org.ruvale.site.ingest;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.io.Closeable;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.util.Arrays;
+import java.util.TreeMap;
+import org.ruvale.site.input.NumericText;
+import org.ruvale.storage.TemporaryFile;
+
+/**
+ * The last row of each record of a file, ordered by record key, so that a row's index says nothing
+ * about its position in the file. The rows stay in a temporary file, and memory holds 16 bytes for
+ * each. One thread appends and sorts; then any may read.
+ */
+final class SortedRows implements Closeable {
+  private static final int SIZE_BITS = 22;
+  private static final int PREFIX_BITS = 18;
+
+  private final TemporaryFile file;
+  private final LongArrayList keys = new LongArrayList();
+
+  /** Each row's offset in the file, followed by {@link #SIZE_BITS} bits of its size. */
+  private final LongArrayList locations = new LongArrayList();
+
+  /**
+   * The index of the first key with each prefix, which makes a failed search take constant time.
+   */
+  private final int[] prefixStarts = new int[(1 << PREFIX_BITS) + 1];
+
+  @SuppressWarnings("MustBeClosedChecker") // Closed in close.
+  private final Arena arena = Arena.ofShared();
+
+  private MemorySegment contents = MemorySegment.NULL;
+  private long fileSize;
+  private long replacedCount;
+
+  SortedRows(TemporaryFile file) {
+    this.file = file;
+  }
+
+  void appendBlock(BlockEncoder.Result block) throws IOException {
+    file.write(block.rows());
+    keys.addAll(block.keys());
+    for (int row = 0, start = 0; row < block.rowEnds().size(); row++) {
+      int end = block.rowEnds().getInt(row);
+      locations.add((fileSize + start) << SIZE_BITS | (end - start));
+      start = end;
+    }
+    fileSize += block.rows().length;
+  }
+
+  void sortRows() throws IOException {
+    try (FileChannel channel = FileChannel.open(file.getPath())) {
+      contents = channel.map(FileChannel.MapMode.READ_ONLY, 0, fileSize, arena);
+    }
+    // Equal keys are ordered by location, which is the order of the file.
+    LongArrays.radixSort(keys.elements(), locations.elements(), 0, keys.size());
+    removeReplacedRows();
+    for (int index = 0; index < keys.size(); index++) {
+      prefixStarts[getPrefix(keys.getLong(index)) + 1]++;
+    }
+    for (int prefix = 1; prefix < prefixStarts.length; prefix++) {
+      prefixStarts[prefix] += prefixStarts[prefix - 1];
+    }
+  }
+
+  private void removeReplacedRows() {
+    int keptCount = 0;
+    for (int start = 0, end; start < keys.size(); start = end) {
+      long key = keys.getLong(start);
+      end = getKeyEnd(start);
+      if (end == start + 1) {
+        keys.set(keptCount, key);
+        locations.set(keptCount++, locations.getLong(start));
+        continue;
+      }
+      var lastLocations = new TreeMap<String, Long>();
+      for (int index = start; index < end; index++) {
+        lastLocations.put(
+            NumericText.removeZeroFraction(getRow(index).getRecordId()), locations.getLong(index));
+      }
+      for (long location : lastLocations.values()) {
+        keys.set(keptCount, key);
+        locations.set(keptCount++, location);
+      }
+    }
+    replacedCount = keys.size() - keptCount;
+    keys.size(keptCount);
+    locations.size(keptCount);
+  }
+
+  int getRowCount() {
+    return keys.size();
+  }
+
+  /** Returns the number of rows that a later row of the file has replaced. */
+  long getReplacedCount() {
+    return replacedCount;
+  }
+
+  EncodedRow getRow(int index) {
+    byte[] bytes = new byte[getRowSize(index)];
+    long offset = locations.getLong(index) >>> SIZE_BITS;
+    MemorySegment.copy(contents, JAVA_BYTE, offset, bytes, 0, bytes.length);
+    return new EncodedRow(bytes);
+  }
+
+  int getRowSize(int index) {
+    return (int) locations.getLong(index) & ((1 << SIZE_BITS) - 1);
+  }
+
+  boolean containsKey(long key) {
+    return findKey(key) >= 0;
+  }
+
+  /** Returns the index of the first row with {@code key}, or a negative number. */
+  int findKey(long key) {
+    int prefix = getPrefix(key);
+    int index =
+        Arrays.binarySearch(keys.elements(), prefixStarts[prefix], prefixStarts[prefix + 1], key);
+    while (index > 0 && keys.getLong(index - 1) == key) {
+      index--;
+    }
+    return index;
+  }
+
+  /** Returns the index after the last row with the key of the row at {@code index}. */
+  int getKeyEnd(int index) {
+    int end = index + 1;
+    while (end < keys.size() && keys.getLong(end) == keys.getLong(index)) {
+      end++;
+    }
+    return end;
+  }
+
+  /** Returns whether another row has the key of the row at {@code index}. */
+  boolean sharesKey(int index) {
+    return getKeyEnd(index) - findKey(keys.getLong(index)) > 1;
+  }
+
+  private static int getPrefix(long key) {
+    return (int) (key >> (Long.SIZE - PREFIX_BITS)) + (1 << (PREFIX_BITS - 1));
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (file) {
+      arena.close();
+    }
+  }
+}

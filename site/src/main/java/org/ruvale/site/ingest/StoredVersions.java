@@ -1,0 +1,131 @@
+package org.ruvale.site.ingest;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Gatherers;
+import org.ruvale.site.ingest.RecordSchema.StoredColumn;
+import org.ruvale.site.input.Header;
+import org.ruvale.site.log.BatchLog;
+import org.ruvale.site.log.RecordIndex;
+import org.ruvale.site.log.RecordIndex.IndexedBlock;
+import org.ruvale.site.segment.Block;
+import org.ruvale.site.segment.CellBuffer;
+
+/**
+ * How the last stored row of each record of a batch compares with the batch's row. Record keys only
+ * select the stored rows to read; ids and cells are compared byte by byte.
+ */
+final class StoredVersions {
+  private final SortedRows rows;
+  private final List<StoredColumn> columns;
+  private final Version[] versions;
+  private final Int2ObjectMap<Map<String, Version>> otherIds = new Int2ObjectOpenHashMap<>();
+
+  enum Version {
+    ABSENT,
+    WITHDRAWN,
+    EQUAL,
+    DIFFERENT;
+
+    boolean isLive() {
+      return this == EQUAL || this == DIFFERENT;
+    }
+  }
+
+  /** A stored row and a row of the batch with the same key, while they are compared. */
+  private static final class Pair {
+    final int storedRow;
+    final int index;
+    final EncodedRow row;
+    final String storedId;
+    final boolean hasSameId;
+    Version version;
+    int offset;
+
+    Pair(int storedRow, int index, EncodedRow row, String storedId, boolean isWithdrawn) {
+      this.storedRow = storedRow;
+      this.index = index;
+      this.row = row;
+      this.storedId = storedId;
+      hasSameId = storedId.equals(row.getRecordId());
+      version = isWithdrawn ? Version.WITHDRAWN : Version.EQUAL;
+      offset = row.getContentOffset();
+    }
+  }
+
+  /** Compares {@code batch} with the first {@code endRow} rows of the log. */
+  StoredVersions(ParsedBatch batch, BatchLog log, RecordIndex index, long endRow, int threadCount) {
+    rows = batch.rows();
+    columns = batch.schema().listStoredColumns();
+    versions = new Version[rows.getRowCount()];
+    Arrays.fill(versions, Version.ABSENT);
+    index
+        .findBlocks(0, endRow, rows::containsKey)
+        .gather(
+            Gatherers.mapConcurrent(
+                threadCount, block -> compareBlock(block, log.readBlock(block.reference()))))
+        .flatMap(List::stream)
+        .forEachOrdered(this::recordVersion);
+  }
+
+  Version getVersion(int index) {
+    return versions[index];
+  }
+
+  /** Returns the stored records that have the key of the row at {@code index} under another id. */
+  Map<String, Version> getOtherIds(int index) {
+    return otherIds.getOrDefault(index, Map.of());
+  }
+
+  private void recordVersion(Pair pair) {
+    if (pair.hasSameId) {
+      versions[pair.index] = pair.version;
+    } else {
+      otherIds.computeIfAbsent(pair.index, _ -> new TreeMap<>()).put(pair.storedId, pair.version);
+    }
+  }
+
+  private List<Pair> compareBlock(IndexedBlock indexed, Block block) {
+    long[] keys = indexed.keys();
+    String[] storedIds = block.readTexts(Header.RECORD_ID, row -> rows.containsKey(keys[row]));
+    List<Pair> pairs = new ArrayList<>();
+    for (int row = 0; row < keys.length; row++) {
+      int first = rows.findKey(keys[row]);
+      for (int index = first; first >= 0 && index < rows.getKeyEnd(first); index++) {
+        pairs.add(
+            new Pair(
+                row, index, rows.getRow(index), storedIds[row], indexed.withdrawals().get(row)));
+      }
+    }
+    for (StoredColumn column : columns.subList(1, columns.size())) {
+      if (pairs.stream().anyMatch(pair -> pair.version == Version.EQUAL)) {
+        compareColumn(block.readEncodedCells(column.name()), column.isText(), pairs);
+      }
+    }
+    return pairs;
+  }
+
+  private static void compareColumn(byte[] cells, boolean isText, List<Pair> pairs) {
+    int row = 0;
+    int offset = 0;
+    for (Pair pair : pairs) {
+      for (; row < pair.storedRow; row++) {
+        offset = CellBuffer.skipCell(cells, offset, isText);
+      }
+      if (pair.version == Version.EQUAL) {
+        byte[] newCells = pair.row.bytes();
+        int newOffset = pair.offset;
+        pair.offset = CellBuffer.skipCell(newCells, newOffset, isText);
+        int end = CellBuffer.skipCell(cells, offset, isText);
+        if (!Arrays.equals(cells, offset, end, newCells, newOffset, pair.offset)) {
+          pair.version = Version.DIFFERENT;
+        }
+      }
+    }
+  }
+}

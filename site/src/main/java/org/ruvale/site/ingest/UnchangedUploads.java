@@ -1,0 +1,80 @@
+package org.ruvale.site.ingest;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.wire.ControlRegister;
+import org.ruvale.protocol.wire.SiteUnchangedUpload;
+import org.ruvale.protocol.wire.SiteUnchangedUploads;
+import org.ruvale.site.segment.BatchSummary;
+import org.ruvale.site.segment.RowChanges;
+
+/**
+ * The latest uploads of a site that changed no record. They are kept outside its batch log, as a
+ * batch would cause an epoch.
+ */
+record UnchangedUploads(String site, ControlClient control) {
+  private static final int MAX_UPLOAD_COUNT = 1000;
+
+  static BatchSummary summarizeUpload(SiteUnchangedUpload upload) {
+    var changes =
+        new RowChanges(
+            0,
+            0,
+            0,
+            upload.getUnchanged(),
+            upload.getReplacedInFile(),
+            upload.getUnknownWithdrawals());
+    return new BatchSummary(changes.countFileRows(), changes, null);
+  }
+
+  Optional<SiteUnchangedUpload> findLatest(Predicate<SiteUnchangedUpload> isSelected) {
+    return parseUploads(control.readRegister(getKey()).getValue())
+        .getUploadsList()
+        .reversed()
+        .stream()
+        .filter(isSelected)
+        .findFirst();
+  }
+
+  void addUpload(String batchId, ByteString uploadDigest, long endRow, RowChanges changes) {
+    var upload =
+        SiteUnchangedUpload.newBuilder()
+            .setBatchId(batchId)
+            .setUploadDigest(uploadDigest)
+            .setEndRow(endRow)
+            .setUnchanged(changes.unchanged())
+            .setReplacedInFile(changes.replacedInFile())
+            .setUnknownWithdrawals(changes.unknownWithdrawals());
+    while (true) {
+      ControlRegister register = control.readRegister(getKey());
+      var uploads = parseUploads(register.getValue()).toBuilder().addUploads(upload);
+      if (uploads.getUploadsCount() > MAX_UPLOAD_COUNT) {
+        uploads.removeUploads(0);
+      }
+      try {
+        control.writeRegister(getKey(), register.getVersion(), uploads.build().toByteString());
+        return;
+      } catch (ControlException e) {
+        if (!e.hasCode(ControlException.CONFLICT)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private String getKey() {
+    return "site/" + site + "/unchanged-uploads";
+  }
+
+  private SiteUnchangedUploads parseUploads(ByteString value) {
+    try {
+      return SiteUnchangedUploads.parseFrom(value);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("The register " + getKey() + " is malformed", e);
+    }
+  }
+}

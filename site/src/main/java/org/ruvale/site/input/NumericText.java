@@ -1,0 +1,60 @@
+package org.ruvale.site.input;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.CharMatcher;
+import java.util.regex.Pattern;
+
+/** Identifiers and codes that an export has treated as numbers. */
+public final class NumericText {
+  private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+  private static final CharMatcher ZERO = CharMatcher.is('0');
+  private static final Pattern SCIENTIFIC_NOTATION =
+      Pattern.compile("-?\\d([.,]\\d+[eE]\\+?|[eE]\\+)\\d+");
+
+  private NumericText() {}
+
+  /**
+   * Rejects a long number that was rounded, as in {@code 1.23457E+11}: different records or
+   * patients would silently become one.
+   */
+  public static String checkExact(String text) {
+    checkArgument(
+        text.length() < 4
+            || ".,eE".indexOf(text.charAt(text.charAt(0) == '-' ? 2 : 1)) < 0
+            || !SCIENTIFIC_NOTATION.matcher(text).matches(),
+        "the export has rounded the value to scientific notation; export the column as text");
+    return text;
+  }
+
+  /**
+   * Removes the fraction of an integer that was exported as a float or decimal, as in {@code
+   * 6000.0}. {@code 6.000} stays, as it could be six thousand.
+   */
+  public static String removeZeroFraction(String text) {
+    int length = measureInteger(text);
+    return length <= 3 && text.length() == length + 4 ? text : text.substring(0, length);
+  }
+
+  /** Returns one text for all spellings of an integer, and any other text unchanged. */
+  public static String normalizeInteger(String text) {
+    String integer = text.substring(0, measureInteger(text));
+    return integer.startsWith("0") && DIGITS.matchesAllOf(integer)
+        ? ZERO.trimLeadingFrom(integer)
+        : integer;
+  }
+
+  /** Returns the length of the digits before a fraction of zeros, or else that of {@code text}. */
+  private static int measureInteger(String text) {
+    int separator = text.length() - 1;
+    while (separator > 0 && text.charAt(separator) == '0') {
+      separator--;
+    }
+    return separator > 0
+            && separator < text.length() - 1
+            && (text.charAt(separator) == '.' || text.charAt(separator) == ',')
+            && DIGITS.matchesAllOf(text.substring(0, separator))
+        ? separator
+        : text.length();
+  }
+}

@@ -1,0 +1,111 @@
+package org.ruvale.site.input;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.math.BigDecimal;
+import java.sql.Array;
+import java.sql.Blob;
+import java.sql.SQLException;
+import java.util.Locale;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+import org.ruvale.site.input.RowSource.CellType;
+
+/**
+ * Converts the values of one Parquet type to cells. The result depends neither on how the type
+ * prints nor on the time zone of this process.
+ *
+ * @param isList whether each value is a list of {@code kind}
+ */
+record ParquetColumn(Kind kind, boolean isList) {
+  private static final double MAX_EXACT_DOUBLE = 0x1p53;
+  private static final double MAX_EXACT_FLOAT = 0x1p24;
+  private static final char REPLACEMENT_CHARACTER = '\ufffd';
+
+  enum Kind {
+    /** Text, integers, booleans, dates and local timestamps, whose text is exact. */
+    EXACT,
+    FRACTIONAL,
+    /** Text that the writer did not annotate as such. */
+    BINARY,
+    /** A timestamp in UTC. */
+    INSTANT,
+    UNSUPPORTED
+  }
+
+  /**
+   * Classifies a DuckDB type.
+   *
+   * @param isInt96 whether the column has the timestamps of Spark and Hive, which are in UTC
+   */
+  static ParquetColumn fromType(String type, boolean isInt96) {
+    boolean isList = type.endsWith("[]");
+    String element = isList ? type.substring(0, type.length() - 2) : type;
+    Kind kind;
+    if (isInt96 || element.matches("TIMESTAMP(TZ\\w*|\\w* WITH TIME ZONE)")) {
+      kind = isList ? Kind.UNSUPPORTED : Kind.INSTANT;
+    } else if (element.matches("FLOAT|DOUBLE|DECIMAL\\([\\d, ]+\\)")) {
+      kind = Kind.FRACTIONAL;
+    } else if (element.equals("BLOB")) {
+      kind = Kind.BINARY;
+    } else {
+      String exactTypes = "VARCHAR|JSON|UUID|BOOLEAN|\\w*INT(EGER)?|DATE|TIMESTAMP\\w*|\"?NULL\"?";
+      kind = element.matches(exactTypes) ? Kind.EXACT : Kind.UNSUPPORTED;
+    }
+    return new ParquetColumn(kind, isList);
+  }
+
+  CellType getCellType() {
+    return switch (kind) {
+      case FRACTIONAL -> CellType.FRACTIONAL;
+      case UNSUPPORTED -> CellType.UNSUPPORTED;
+      default -> CellType.TEXT;
+    };
+  }
+
+  /** Returns the SQL expression whose values {@link #formatCell} takes. */
+  String formatSelection(String column) {
+    return switch (kind) {
+      case EXACT -> column + (isList ? "::VARCHAR[]" : "::VARCHAR");
+      case FRACTIONAL, BINARY -> column;
+      case INSTANT -> "make_timestamp(epoch_us(%s))::VARCHAR || 'Z'".formatted(column);
+      case UNSUPPORTED -> "NULL";
+    };
+  }
+
+  static String formatCell(@Nullable Object value) throws SQLException {
+    return switch (value) {
+      case null -> "";
+      case BigDecimal number -> number.stripTrailingZeros().toPlainString();
+      case Double number -> formatFloat(number, MAX_EXACT_DOUBLE);
+      case Float number -> formatFloat(number, MAX_EXACT_FLOAT);
+      case Blob bytes ->
+          bytes.length() == 0
+              ? ""
+              : new String(bytes.getBytes(1, (int) bytes.length()), UTF_8)
+                  .replace(REPLACEMENT_CHARACTER, CsvSource.UNDECODABLE);
+      case Array list -> {
+        StringJoiner elements = new StringJoiner("|");
+        for (Object element : (Object[]) list.getArray()) {
+          elements.add(formatCell(element));
+        }
+        yield elements.toString();
+      }
+      default -> value.toString();
+    };
+  }
+
+  /**
+   * Data frames store a missing number as NaN. A number whose last digits the type has lost is
+   * written in scientific notation, which no identifier may have.
+   */
+  private static String formatFloat(Number number, double maxExactInteger) {
+    double value = number.doubleValue();
+    if (Double.isNaN(value)) {
+      return "";
+    }
+    return Math.abs(value) < maxExactInteger
+        ? new BigDecimal(number.toString()).stripTrailingZeros().toPlainString()
+        : String.format(Locale.ROOT, "%.16E", value);
+  }
+}

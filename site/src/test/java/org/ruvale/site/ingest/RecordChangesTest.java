@@ -1,0 +1,224 @@
+package org.ruvale.site.ingest;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.ruvale.site.segment.Block;
+import org.ruvale.site.segment.RowChanges;
+
+/** Which rows of a file a site stores, and in which order. */
+class RecordChangesTest {
+  private static final int WITHDRAWN = -1;
+
+  @TempDir Path directory;
+  private TestSite site;
+
+  @BeforeEach
+  void createSite() throws IOException {
+    site = new TestSite(directory, "site");
+  }
+
+  @Test
+  void randomBatchesMatchAMapOfRecords() throws Exception {
+    var random = new Random(1);
+    Map<String, Integer> expectedCosts = new HashMap<>();
+    for (int batch = 0; batch < 12; batch++) {
+      var csv = new StringBuilder("record_id,deleted,cost\n");
+      Map<String, Integer> lastCosts = new HashMap<>();
+      int rowCount = 1 + random.nextInt(batch % 2 == 0 ? 12_000 : 50);
+      for (int row = 0; row < rowCount; row++) {
+        String recordId = "r" + random.nextInt(15_000);
+        int cost = random.nextInt(WITHDRAWN, 3);
+        lastCosts.put(recordId, cost);
+        csv.append(recordId + (cost == WITHDRAWN ? ",true,\n" : ",," + cost + "\n"));
+      }
+      Multiset<String> effects = HashMultiset.create();
+      lastCosts.forEach((recordId, cost) -> effects.add(applyRow(expectedCosts, recordId, cost)));
+
+      assertThat(site.ingestText(csv.toString()).changes())
+          .isEqualTo(
+              new RowChanges(
+                  effects.count("added"),
+                  effects.count("corrected"),
+                  effects.count("withdrawn"),
+                  effects.count("unchanged"),
+                  rowCount - lastCosts.size(),
+                  effects.count("unknown")));
+      assertThat(readCosts()).isEqualTo(expectedCosts);
+      List<String> recordIds = site.readRecordIds();
+      assertThat(
+              site.index.findLiveRows(recordIds.size()).stream().mapToObj(recordIds::get).sorted())
+          .isEqualTo(
+              expectedCosts.keySet().stream()
+                  .filter(recordId -> expectedCosts.get(recordId) != WITHDRAWN)
+                  .sorted()
+                  .toList());
+    }
+  }
+
+  @Test
+  void sameValuesInAnotherLayoutAreNoChange() throws Exception {
+    site.ingestText("record_id,city,start_date,diagnoses,bmi\nr1,Ely,2025-01-02,I50.9,25");
+    assertThat(
+            site.ingestText(
+                    "BMI;diagnoses;record_id;cost;start_date;city\n25,0;i509;r1;;2025/1/2; Ely")
+                .changes())
+        .isEqualTo(new RowChanges(0, 0, 0, 1, 0, 0));
+    assertThat(site.log.getBatchCount()).isEqualTo(1);
+  }
+
+  @Test
+  void changeOfAnyOneColumnIsACorrection() throws Exception {
+    List<String> columns =
+        List.of("patient_id", "city", "health_number", "procedures", "systolic_bp", "cost");
+    String header = "record_id," + String.join(",", columns) + "\nr1,";
+    List<String> cells = new ArrayList<>(Collections.nCopies(columns.size(), "100"));
+    site.ingestText(header + String.join(",", cells));
+    for (int index = 0; index < columns.size(); index++) {
+      for (String cell : List.of("101", "")) {
+        cells.set(index, cell);
+        assertThat(site.ingestText(header + String.join(",", cells)).changes().corrected()).isOne();
+      }
+    }
+  }
+
+  @Test
+  void rowOrderDependsOnTheSiteKeyAndNotOnTheFile() throws Exception {
+    int rowCount = 10_000;
+    site.ingestText(formatFile("record_id", rowCount, row -> "" + row));
+    var sameKey = new TestSite(directory.resolve("copy"), "site");
+    sameKey.ingestText(formatFile("record_id", rowCount, row -> "" + (rowCount - 1 - row)));
+    var otherKey = new TestSite(directory, "other");
+    otherKey.ingestText(formatFile("record_id", rowCount, row -> "" + row));
+
+    List<String> order = site.readRecordIds();
+    assertThat(order).isEqualTo(sameKey.readRecordIds()).isNotEqualTo(otherKey.readRecordIds());
+    long sameDecileCount =
+        IntStream.range(0, rowCount)
+            .filter(row -> Integer.parseInt(order.get(row)) / 1000 == row / 1000)
+            .count();
+    // Chance gives 1,000, with a standard deviation of 30.
+    assertThat(sameDecileCount).isBetween(850L, 1150L);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ' ',
+      value = {"6000 6000.0", "6000 6000.000000", "6000.0 6000", "6000.0 6000,00", "0 0.0"})
+  void integerWithAFractionOfZerosIsTheSameRecord(String stored, String exported) throws Exception {
+    site.ingestText("record_id;cost\n" + stored + ";1");
+    assertThat(site.ingestText("record_id;cost\n" + exported + ";1").changes().unchanged()).isOne();
+    assertThat(site.ingestText("record_id;cost\n" + exported + ";2").changes().corrected()).isOne();
+    assertThat(site.ingestText("record_id;deleted\n" + exported + ";1").changes().withdrawn())
+        .isOne();
+    assertThat(readCosts()).isEqualTo(Map.of(stored, WITHDRAWN));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"007, 7", "7, 0007.0", "7, 7.000"})
+  void refusesRowThatWouldWithdrawOrDuplicateARecordWithOtherZeros(String stored, String exported)
+      throws Exception {
+    site.ingestText("record_id,cost\n" + stored + ",1");
+    for (String cells : List.of(",true,", ",,1")) {
+      assertThatThrownBy(() -> site.ingestText("record_id,deleted,cost\nr,,\n" + exported + cells))
+          .hasMessageContainingAll("line 3, column record_id", "the record " + stored, "as text");
+    }
+    site.ingestText("record_id,cost\n" + exported + ",2");
+    assertThat(readCosts()).isEqualTo(Map.of(stored, 1, exported, 2));
+  }
+
+  @Test
+  void otherFractionsAndLeadingZerosInOneFileAreDifferentRecords() throws Exception {
+    String csv = "record_id\n7\n007\n7.1\n7.10\n70";
+    assertThat(site.ingestText(csv).changes().added()).isEqualTo(5);
+    assertThat(site.ingestText(csv).changes().unchanged()).isEqualTo(5);
+  }
+
+  @Test
+  void notesRowsReplacedInTheFileAndUnknownWithdrawals() throws Exception {
+    assertThat(
+            site.ingestText("record_id,deleted,diagnoses\na,,I50\na,,E11\nb,true,")
+                .quality()
+                .notes())
+        .satisfiesExactly(
+            note -> assertThat(note).contains("same record_id: 1", "in one row"),
+            note -> assertThat(note).contains("does not have: 1"));
+    assertThat(site.readTexts("diagnoses")).containsExactly("E11");
+  }
+
+  @Test
+  void notesAnIdentityOrPatientIdWithImplausiblyManyRows() throws Exception {
+    assertThat(listNotes(40, row -> "p" + row + ",Ada,Quorvane,1950-03-04"))
+        .singleElement()
+        .asString()
+        .contains("same name and birth date as line 2: 40 rows, with 40 values of patient_id")
+        .doesNotContain("Quorvane");
+    assertThat(listNotes(40, row -> "p,Ada,Name" + row + ",1950-03-04"))
+        .singleElement()
+        .asString()
+        .contains("same patient_id as line 2: 40 rows");
+    assertThat(listNotes(5100, _ -> "p,Ada,Quorvane,1950-03-04")).hasSize(2);
+    assertThat(listNotes(500, row -> "p" + row % 3 + ",Ada,Quorvane,1950-03-04")).isEmpty();
+    assertThat(listNotes(5000, _ -> ",,,")).isEmpty();
+  }
+
+  private List<String> listNotes(int rowCount, IntFunction<String> formatCells) throws Exception {
+    String header = "record_id,patient_id,given_name,family_name,birth_date";
+    return site.ingestText(
+            formatFile(header, rowCount, row -> "r" + row + "," + formatCells.apply(row)))
+        .quality()
+        .notes();
+  }
+
+  private static String formatFile(String header, int rowCount, IntFunction<String> formatRow) {
+    return IntStream.range(0, rowCount)
+        .mapToObj(formatRow)
+        .collect(joining("\n", header + "\n", ""));
+  }
+
+  private static String applyRow(Map<String, Integer> costs, String recordId, int cost) {
+    if (cost == WITHDRAWN && !costs.containsKey(recordId)) {
+      return "unknown";
+    }
+    Integer previous = costs.put(recordId, cost);
+    if (previous != null && previous == cost) {
+      return "unchanged";
+    }
+    if (cost == WITHDRAWN) {
+      return "withdrawn";
+    }
+    return previous == null || previous == WITHDRAWN ? "added" : "corrected";
+  }
+
+  /** Returns the cost in the last stored row of each record. */
+  private Map<String, Integer> readCosts() {
+    Map<String, Integer> costs = new HashMap<>();
+    for (Block block : site.readBlocks()) {
+      String[] recordIds = block.readTexts("record_id");
+      long[] deleted = block.readValues(Block.DELETED);
+      long[] values = block.readValues("cost");
+      for (int row = 0; row < recordIds.length; row++) {
+        costs.put(recordIds[row], deleted[row] == 1 ? WITHDRAWN : (int) values[row]);
+      }
+    }
+    return costs;
+  }
+}

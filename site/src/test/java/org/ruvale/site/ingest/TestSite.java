@@ -1,0 +1,130 @@
+package org.ruvale.site.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.time.Clock;
+import java.util.Arrays;
+import org.ruvale.site.log.BatchEntries;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.ruvale.protocol.site.StandbyLayout;
+import org.ruvale.protocol.wire.ControlBatch;
+import org.ruvale.query.schema.DataDictionary;
+import org.ruvale.site.SiteDirectory;
+import org.ruvale.site.SiteSecrets;
+import org.ruvale.site.input.InputFormat;
+import org.ruvale.site.log.BatchLog;
+import org.ruvale.site.log.RecordIndex;
+import org.ruvale.site.segment.BatchSummary;
+import org.ruvale.site.segment.Block;
+import org.ruvale.site.segment.Segment;
+import org.ruvale.storage.FileOutput;
+import org.ruvale.storage.FileStore;
+import org.ruvale.storage.ReplicatedStore;
+import org.ruvale.storage.StoredFile;
+
+/** One replica without a peer or control, which stores files as an upload does. */
+public final class TestSite {
+  private static final RecordSchema SCHEMA =
+      new RecordSchema(
+          DataDictionary.DEFAULT, List.of("health_number"), new StandbyLayout(List.of()));
+
+  final Path segmentDirectory;
+  final BatchLog log;
+  final RecordIndex index;
+  private final SiteSecrets secrets;
+  private final FileStore store;
+  private final UploadReader reader;
+
+  /** Creates an empty site whose key is derived from {@code name}. */
+  public TestSite(Path parentDirectory, String name) throws IOException {
+    var directory = new SiteDirectory(parentDirectory.resolve(name));
+    segmentDirectory = directory.getSegmentDirectory();
+    secrets =
+        SiteSecrets.derive(
+            purpose -> Hashing.sha256().hashString(name + purpose, UTF_8).asBytes(), List.of());
+    store = FileStore.open(segmentDirectory, 0);
+    log = new BatchLog(directory, new BatchEntries(directory.root(), Clock.systemUTC()), new ReplicatedStore(store, name, Map::of), secrets);
+    index = new RecordIndex(log, secrets::computeRecordKey, 3);
+    reader =
+        new UploadReader(
+            new Ingester.Environment(
+                name, () -> null, () -> SCHEMA, secrets, store, segmentDirectory, 3, Clock.systemUTC()));
+  }
+
+  public BatchSummary ingestText(String csv) throws IOException, InterruptedException {
+    return ingestFile(csv.getBytes(UTF_8), InputFormat.DEFAULT);
+  }
+
+  BatchSummary ingestFile(byte[] file, InputFormat format)
+      throws IOException, InterruptedException {
+    return ingestStream(new ByteArrayInputStream(file), format);
+  }
+
+  BatchSummary ingestStream(InputStream body, InputFormat format)
+      throws IOException, InterruptedException {
+    try (UploadReader.Upload upload = reader.readUpload(body, format)) {
+      var changes =
+          new ChangeSet(
+              upload.batch(), new StoredVersions(upload.batch(), log, index, log.getRowCount(), 3));
+      if (changes.getRowCount() == 0) {
+        return changes.summarizeBatch();
+      }
+      try (FileOutput output = store.create(Segment.FORMAT)) {
+        changes.writeSegment(output, 3);
+        StoredFile file =
+            output.commit(
+                digest -> SiteDirectory.getSegmentName(secrets.computeBatchDigest(digest)));
+        log.appendBatch(
+            ControlBatch.newBuilder()
+                .setSequence(log.getBatchCount())
+                .setFirstRow(log.getRowCount())
+                .setRowCount(changes.getRowCount())
+                .setDigest(secrets.computeBatchDigest(file.digest()))
+                .build());
+      }
+      return log.readSummary(log.getBatchOfRow(log.getRowCount() - 1));
+    }
+  }
+
+  public List<Block> readBlocks() {
+    return log.listBlocks(0, log.getRowCount()).map(log::readBlock).toList();
+  }
+
+  /** Returns the {@code record_id} of each stored row, in row order. */
+  public List<String> readRecordIds() {
+    return readBlocks().stream()
+        .flatMap(block -> Arrays.stream(block.readTexts("record_id")))
+        .toList();
+  }
+
+  /** Returns a text column of all stored rows, ordered by {@code record_id} and then by row. */
+  List<String> readTexts(String column) {
+    return sortByRecordId(
+        readBlocks().stream().flatMap(block -> Arrays.stream(block.readTexts(column))).toList());
+  }
+
+  /** As {@link #readTexts}, for a value column. */
+  List<Long> readValues(String column) {
+    return sortByRecordId(
+        readBlocks().stream()
+            .flatMap(block -> Arrays.stream(block.readValues(column)).boxed())
+            .toList());
+  }
+
+  private <T> List<T> sortByRecordId(List<T> cells) {
+    List<String> recordIds = readRecordIds();
+    return IntStream.range(0, cells.size())
+        .boxed()
+        .sorted(Comparator.comparing(recordIds::get))
+        .map(cells::get)
+        .toList();
+  }
+}
