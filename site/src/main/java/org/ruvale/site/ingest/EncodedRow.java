@@ -3,6 +3,8 @@ package org.ruvale.site.ingest;
 import com.google.protobuf.CodedInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.ruvale.site.segment.CellBuffer;
 
 /**
@@ -19,12 +21,16 @@ record EncodedRow(byte[] bytes) {
   }
 
   String getRecordId() {
-    int offset = getRecordIdOffset();
-    try {
-      return CodedInputStream.newInstance(bytes, offset, bytes.length - offset).readString();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return readText(getRecordIdOffset());
+  }
+
+  /** Returns the first {@code count} identifiers. */
+  List<String> getIdentifiers(int count) {
+    return IntStream.iterate(
+            getIdentifiersOffset(), offset -> CellBuffer.skipCell(bytes, offset, true))
+        .limit(count)
+        .mapToObj(this::readText)
+        .toList();
   }
 
   boolean isWithdrawal() {
@@ -38,5 +44,17 @@ record EncodedRow(byte[] bytes) {
   /** Returns the offset of the cells after {@code record_id}. */
   int getContentOffset() {
     return CellBuffer.skipCell(bytes, getRecordIdOffset(), true);
+  }
+
+  int getIdentifiersOffset() {
+    return CellBuffer.skipCell(bytes, getContentOffset(), false);
+  }
+
+  private String readText(int offset) {
+    try {
+      return CodedInputStream.newInstance(bytes, offset, bytes.length - offset).readString();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -5,8 +5,12 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.ruvale.encoding.DataQualityFlag;
+import org.ruvale.encoding.Encoder;
+import org.ruvale.encoding.Identity;
 import org.ruvale.site.linkage.Identities;
 import org.ruvale.site.segment.CellBuffer;
 
@@ -19,49 +23,55 @@ final class FrequentIdentifiers {
   /** Dialysis three times a week reaches this after six years. */
   private static final int MIN_ROW_COUNT = 1000;
 
-  /** More patient numbers or spellings than one person has, unless the person has many rows. */
   private static final int MIN_DISTINCT_COUNT = 20;
-
   private static final int MAX_NOTE_COUNT = 5;
+  private static final int MAX_INSPECTED_COUNT = 50;
   private static final int MISSING = 0;
+  private static final String NAME = "name and birth date";
 
   private final SortedRows rows;
+  private final int identifierCount;
+  private final int birthDateIndex;
   private final int[] patientHashes;
   private final int[] nameHashes;
+
+  /**
+   * An identifier whose rows are grouped.
+   *
+   * @param minDistinctShare of a group's rows, the share with different values of the other
+   *     identifier from which it is not one person. Typing errors alone vary a quarter of names
+   */
+  private record Grouping(
+      String name, int[] hashes, String otherName, int[] otherHashes, double minDistinctShare) {}
 
   /** The rows with one hash, and how many different values of the other identifier they have. */
   private record Group(int hash, int rowCount, int distinctCount) {}
 
-  private FrequentIdentifiers(SortedRows rows) {
+  private FrequentIdentifiers(SortedRows rows, List<String> identifiers) {
+    identifierCount = identifiers.size();
+    birthDateIndex = identifiers.indexOf(Identities.BIRTH_DATE);
     this.rows = rows;
     patientHashes = new int[rows.getRowCount()];
     nameHashes = new int[rows.getRowCount()];
   }
 
   static List<String> listNotes(SortedRows rows, RecordSchema schema) {
-    var identifiers = new FrequentIdentifiers(rows);
-    int birthDateIndex = schema.listIdentifiers().indexOf(Identities.BIRTH_DATE);
-    IntStream.range(0, rows.getRowCount())
-        .parallel()
-        .forEach(index -> identifiers.hashRow(index, birthDateIndex));
-    return Stream.concat(
-            identifiers.describeGroups(
-                identifiers.nameHashes,
-                identifiers.patientHashes,
-                "name and birth date",
-                "patient_id"),
-            identifiers.describeGroups(
-                identifiers.patientHashes,
-                identifiers.nameHashes,
-                "patient_id",
-                "name or birth date"))
+    return new FrequentIdentifiers(rows, schema.listIdentifiers()).listNotes();
+  }
+
+  private List<String> listNotes() {
+    IntStream.range(0, rows.getRowCount()).parallel().forEach(this::hashRow);
+    return Stream.of(
+            new Grouping(NAME, nameHashes, "patient_id", patientHashes, 0.1),
+            new Grouping("patient_id", patientHashes, "name or birth date", nameHashes, 0.75))
+        .flatMap(this::describeGroups)
         .toList();
   }
 
   /** The identifiers start with {@code patient_id}, the names and the birth date. */
-  private void hashRow(int index, int birthDateIndex) {
+  private void hashRow(int index) {
     EncodedRow row = rows.getRow(index);
-    int patientOffset = CellBuffer.skipCell(row.bytes(), row.getContentOffset(), false);
+    int patientOffset = row.getIdentifiersOffset();
     int nameOffset = CellBuffer.skipCell(row.bytes(), patientOffset, true);
     int dateOffset = nameOffset;
     for (int cell = 1; cell < birthDateIndex; cell++) {
@@ -78,23 +88,42 @@ final class FrequentIdentifiers {
     return Hashing.murmur3_32_fixed().hashBytes(row.bytes(), start, end - start).asInt();
   }
 
-  private Stream<String> describeGroups(
-      int[] hashes, int[] otherHashes, String identifier, String otherIdentifier) {
-    return findGroups(hashes, otherHashes).stream()
+  private Stream<String> describeGroups(Grouping grouping) {
+    return findGroups(grouping).stream()
         .sorted(Comparator.comparingInt(Group::rowCount).reversed())
-        .limit(MAX_NOTE_COUNT)
-        .map(group ->
-            ("implausibly many rows have the same %s as line %d: %d rows, with %d values of %s."
-                    + " If it is a default value, send these rows again without it")
-                .formatted(
-                    identifier,
-                    findFirstLine(hashes, group.hash()),
-                    group.rowCount(),
-                    group.distinctCount(),
-                    otherIdentifier));
+        .limit(MAX_INSPECTED_COUNT)
+        .flatMap(group -> describeGroup(grouping, group).stream())
+        .limit(MAX_NOTE_COUNT);
   }
 
-  private static List<Group> findGroups(int[] hashes, int[] otherHashes) {
+  /** Returns nothing for an identity such as "John Doe", which linkage ignores. */
+  private Optional<String> describeGroup(Grouping grouping, Group group) {
+    EncodedRow firstRow =
+        IntStream.range(0, rows.getRowCount())
+            .filter(index -> grouping.hashes()[index] == group.hash())
+            .mapToObj(rows::getRow)
+            .min(Comparator.comparingLong(EncodedRow::getLine))
+            .orElseThrow();
+    Identity identity =
+        Identities.createIdentity(firstRow.getRecordId(), firstRow.getIdentifiers(identifierCount));
+    if (grouping.name().equals(NAME)
+        && DataQualityFlag.PLACEHOLDER_IDENTITY.isSet(Encoder.inspect(identity))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ("implausibly many rows have the same %s as line %d: %d rows, with %d values of %s."
+                + " If it is a default value, send these rows again without it")
+            .formatted(
+                grouping.name(),
+                firstRow.getLine(),
+                group.rowCount(),
+                group.distinctCount(),
+                grouping.otherName()));
+  }
+
+  private static List<Group> findGroups(Grouping grouping) {
+    int[] hashes = grouping.hashes();
+    int[] otherHashes = grouping.otherHashes();
     long[] pairs =
         IntStream.range(0, hashes.length)
             .filter(index -> hashes[index] != MISSING)
@@ -110,18 +139,11 @@ final class FrequentIdentifiers {
       }
       int rowCount = end - start;
       if (rowCount >= MIN_ROW_COUNT
-          || distinctCount >= Math.max(MIN_DISTINCT_COUNT, rowCount / 4)) {
+          || distinctCount
+              >= Math.max(MIN_DISTINCT_COUNT, rowCount * grouping.minDistinctShare())) {
         groups.add(new Group((int) (pairs[start] >> 32), rowCount, distinctCount));
       }
     }
     return groups;
-  }
-
-  private long findFirstLine(int[] hashes, int hash) {
-    return IntStream.range(0, hashes.length)
-        .filter(index -> hashes[index] == hash)
-        .mapToLong(index -> rows.getRow(index).getLine())
-        .min()
-        .orElseThrow();
   }
 }

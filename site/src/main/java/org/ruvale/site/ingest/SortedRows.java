@@ -91,7 +91,7 @@ final class SortedRows implements Closeable {
         locations.set(keptCount++, location);
       }
     }
-    replacedCount = keys.size() - keptCount;
+    replacedCount = (long) keys.size() - keptCount;
     keys.size(keptCount);
     locations.size(keptCount);
   }

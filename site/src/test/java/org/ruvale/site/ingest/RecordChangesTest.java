@@ -177,6 +177,8 @@ class RecordChangesTest {
         .contains("same patient_id as line 2: 40 rows");
     assertThat(listNotes(5100, _ -> "p,Ada,Quorvane,1950-03-04")).hasSize(2);
     assertThat(listNotes(500, row -> "p" + row % 3 + ",Ada,Quorvane,1950-03-04")).isEmpty();
+    assertThat(listNotes(120, row -> "p,Ada,Name" + row % 30 + ",1950-03-04")).isEmpty();
+    assertThat(listNotes(40, row -> "p" + row + ",John,Doe,1900-01-01")).isEmpty();
     assertThat(listNotes(5000, _ -> ",,,")).isEmpty();
   }
 

@@ -9,7 +9,6 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.Arrays;
-import org.ruvale.site.log.BatchEntries;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +19,7 @@ import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.site.SiteDirectory;
 import org.ruvale.site.SiteSecrets;
 import org.ruvale.site.input.InputFormat;
+import org.ruvale.site.log.BatchEntries;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.RecordIndex;
 import org.ruvale.site.segment.BatchSummary;
@@ -51,12 +51,24 @@ public final class TestSite {
         SiteSecrets.derive(
             purpose -> Hashing.sha256().hashString(name + purpose, UTF_8).asBytes(), List.of());
     store = FileStore.open(segmentDirectory, 0);
-    log = new BatchLog(directory, new BatchEntries(directory.root(), Clock.systemUTC()), new ReplicatedStore(store, name, Map::of), secrets);
+    log =
+        new BatchLog(
+            directory,
+            new BatchEntries(directory.root(), Clock.systemUTC()),
+            new ReplicatedStore(store, name, Map::of),
+            secrets);
     index = new RecordIndex(log, secrets::computeRecordKey, 3);
     reader =
         new UploadReader(
             new Ingester.Environment(
-                name, () -> null, () -> SCHEMA, secrets, store, segmentDirectory, 3, Clock.systemUTC()));
+                name,
+                () -> null,
+                Clock.systemUTC(),
+                () -> SCHEMA,
+                secrets,
+                store,
+                segmentDirectory,
+                3));
   }
 
   public BatchSummary ingestText(String csv) throws IOException, InterruptedException {

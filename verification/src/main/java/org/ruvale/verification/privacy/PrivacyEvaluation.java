@@ -90,7 +90,8 @@ final class PrivacyEvaluation {
         Recovery.scoreGuesses(truth, baseline, baseline),
         blockScoped.disclosure(),
         control,
-        options.withUnlistedName() ? findUnlistedName(blockScoped.linkage().clusters()) : null);
+        options.withUnlistedName() ? findUnlistedName(blockScoped.linkage().clusters()) : null,
+        new SortedFiles(population).guessValues());
   }
 
   private Outcome evaluateBlockScoped() throws IOException {

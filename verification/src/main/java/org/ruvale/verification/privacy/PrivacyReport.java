@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param topValueGuess the baseline that looks at no encoding
  * @param bloomFilters the control
  * @param unlistedName by kind of encoding
+ * @param sortedFiles by the column by which all sites sort their files
  */
 record PrivacyReport(
     long persons,
@@ -16,7 +17,8 @@ record PrivacyReport(
     Recovery topValueGuess,
     Disclosure blockScoped,
     @Nullable Disclosure bloomFilters,
-    @Nullable Map<String, UnlistedName.Result> unlistedName) {
+    @Nullable Map<String, UnlistedName.Result> unlistedName,
+    Map<String, SortedFiles.Result> sortedFiles) {
 
   /**
    * What one kind of encoding discloses.
