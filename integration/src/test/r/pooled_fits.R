@@ -12,9 +12,10 @@ read_site <- function(file) {
 
 records <- do.call(rbind, lapply(arguments[-(1:2)], read_site))
 links <- read.csv(arguments[2], colClasses = "character")
-records$person <- links$person_id[match(
+link_index <- match(
   paste(records$site, records$record_id), paste(links$site, links$record_id)
-)]
+)
+records$person <- links$person_id[link_index]
 records$start <- as.Date(records$start_date)
 records$end <- as.Date(
   ifelse(is.na(records$end_date), records$start_date, records$end_date)
@@ -26,8 +27,8 @@ years <- as.integer(format(records$start, "%Y")) -
 records$age <- ifelse(years < 0 | years > 115, NA, pmin(years, 90))
 sex_initial <- tolower(substr(records$sex, 1, 1))
 records$male <- ifelse(sex_initial %in% c("f", "m", "o"), sex_initial == "m", NA)
-# The sort is stable, so ties keep the order of sites and rows.
-records <- records[order(records$start), ]
+# The links are listed in the order of sites and stored rows, which breaks ties.
+records <- records[order(records$start, link_index), ]
 
 select_first <- function(condition) {
   rows <- records[which(condition), ]
