@@ -14,7 +14,7 @@ import org.ruvale.aggregator.schedule.Scheduler;
 import org.ruvale.aggregator.schedule.ThroughputMeter;
 import org.ruvale.aggregator.session.CachePolicy;
 import org.ruvale.aggregator.session.LiveContributions;
-import org.ruvale.aggregator.session.OutputShares;
+import org.ruvale.aggregator.session.DebitVerifier;
 import org.ruvale.aggregator.session.SessionService;
 import org.ruvale.aggregator.session.TaskLoader;
 import org.ruvale.aggregator.session.Worker;
@@ -46,7 +46,7 @@ public final class AggregatorNode implements RoleServer {
   /**
    * The settings on which all workers of the network must agree.
    *
-   * @param batchSlotCount the record slots that one thread evaluates together
+   * @param batchSlotCount the most persons of a chunk, and half of its most slots
    */
   public record NetworkSettings(int batchSlotCount) {
     static final NetworkSettings DEFAULT = new NetworkSettings(1 << 20);
@@ -92,13 +92,13 @@ public final class AggregatorNode implements RoleServer {
         new Worker(
             network,
             new TaskLoader(context, control, layouts),
-            new Scheduler(settings, batchSlotCount),
+            new Scheduler(settings),
             new ThroughputMeter(System::nanoTime),
             new StandbyContributions(
                 context, new LiveContributions(rowShares), standby, computeThreads),
             sliceShares,
             new CachePolicy(),
-            new OutputShares(control, debits),
+            new DebitVerifier(control, debits),
             computeThreads,
             context.keys().deriveKey("operator noise key"),
             context.metrics());

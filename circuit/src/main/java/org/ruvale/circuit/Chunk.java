@@ -1,9 +1,16 @@
 package org.ruvale.circuit;
 
 import com.google.common.collect.Maps;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.ruvale.mpc.compact.PlaneTable;
 import org.ruvale.mpc.party.SharedPlane;
 
 /**
@@ -11,37 +18,84 @@ import org.ruvale.mpc.party.SharedPlane;
  * slot-major: {@code slotCount} rows of {@code wordCount} words, with a person's records in (site,
  * row) order. The circuit changes none of the arrays.
  *
- * @param present public record plane: 0 for padding and for sites that the query leaves out. Those
- *     slots must hold zeros, or other values inside the columns' ranges.
- * @param live public, one row: the persons that belong to the epoch
+ * @param present record plane: 0 for padding and for sites that the query leaves out. Those slots
+ *     must hold zeros, or other values inside the columns' ranges. It is public until a compaction.
+ * @param hasEmptySlots false if all slots of all live persons are present
+ * @param live one row: the persons that belong to the epoch, which is public; after a selection,
+ *     the selected ones of them
  * @param columns record planes by index in {@code Plan.columns()}, least significant first
- * @param derived results of {@link Derivation#derive} by key. The three parties must have the same
+ * @param derived results of {@code Derivation.derive} by key. The three parties must have the same
  *     keys, and shares from the same run.
  */
 public record Chunk(
     int slotCount,
     int wordCount,
-    long[] present,
-    long[] live,
+    SharedPlane present,
+    boolean hasEmptySlots,
+    SharedPlane live,
     Map<Integer, List<SharedPlane>> columns,
     Map<String, List<SharedPlane>> derived) {
+  /** What determines a chunk's circuit, apart from the plan. */
+  public record Shape(int slotCount, boolean hasEmptySlots, Set<String> derivedKeys) {}
+
+  public Shape getShape() {
+    return new Shape(slotCount, hasEmptySlots, Set.copyOf(derived.keySet()));
+  }
+
+  /** Returns the planes that a compaction moves, and the live persons as their members. */
+  public PlaneTable toTable() {
+    List<SharedPlane> planes = new ArrayList<>();
+    new TreeMap<>(columns).values().forEach(planes::addAll);
+    new TreeMap<>(derived).values().forEach(planes::addAll);
+    if (hasEmptySlots) {
+      planes.add(present);
+    }
+    return new PlaneTable(
+        wordCount,
+        live,
+        planes.stream().map(x -> new PlaneTable.Field(x, x.own().length / wordCount)).toList());
+  }
+
+  /** Returns the chunk whose {@link #toTable} is {@code table}, and whose shape is this one's. */
+  Chunk withTable(PlaneTable table) {
+    Iterator<PlaneTable.Field> fields = table.fields().iterator();
+    Map<Integer, List<SharedPlane>> newColumns = takePlanes(columns, fields);
+    Map<String, List<SharedPlane>> newDerived = takePlanes(derived, fields);
+    return new Chunk(
+        slotCount,
+        table.wordCount(),
+        hasEmptySlots ? fields.next().plane() : createOnes(slotCount * table.wordCount()),
+        hasEmptySlots,
+        table.members(),
+        newColumns,
+        newDerived);
+  }
+
+  /** Returns the same records with other live persons, and only the columns {@code indexes}. */
+  Chunk restrict(SharedPlane newLive, Collection<Integer> indexes) {
+    return new Chunk(
+        slotCount,
+        wordCount,
+        present,
+        hasEmptySlots,
+        newLive,
+        Map.copyOf(Maps.filterKeys(columns, indexes::contains)),
+        derived);
+  }
 
   /** Returns a copy of the persons of the words from {@code from} to {@code to}, exclusive. */
   Chunk sliceWords(int from, int to) {
-    Function<List<SharedPlane>, List<SharedPlane>> slicePlanes =
-        planes ->
-            planes.stream()
-                .map(plane ->
-                    new SharedPlane(
-                        sliceRows(plane.own(), from, to), sliceRows(plane.previous(), from, to)))
-                .toList();
+    UnaryOperator<SharedPlane> slicePlane =
+        plane ->
+            new SharedPlane(sliceRows(plane.own(), from, to), sliceRows(plane.previous(), from, to));
     return new Chunk(
         slotCount,
         to - from,
-        sliceRows(present, from, to),
-        sliceRows(live, from, to),
-        Map.copyOf(Maps.transformValues(columns, slicePlanes::apply)),
-        Map.copyOf(Maps.transformValues(derived, slicePlanes::apply)));
+        slicePlane.apply(present),
+        hasEmptySlots,
+        slicePlane.apply(live),
+        Map.copyOf(Maps.transformValues(columns, x -> x.stream().map(slicePlane).toList())),
+        Map.copyOf(Maps.transformValues(derived, x -> x.stream().map(slicePlane).toList())));
   }
 
   private long[] sliceRows(long[] plane, int from, int to) {
@@ -51,5 +105,18 @@ public record Chunk(
       System.arraycopy(plane, row * wordCount + from, slice, row * (to - from), to - from);
     }
     return slice;
+  }
+
+  private static <K extends Comparable<K>> Map<K, List<SharedPlane>> takePlanes(
+      Map<K, List<SharedPlane>> template, Iterator<PlaneTable.Field> fields) {
+    Map<K, List<SharedPlane>> planes = new TreeMap<>(template);
+    planes.replaceAll((_, old) -> old.stream().map(_ -> fields.next().plane()).toList());
+    return planes;
+  }
+
+  private static SharedPlane createOnes(int length) {
+    long[] ones = new long[length];
+    Arrays.fill(ones, -1);
+    return SharedPlane.wrapPublic(ones);
   }
 }

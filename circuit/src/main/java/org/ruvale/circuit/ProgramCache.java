@@ -1,5 +1,8 @@
 package org.ruvale.circuit;
 
+import java.util.Optional;
+import org.ruvale.circuit.record.SelectionProgram;
+import org.ruvale.query.expression.Expression;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.util.List;
@@ -18,12 +21,13 @@ import org.ruvale.query.plan.Tabulation;
  * as their code sets and periods, share them. A program holds no share and no key.
  */
 final class ProgramCache {
-  record Programs(RecordProgram records, TallyProgram tally) {}
+  record Programs(Optional<SelectionProgram> selection, RecordProgram records, TallyProgram tally) {}
 
   /** Everything that the programs read of a plan. */
   private record Structure(
       int partyIndex,
       List<Interval> columnRanges,
+      Optional<List<Expression>> selectionConditions,
       Plan.@Nullable Index index,
       List<Plan.Variable> variables,
       Tabulation tabulation,
@@ -38,10 +42,13 @@ final class ProgramCache {
   static Programs getPrograms(Plan plan, int partyIndex) {
     UnitFields fields = new UnitFields(plan.tabulation());
     RecordProgram records = new RecordProgram(plan, fields, partyIndex);
+    Optional<List<Expression>> conditions =
+        Optional.ofNullable(plan.selection()).map(Plan.Selection::conditions);
     Structure structure =
         new Structure(
             partyIndex,
             plan.columns().stream().map(RecordExpression::getRange).toList(),
+            conditions,
             plan.index(),
             plan.variables(),
             plan.tabulation(),
@@ -50,6 +57,6 @@ final class ProgramCache {
         .asMap()
         .computeIfAbsent(
             structure,
-            _ -> new Programs(records, new TallyProgram(plan.tabulation(), fields, partyIndex)));
+            _ -> new Programs(conditions.map(x -> new SelectionProgram(plan, x, partyIndex)), records, new TallyProgram(plan.tabulation(), fields, partyIndex)));
   }
 }

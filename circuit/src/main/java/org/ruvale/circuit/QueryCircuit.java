@@ -2,47 +2,75 @@ package org.ruvale.circuit;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedSet;
-import java.util.stream.Stream;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.ruvale.circuit.compact.Capacity;
+import org.ruvale.circuit.compact.Route;
+import org.ruvale.circuit.compact.RoutePlanner;
 import org.ruvale.circuit.record.Derivation;
 import org.ruvale.circuit.record.RecordProgram;
+import org.ruvale.circuit.record.SelectionProgram;
 import org.ruvale.circuit.release.ReleaseProgram;
 import org.ruvale.circuit.tally.TallyProgram;
-import org.ruvale.mpc.circuit.PlanePool;
+import org.ruvale.mpc.compact.GroupSchedule;
+import org.ruvale.mpc.noise.Padding;
+import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.mpc.party.PairKeys;
 import org.ruvale.mpc.party.Party;
+import org.ruvale.mpc.party.ShareChecksum;
 import org.ruvale.mpc.party.SharedPlane;
+import org.ruvale.query.plan.CapacityNoise;
 import org.ruvale.query.plan.Plan;
 
 /**
  * One party's circuits for a plan. It is thread-safe.
  *
- * <p>Call {@link #evaluate} on batches that cover the layout once, add their results, and pass the
- * sum to {@link #release}. Messages and control flow depend only on the plan and the chunks'
- * shapes.
+ * <p>On batches that cover the layout once, call {@link #selectPersons}. After the debit, {@link
+ * #openCapacities} and {@link #planJob} make a chunk cheaper. Then call {@link #evaluateJobs}, add
+ * the results, and pass the sum to {@link #release}. Messages and control flow depend only on the
+ * plan, the chunks' shapes, the capacities, and the overflows.
  */
 public final class QueryCircuit {
   /** Names the mapping from keys to noise. A change gives a repeated query new noise. */
   private static final String NOISE_LABEL = "ruvale noise v1";
 
+  private static final String PADDING_LABEL = "ruvale padding v1";
+
   /** 48 MiB. It bounds a batch's memory for any plan, and must be equal on the three parties. */
   private static final long MAX_WORDS_PER_PASS = 6 << 20;
 
+  /**
+   * A chunk whose live persons are the selected ones.
+   *
+   * @param countShare an additive share of their number, if the chunk {@link #hasCapacity}
+   */
+  public record SelectedChunk(Chunk chunk, long countShare) {}
+
+  /**
+   * The outcome of a batch.
+   *
+   * @param totals additive shares modulo 2^64 of the partial totals
+   * @param overflowCount the chunks that fell back from a first-member compaction
+   */
+  public record BatchResult(long[] totals, int overflowCount) {}
+
   private final Plan plan;
+  private final ProgramCache.Programs programs;
   private final RecordProgram records;
   private final TallyProgram tally;
 
   public QueryCircuit(Plan plan, int partyIndex) {
-    ProgramCache.Programs programs = ProgramCache.getPrograms(plan, partyIndex);
     this.plan = plan;
-    this.records = programs.records();
-    this.tally = programs.tally();
+    programs = ProgramCache.getPrograms(plan, partyIndex);
+    records = programs.records();
+    tally = programs.tally();
   }
 
   /** Returns the matrices that make this plan cheaper when a chunk carries them. */
@@ -50,17 +78,28 @@ public final class QueryCircuit {
     return records.listDerivations();
   }
 
-  /** Returns the columns that a chunk must carry if it carries the matrices {@code derivedKeys}. */
-  public SortedSet<Integer> listRequiredColumns(int slotCount, Set<String> derivedKeys) {
-    return records.listRequiredColumns(slotCount, derivedKeys);
+  /** Returns the columns that a chunk must carry. */
+  public SortedSet<Integer> listRequiredColumns(Chunk.Shape shape) {
+    SortedSet<Integer> columns = new TreeSet<>(records.listRequiredColumns(shape));
+    programs.selection().ifPresent(x -> columns.addAll(x.listRequiredColumns(shape.slotCount())));
+    return columns;
   }
 
-  /** Returns about how many bits a party sends for one person with {@code slotCount} slots. */
-  public long estimateSentBitsPerPerson(int slotCount, Set<String> derivedKeys) {
-    double bitsPerUnit =
-        tally.estimateSentBitsPerUnit(records.getUsedPlanes(slotCount, derivedKeys));
-    return records.getSentBitsPerPerson(slotCount, derivedKeys)
-        + Math.round(records.countUnits(slotCount) * bitsPerUnit);
+  /** Returns about how many bits a party sends for one person in {@link #selectPersons}. */
+  public long estimateSelectionBitsPerPerson(int slotCount) {
+    return programs.selection().map(x -> x.getSentBitsPerPerson(slotCount)).orElse(0L);
+  }
+
+  /** Returns about how many bits a party sends for one person on the dense route. */
+  public long estimateDenseBitsPerPerson(Chunk.Shape shape) {
+    return records.getSentBitsPerPerson(shape) + Math.round(estimateTallyBitsPerPerson(shape));
+  }
+
+  /** Returns whether a chunk is so much larger than its padding that a compaction can pay. */
+  public boolean hasCapacity(int wordCount) {
+    Plan.Selection selection = plan.selection();
+    return selection != null
+        && (long) wordCount * Long.SIZE > 2 * selection.capacityNoise().offset();
   }
 
   public int getPartialLength() {
@@ -68,96 +107,159 @@ public final class QueryCircuit {
   }
 
   /**
-   * Returns additive shares modulo 2^64 of the batch's partial totals. The chunks share their
-   * rounds.
+   * Applies the plan's selection, if it has one. Nothing is opened.
    *
    * @param batchIndex any number that the parties agree on; it rotates their roles
+   * @throws CorruptShareException if an input of the selection differs between its two holders
    */
-  public long[] evaluate(Party party, List<Chunk> batch, int batchIndex) {
-    return evaluate(party, batch, batchIndex, MAX_WORDS_PER_PASS);
-  }
-
-  /** Cuts the batch into passes whose intermediate planes have about {@code maxWords} words. */
-  long[] evaluate(Party party, List<Chunk> batch, int batchIndex, long maxWords) {
-    int dealer = Math.floorMod(batchIndex, Party.COUNT);
-    long[] totals = new long[getPartialLength()];
-    List<Chunk> pass = new ArrayList<>();
-    long passWords = 0;
-    for (Chunk chunk : batch) {
-      long bitsPerPerson = estimateMemoryBitsPerPerson(chunk);
-      long sliceCount = Math.max(1, Math.ceilDiv(bitsPerPerson * chunk.wordCount(), maxWords));
-      int step = (int) Math.ceilDiv(chunk.wordCount(), sliceCount);
-      for (int from = 0; from < chunk.wordCount(); from += step) {
-        int to = Math.min(from + step, chunk.wordCount());
-        if (!pass.isEmpty() && passWords + bitsPerPerson * (to - from) > maxWords) {
-          addPass(party, pass, dealer, totals);
-          pass.clear();
-          passWords = 0;
-        }
-        pass.add(step == chunk.wordCount() ? chunk : chunk.sliceWords(from, to));
-        passWords += bitsPerPerson * (to - from);
+  public List<SelectedChunk> selectPersons(Party party, List<Chunk> chunks, int batchIndex) {
+    if (programs.selection().isEmpty()) {
+      return chunks.stream().map(chunk -> new SelectedChunk(chunk, 0)).toList();
+    }
+    SelectionProgram selection = programs.selection().orElseThrow();
+    ShareChecksum checksum = new ShareChecksum();
+    for (Chunk chunk : chunks) {
+      for (int column : selection.listRequiredColumns(chunk.slotCount())) {
+        requireNonNull(chunk.columns().get(column))
+            .forEach(plane -> checksum.addWords(plane, 0, plane.own().length));
       }
     }
-    if (!pass.isEmpty()) {
-      addPass(party, pass, dealer, totals);
+    List<SharedPlane> members = selection.selectPersons(party, chunks);
+    long[] counts =
+        SelectionProgram.countLanes(
+            party,
+            Math.floorMod(batchIndex, Party.COUNT),
+            members.stream().filter(plane -> hasCapacity(plane.own().length)).toList());
+    checksum.verify(party);
+    List<SelectedChunk> selected = new ArrayList<>();
+    for (int index = 0, countIndex = 0; index < chunks.size(); index++) {
+      Chunk chunk = chunks.get(index);
+      selected.add(
+          new SelectedChunk(
+              chunk.restrict(members.get(index), records.listRequiredColumns(chunk.getShape())),
+              hasCapacity(chunk.wordCount()) ? counts[countIndex++] : 0));
     }
-    return totals;
-  }
-
-  private long estimateMemoryBitsPerPerson(Chunk chunk) {
-    return Math.max(
-        records.getMemoryBitsPerPerson(chunk.slotCount(), chunk.derived().keySet()),
-        records.countUnits(chunk.slotCount())
-            * tally.estimateMemoryBitsPerUnit(getUsedPlanes(chunk)));
-  }
-
-  private BitSet getUsedPlanes(Chunk chunk) {
-    return records.getUsedPlanes(chunk.slotCount(), chunk.derived().keySet());
-  }
-
-  private void addPass(Party party, List<Chunk> chunks, int dealer, long[] totals) {
-    int wordCount = records.countUnitWords(chunks);
-    BitSet usedPlanes = new BitSet();
-    chunks.forEach(chunk -> usedPlanes.or(getUsedPlanes(chunk)));
-    try (PlanePool pool = PlanePool.acquire()) {
-      List<SharedPlane> units =
-          Stream.generate(() -> pool.allocatePlane(wordCount))
-              .limit(usedPlanes.cardinality())
-              .toList();
-      records.evaluate(party, chunks, usedPlanes, units, pool);
-      tally.addTotals(party, dealer, usedPlanes, units, wordCount, pool, totals);
-      units.forEach(pool::release);
-    }
+    return selected;
   }
 
   /**
-   * Returns this party's XOR share of the plan's output. The noise is a function of the three
-   * operators' keys, the plan's digest and {@code epochContentDigest}.
+   * Returns one padding for each chunk of a layout. They are a function of the three operators'
+   * keys, the plan's digest and {@code layoutDigest}, so a rerun opens the same capacities.
    *
-   * @param partial the sum of the results of {@link #evaluate}
+   * @param layoutDigest determines each chunk's persons and their records
+   */
+  public List<Padding> samplePaddings(
+      Party party, int chunkCount, byte[] operatorNoiseKey, byte[] layoutDigest) {
+    CapacityNoise noise = requireNonNull(plan.selection()).capacityNoise();
+    PairKeys keys = exchangeNoiseKeys(party, PADDING_LABEL, operatorNoiseKey, layoutDigest);
+    return Padding.sample(party, keys, noise.scale(), noise.offset(), noise.width(), chunkCount);
+  }
+
+  /** Opens each chunk's count plus its padding, in one round. The debit must be durable. */
+  public static List<Capacity> openCapacities(
+      Party party, List<SelectedChunk> chunks, List<Padding> paddings) {
+    long[] values =
+        party.openSums(
+            IntStream.range(0, chunks.size())
+                .mapToLong(i -> chunks.get(i).countShare() + paddings.get(i).additiveShare())
+                .toArray());
+    List<Capacity> capacities = new ArrayList<>();
+    for (int index = 0; index < values.length; index++) {
+      Padding padding = paddings.get(index);
+      long laneCount = (long) chunks.get(index).chunk().wordCount() * Long.SIZE;
+      if (values[index] < 0 || values[index] >= laneCount + (1L << padding.width())) {
+        throw new CorruptShareException("a capacity is outside its range");
+      }
+      capacities.add(new Capacity((int) values[index], padding));
+    }
+    return capacities;
+  }
+
+  /**
+   * Returns the cheapest way to evaluate a selected chunk.
+   *
+   * @param isInRandomOrder whether the persons' order is uniformly random and unknown to
+   *     researchers, as a first-member compaction requires
+   */
+  public ChunkJob planJob(Chunk chunk, Capacity capacity, boolean isInRandomOrder, long groupSeed) {
+    double overflowProbability =
+        requireNonNull(plan.selection()).capacityNoise().overflowProbability();
+    List<GroupSchedule> schedules =
+        isInRandomOrder
+            ? GroupSchedule.listSchedules(capacity.value(), overflowProbability)
+            : List.of();
+    Route route = createPlanner(chunk).chooseRoute(capacity, schedules);
+    return new ChunkJob(chunk, route, capacity, groupSeed);
+  }
+
+  public RoutePlanner.Estimate estimateJob(ChunkJob job) {
+    return createPlanner(job.chunk()).estimateRoute(job.route(), job.capacity());
+  }
+
+  /**
+   * Evaluates selected chunks in common rounds.
+   *
+   * @param batchIndex any number that the parties agree on; it rotates their roles
+   * @throws CorruptShareException if an input differs between its two holders
+   */
+  public BatchResult evaluateJobs(Party party, List<ChunkJob> jobs, int batchIndex) {
+    return evaluateJobs(party, jobs, batchIndex, MAX_WORDS_PER_PASS);
+  }
+
+  /** Cuts the batch into passes whose intermediate planes have about {@code maxWords} words. */
+  BatchResult evaluateJobs(Party party, List<ChunkJob> jobs, int batchIndex, long maxWords) {
+    return new BatchEvaluator(party, programs, Math.floorMod(batchIndex, Party.COUNT), maxWords)
+        .evaluateJobs(jobs);
+  }
+
+  /**
+   * Returns this party's replicated shares of the plan's output. The noise is a function of the
+   * three operators' keys, the plan's digest and {@code epochContentDigest}.
+   *
+   * @param partial the sum of the totals of {@link #evaluateJobs}
    * @param operatorNoiseKey a long-lived key that only this party's operator knows
    */
-  public long[] release(
+  public SharedPlane release(
       Party party, long[] partial, byte[] operatorNoiseKey, byte[] epochContentDigest) {
     checkArgument(
         partial.length == getPartialLength(),
         "partial has %s totals, expected %s",
         partial.length,
         getPartialLength());
-    byte[] queryKey =
-        Hashing.hmacSha256(operatorNoiseKey)
-            .newHasher()
-            .putString(NOISE_LABEL, UTF_8)
-            .putBytes(plan.digest().asBytes())
-            .putBytes(epochContentDigest)
-            .hash()
-            .asBytes();
-    PairKeys noiseKeys = party.exchangeKeys(queryKey);
-    return new ReleaseProgram(plan).evaluate(party, finishTotals(party, partial), noiseKeys);
+    PairKeys keys = exchangeNoiseKeys(party, NOISE_LABEL, operatorNoiseKey, epochContentDigest);
+    return new ReleaseProgram(plan).evaluate(party, finishTotals(party, partial), keys);
   }
 
   /** Returns additive shares of the totals, in (group, total) order. */
   long[] finishTotals(Party party, long[] partial) {
     return tally.finishTotals(party, partial);
+  }
+
+  private PairKeys exchangeNoiseKeys(
+      Party party, String label, byte[] operatorNoiseKey, byte[] dataDigest) {
+    return party.exchangeKeys(
+        Hashing.hmacSha256(operatorNoiseKey)
+            .newHasher()
+            .putString(label, UTF_8)
+            .putBytes(plan.digest().asBytes())
+            .putBytes(dataDigest)
+            .hash()
+            .asBytes());
+  }
+
+  private RoutePlanner createPlanner(Chunk chunk) {
+    Chunk.Shape shape = chunk.getShape();
+    BitSet usedPlanes = records.getUsedPlanes(shape);
+    return new RoutePlanner(
+        chunk.wordCount(),
+        chunk.toTable().fields().stream().mapToLong(field -> field.rowCount()).sum(),
+        records.getSentBitsPerPerson(shape),
+        (long) records.countUnits(shape.slotCount()) * usedPlanes.cardinality(),
+        estimateTallyBitsPerPerson(shape));
+  }
+
+  private double estimateTallyBitsPerPerson(Chunk.Shape shape) {
+    return records.countUnits(shape.slotCount())
+        * tally.estimateSentBitsPerUnit(records.getUsedPlanes(shape));
   }
 }

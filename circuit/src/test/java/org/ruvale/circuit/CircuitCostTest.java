@@ -24,20 +24,23 @@ class CircuitCostTest {
     long[] record = plan.columns().stream().mapToLong(column -> column.getRange().min()).toArray();
     TestBucket bucket = TestBucket.generate(new Random(1), 2, PERSON_COUNT, _ -> record);
     InMemoryNetwork network = new InMemoryNetwork();
-    network.runParties(party ->
-        new QueryCircuit(plan, party.getIndex())
-            .evaluate(party, List.of(bucket.createChunk(plan, party.getIndex(), 1)), 0));
+    network.runParties(party -> {
+      QueryCircuit circuit = new QueryCircuit(plan, party.getIndex());
+      List<Chunk> chunks = List.of(bucket.createChunk(plan, party.getIndex(), 1));
+      return circuit.evaluateJobs(party, TestRuns.planDenseJobs(party, circuit, chunks), 0);
+    });
+    QueryCircuit circuit = new QueryCircuit(plan, 0);
     long bytes = network.getSentBytes(0) + network.getSentBytes(1) + network.getSentBytes(2);
     assertThat(8.0 * bytes / Party.COUNT / PERSON_COUNT)
         .isCloseTo(
-            (double) new QueryCircuit(plan, 0).estimateSentBitsPerPerson(2, Set.of()),
+            (double) (circuit.estimateSelectionBitsPerPerson(2) + circuit.estimateDenseBitsPerPerson(new Chunk.Shape(2, true, Set.of()))),
             withinPercentage(10));
   }
 
   @Test
   void aPersonWithOneRecordNeedsNoDatesForAReadmission() {
     Plan plan = SampleQuery.RATE.compilePlan();
-    assertThat(new QueryCircuit(plan, 0).listRequiredColumns(1, Set.of()))
+    assertThat(new QueryCircuit(plan, 0).listRequiredColumns(new Chunk.Shape(1, false, Set.of())))
         .noneMatch(column -> plan.columns().get(column).getWidth() > 2);
   }
 

@@ -1,5 +1,8 @@
 package org.ruvale.circuit;
 
+import org.ruvale.circuit.compact.Route;
+import org.ruvale.circuit.compact.Route.ShuffleStage;
+import org.ruvale.mpc.compact.GroupSchedule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
@@ -54,7 +57,7 @@ class MaskingTest {
     long[] record = plan.columns().stream().mapToLong(column -> column.getRange().min()).toArray();
     List<TestBucket> buckets =
         List.of(
-            TestBucket.generate(new Random(1), 1, 5_000, _ -> record),
+            TestBucket.generate(new Random(1), 2, 5_000, _ -> record),
             TestBucket.generate(new Random(2), 5, 500, _ -> record));
     InMemoryNetwork network = new InMemoryNetwork();
     List<byte[]> transcripts =
@@ -71,11 +74,28 @@ class MaskingTest {
           circuit
               .listDerivations()
               .forEach(derivation -> derivation.derive(party, chunks.getLast()));
-          circuit.release(
-              party, circuit.evaluate(party, chunks, 0), new byte[] {(byte) index}, new byte[1]);
+          long[] partial = circuit.evaluateJobs(party, planJobs(party, circuit, chunks), 0).totals();
+          circuit.release(party, partial, new byte[] {(byte) index}, new byte[1]);
           return link.received().toByteArray();
         });
     return BitSet.valueOf(transcripts.get(receiver));
+  }
+
+  /** Takes the larger chunk along every route, with each party in each role of a shuffle. */
+  private static List<ChunkJob> planJobs(Party party, QueryCircuit circuit, List<Chunk> chunks) {
+    List<ChunkJob> jobs =
+        new ArrayList<>(
+            TestRuns.planJobs(
+                party, circuit, chunks, (x, capacity) -> new ChunkJob(x, Route.DENSE, capacity, 0)));
+    ChunkJob large = jobs.getFirst();
+    GroupSchedule schedule = GroupSchedule.listSchedules(large.capacity().value(), 1e-11).getLast();
+    for (ShuffleStage stage : ShuffleStage.values()) {
+      for (int role = 0; role < Party.COUNT; role++) {
+        Route route = new Route(role == 0 ? schedule : null, stage);
+        jobs.add(new ChunkJob(large.chunk(), route, large.capacity(), 0));
+      }
+    }
+    return jobs;
   }
 
   private record RecordingLink(Link link, ByteArrayOutputStream received) implements Link {

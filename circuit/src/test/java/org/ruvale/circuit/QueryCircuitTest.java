@@ -117,9 +117,10 @@ class QueryCircuitTest {
                   .map(bucket -> bucket.createChunk(plan, party.getIndex(), 1))
                   .toList();
           chunks = usesMatrices ? addMatrices(party, circuit, chunks) : chunks;
-          long[] partial = circuit.evaluate(party, chunks.subList(0, 1), 0);
-          addInto(partial, circuit.evaluate(party, chunks.subList(1, 3), 1, SMALL_PASS_WORDS));
-          addInto(partial, circuit.evaluate(party, chunks.subList(3, chunks.size()), 2));
+          List<ChunkJob> jobs = TestRuns.planDenseJobs(party, circuit, chunks);
+          long[] partial = circuit.evaluateJobs(party, jobs.subList(0, 1), 0).totals();
+          addInto(partial, circuit.evaluateJobs(party, jobs.subList(1, 3), 1, SMALL_PASS_WORDS).totals());
+          addInto(partial, circuit.evaluateJobs(party, jobs.subList(3, jobs.size()), 2).totals());
           return circuit.finishTotals(party, partial);
         })
         .forEach(share -> addInto(totals, share));
@@ -141,12 +142,13 @@ class QueryCircuitTest {
         }
       }
       Map<Integer, List<SharedPlane>> columns = new HashMap<>(chunk.columns());
-      columns.keySet().retainAll(circuit.listRequiredColumns(chunk.slotCount(), derived.keySet()));
+      columns.keySet().retainAll(circuit.listRequiredColumns(new Chunk.Shape(chunk.slotCount(), chunk.hasEmptySlots(), derived.keySet())));
       results.add(
           new Chunk(
               chunk.slotCount(),
               chunk.wordCount(),
               chunk.present(),
+              chunk.hasEmptySlots(),
               chunk.live(),
               columns,
               derived));

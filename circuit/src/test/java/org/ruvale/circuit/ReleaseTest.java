@@ -100,6 +100,7 @@ class ReleaseTest {
               plan.digest(),
               plan.sites(),
               plan.columns(),
+              plan.selection(),
               plan.index(),
               plan.variables(),
               plan.tabulation(),
@@ -111,7 +112,7 @@ class ReleaseTest {
                 QueryCircuit circuit = new QueryCircuit(noiseOnly, party.getIndex());
                 byte[] key = {KEY_BYTES[party.getIndex()]};
                 return circuit.release(
-                    party, new long[circuit.getPartialLength()], key, new byte[1]);
+                    party, new long[circuit.getPartialLength()], key, new byte[1]).own();
               });
       outputs.add(shares.get(0)[1] ^ shares.get(1)[1] ^ shares.get(2)[1]);
     }
@@ -152,7 +153,7 @@ class ReleaseTest {
                         party,
                         List.of(first, second, third).get(party.getIndex()),
                         new byte[] {keyBytes[party.getIndex()]},
-                        new byte[] {(byte) epoch}));
+                        new byte[] {(byte) epoch}).own());
     assertThat(shares).allMatch(share -> LongStream.of(share).noneMatch(word -> word == 0));
     return IntStream.range(0, plan.getOutputLength())
         .mapToLong(word -> shares.get(0)[word] ^ shares.get(1)[word] ^ shares.get(2)[word])

@@ -1,5 +1,7 @@
 package org.ruvale.circuit;
 
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +30,14 @@ record TestBucket(int slotCount, long[][][] records, boolean[] isLive) {
       }
     }
     return new TestBucket(slotCount, records, isLive);
+  }
+
+  /** Puts a record of {@link TestPlans} into each absent slot. */
+  TestBucket fillSlots(Random random) {
+    for (long[][] slots : records) {
+      Arrays.setAll(slots, i -> slots[i] == null ? TestPlans.generateRecord(random) : slots[i]);
+    }
+    return this;
   }
 
   List<List<long[]>> listLivePersons() {
@@ -66,7 +76,13 @@ record TestBucket(int slotCount, long[][][] records, boolean[] isLive) {
       live[person / Long.SIZE] |= (isLive[person] ? 1L : 0L) << person;
     }
     return new Chunk(
-        slotCount, wordCount, createPlane(wordCount, _ -> 1L), live, columns, Map.of());
+        slotCount,
+        wordCount,
+        SharedPlane.wrapPublic(createPlane(wordCount, _ -> 1L)),
+        Arrays.stream(records).flatMap(Arrays::stream).anyMatch(Objects::isNull),
+        SharedPlane.wrapPublic(live),
+        columns,
+        Map.of());
   }
 
   private long[] createPlane(int wordCount, Function<long[], Long> getBit) {

@@ -1,5 +1,6 @@
 package org.ruvale.circuit;
 
+import org.ruvale.query.privacy.CapacityBudget;
 import static org.ruvale.query.expression.Expressions.FALSE;
 import static org.ruvale.query.expression.Expressions.TRUE;
 import static org.ruvale.query.expression.Expressions.add;
@@ -85,11 +86,41 @@ final class TestPlans {
         HashCode.fromLong(1),
         List.of("a"),
         columns,
+        null,
         index,
         variables,
         tabulation,
         releases,
         1L << 30);
+  }
+
+  /**
+   * Adds the index filter as a selection, or, without an index, a flag that the plan then requires.
+   */
+  static Plan addSelection(Plan plan) {
+    List<Plan.Variable> variables = new ArrayList<>(plan.variables());
+    Tabulation tabulation = plan.tabulation();
+    Expression condition = plan.index() == null ? getColumn(2) : plan.index().filter();
+    if (plan.index() == null) {
+      Expression exists = input(new Input.VariableValue(variables.size()), Interval.BOOLEAN);
+      variables.add(
+          new Plan.Variable(Aggregate.EXISTS, condition, false, TRUE, FALSE, Interval.BOOLEAN));
+      tabulation = tabulation.withFilter(and(tabulation.filter(), exists));
+    }
+    return new Plan(
+        plan.digest(),
+        plan.sites(),
+        plan.columns(),
+        new Plan.Selection(List.of(condition), CapacityBudget.allocate(100, 1e-9).createNoise()),
+        plan.index(),
+        variables,
+        tabulation,
+        plan.releases(),
+        plan.maxPersonCount());
+  }
+
+  static int getColumnIndex(Expression column) {
+    return ((Input.SharedColumn) column.getInput()).index();
   }
 
   static Expression getColumn(int index) {

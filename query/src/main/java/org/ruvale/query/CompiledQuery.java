@@ -1,5 +1,6 @@
 package org.ruvale.query;
 
+import org.ruvale.query.privacy.CapacityBudget;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.OptionalLong;
@@ -15,12 +16,14 @@ import org.ruvale.query.privacy.Mechanism;
  *     plan
  * @param epoch the epoch that the document pins
  * @param epsilon with {@code delta}, what the query costs
+ * @param capacityBudget the part of that cost that {@code mechanism} does not spend
  */
 public record CompiledQuery(
     String canonicalText,
     OptionalLong epoch,
     BigDecimal epsilon,
     BigDecimal delta,
+    CapacityBudget capacityBudget,
     Plan plan,
     long estimatedGatesPerRecord,
     List<Dimension> dimensions,

@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.column;
 
+import org.ruvale.mpc.party.ShareChecksum;
 import com.google.protobuf.ByteString;
 import org.ruvale.aggregator.layout.PlaneView;
 import org.ruvale.protocol.site.ColumnSharing;
@@ -9,8 +10,18 @@ import org.ruvale.protocol.site.ColumnSharing;
  *
  * @param chunkId equal at the two operators whose shares belong together
  * @param words plane after plane
+ * @param checksum the sum of the words where they were made
  */
-public record ChunkShare(ByteString chunkId, int rowCount, long[] words) {
+public record ChunkShare(ByteString chunkId, int rowCount, long[] words, long checksum) {
+  /** Creates a share that this worker has computed itself. */
+  public ChunkShare(ByteString chunkId, int rowCount, long[] words) {
+    this(chunkId, rowCount, words, ShareChecksum.sumWords(words, 0, words.length));
+  }
+
+  public boolean isIntact() {
+    return ShareChecksum.sumWords(words, 0, words.length) == checksum;
+  }
+
   public PlaneView getPlane(int plane) {
     int wordCount = ColumnSharing.getWordCount(rowCount);
     return new PlaneView(words, plane * wordCount, wordCount);

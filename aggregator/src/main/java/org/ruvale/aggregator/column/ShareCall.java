@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.column;
 
+import org.ruvale.protocol.node.Failpoints;
 import io.grpc.Channel;
 import io.grpc.Status;
 import io.grpc.stub.ClientCallStreamObserver;
@@ -88,9 +89,10 @@ final class ShareCall implements ClientResponseObserver<SiteShareRequest, SiteSh
         return;
       } else if (isExpected(chunk)) {
         long[] words = ColumnSharing.expandShare(chunk);
+        Failpoints.corruptWord("aggregator.expanded-chunk", words);
         chunksByRange
             .get(chunk.getColumnIndex())
-            .add(new ChunkShare(chunk.getChunkId(), chunk.getRowCount(), words));
+            .add(new ChunkShare(chunk.getChunkId(), chunk.getRowCount(), words, chunk.getChecksum()));
       } else {
         reject("chunk " + chunk.getChunkIndex() + " is out of order or has a wrong size");
       }

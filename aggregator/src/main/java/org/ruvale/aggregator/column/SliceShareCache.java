@@ -73,6 +73,10 @@ public final class SliceShareCache {
     cache.asMap().remove(key, entry);
   }
 
+  public void clear() {
+    cache.invalidateAll();
+  }
+
   /** Removes the entries of all slices of these segments. */
   public void evictSegments(Set<ByteString> segmentDigests) {
     if (!segmentDigests.isEmpty()) {

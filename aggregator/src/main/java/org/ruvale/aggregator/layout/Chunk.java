@@ -7,9 +7,10 @@ import java.util.List;
  * Persons of equal slot count whom the circuit evaluates as one vector: one large slice, or the
  * small slices of several segments.
  *
- * @param liveWords one bit for each person of the slices in turn, in the chunk's epoch
+ * @param index the position in its layout
+ * @param liveWords one bit for each lane of the slices in turn, in the chunk's epoch
  */
-public record Chunk(List<Slice> slices, long[] liveWords) {
+public record Chunk(int index, List<Slice> slices, long[] liveWords) {
   public int getSlotCount() {
     return slices.getFirst().getSlotCount();
   }
@@ -17,6 +18,11 @@ public record Chunk(List<Slice> slices, long[] liveWords) {
   /** Returns the number of bits in one plane. */
   public long getPlaneBitCount() {
     return (long) getSlotCount() * liveWords.length * Long.SIZE;
+  }
+
+  /** Returns whether a person has a slot that is not in {@link #getOccupiedSlots}. */
+  public boolean hasEmptySlots(BitSet excludedSites) {
+    return !excludedSites.isEmpty() || slices.stream().anyMatch(Slice::hasPadding);
   }
 
   /** Returns the plane of slots that hold a row of a site that is not in {@code excludedSites}. */

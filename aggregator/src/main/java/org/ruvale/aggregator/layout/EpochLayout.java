@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.layout;
 
+import java.util.stream.IntStream;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,7 +29,7 @@ public record EpochLayout(
   /** A slice with less than this fraction of a batch's slots is joined with others. */
   private static final int SMALL_SLICE_DIVISOR = 32;
 
-  /** Cuts {@code layout} for batches of about {@code maxSlotCount} slots, with new slices. */
+  /** Cuts {@code layout} into chunks of up to twice {@code maxSlotCount} slots, with new slices. */
   public static EpochLayout create(Layout layout, int maxSlotCount) {
     return create(layout, maxSlotCount, segment -> Slice.indexSegment(segment, maxSlotCount));
   }
@@ -41,7 +42,7 @@ public record EpochLayout(
     for (MaskedSegment segment : layout.segments()) {
       slicesBySegment.add(getSlices.apply(segment.segment()));
       for (Slice slice : slicesBySegment.getLast()) {
-        Chunk chunk = new Chunk(List.of(slice), slice.getLiveWords(segment));
+        Chunk chunk = new Chunk(0, List.of(slice), slice.getLiveWords(segment));
         if (Arrays.stream(chunk.liveWords()).allMatch(word -> word == 0)) {
           continue;
         }
@@ -61,20 +62,20 @@ public record EpochLayout(
         layout,
         List.copyOf(slicesBySegment),
         layout.countPersons(),
-        List.copyOf(chunks),
+        IntStream.range(0, chunks.size())
+            .mapToObj(i -> new Chunk(i, chunks.get(i).slices(), chunks.get(i).liveWords()))
+            .toList(),
         maxSlotCount);
   }
 
   /**
-   * Returns the batches of one of {@code shardCount} disjoint shards. A large slice stays in its
+   * Returns the chunks of one of {@code shardCount} disjoint shards. A large slice stays in its
    * shard, and so in its triple's cache, across epochs.
    */
-  public List<ChunkBatch> getShard(int shardIndex, int shardCount) {
-    return packBatches(
-        chunks.stream()
-            .filter(chunk -> chunk.slices().getFirst().getShardIndex(shardCount) == shardIndex)
-            .toList(),
-        batchSlotCount);
+  public List<Chunk> getShard(int shardIndex, int shardCount) {
+    return chunks.stream()
+        .filter(chunk -> chunk.slices().getFirst().getShardIndex(shardCount) == shardIndex)
+        .toList();
   }
 
   public long countSlots() {
@@ -83,26 +84,8 @@ public record EpochLayout(
 
   private static Chunk joinChunks(List<Chunk> chunks) {
     return new Chunk(
+        0,
         chunks.stream().flatMap(chunk -> chunk.slices().stream()).toList(),
         Longs.concat(chunks.stream().map(Chunk::liveWords).toArray(long[][]::new)));
-  }
-
-  /** Puts each chunk into the first batch that has room for it. */
-  private static List<ChunkBatch> packBatches(List<Chunk> chunks, int maxSlotCount) {
-    List<ChunkBatch> batches = new ArrayList<>();
-    long[] slotCounts = new long[chunks.size()];
-    for (Chunk chunk : chunks) {
-      int index = 0;
-      while (index < batches.size()
-          && slotCounts[index] + chunk.getPlaneBitCount() > maxSlotCount) {
-        index++;
-      }
-      if (index == batches.size()) {
-        batches.add(new ChunkBatch(index, new ArrayList<>()));
-      }
-      batches.get(index).chunks().add(chunk);
-      slotCounts[index] += chunk.getPlaneBitCount();
-    }
-    return List.copyOf(batches);
   }
 }

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,8 +28,8 @@ public final class Permutation {
 
   private final int planeCount;
 
-  /** For each slice, one staging buffer for each group of eight planes. */
-  private final Map<Slice, byte[][]> stagingBuffers = new ConcurrentHashMap<>();
+  /** For each index of the slices, one staging buffer for each group of eight planes. */
+  private final Map<StagingIndex, byte[][]> stagingBuffers = new ConcurrentHashMap<>();
 
   /**
    * Runs the first pass, in parallel. Rows outside {@code blocks} become zeros.
@@ -40,32 +39,36 @@ public final class Permutation {
   public Permutation(List<Slice> slices, List<SourceBlock> blocks, int planeCount) {
     this.planeCount = planeCount;
     int groupCount = Math.ceilDiv(planeCount, Byte.SIZE);
+    List<StagingIndex> indexes =
+        slices.stream().flatMap(slice -> slice.getStagingIndexes().stream()).toList();
     List<byte[][]> buffers =
-        slices.parallelStream()
-            .map(slice ->
+        indexes.parallelStream()
+            .map(index ->
                 IntStream.range(0, groupCount)
-                    .mapToObj(_ -> allocateZeros(slice.getStagingLength()))
+                    .mapToObj(_ -> allocateZeros(index.getStagingLength()))
                     .toArray(byte[][]::new))
             .toList();
     Lists.partition(blocks, BLOCKS_PER_TASK).parallelStream()
         .forEach(taskBlocks -> {
           for (int group = 0; group < groupCount; group++) {
-            stageBlocks(taskBlocks, group, slices, buffers);
+            stageBlocks(taskBlocks, group, indexes, buffers);
           }
         });
-    for (int i = 0; i < slices.size(); i++) {
-      stagingBuffers.put(slices.get(i), buffers.get(i));
+    for (int i = 0; i < indexes.size(); i++) {
+      stagingBuffers.put(indexes.get(i), buffers.get(i));
     }
   }
 
   /** Runs the second pass for one slice, and frees its buffers. Slices can run concurrently. */
   public List<long[]> takePlanes(Slice slice) {
-    byte[][] buffers = requireNonNull(stagingBuffers.remove(slice));
-    List<long[]> planes = new ArrayList<>(planeCount);
-    for (byte[] buffer : buffers) {
-      int groupPlaneCount = Math.min(Byte.SIZE, planeCount - planes.size());
-      Collections.addAll(planes, slice.gatherPlanes(buffer, groupPlaneCount));
-      BUFFERS.release(buffer);
+    List<long[]> planes = List.of(new long[planeCount][slice.getPlaneWordCount()]);
+    List<List<long[]>> groups = Lists.partition(planes, Byte.SIZE);
+    for (StagingIndex index : slice.getStagingIndexes()) {
+      byte[][] buffers = requireNonNull(stagingBuffers.remove(index));
+      for (int group = 0; group < buffers.length; group++) {
+        index.gatherPlanes(buffers[group], groups.get(group));
+        BUFFERS.release(buffers[group]);
+      }
     }
     return planes;
   }
@@ -76,15 +79,15 @@ public final class Permutation {
     return buffer;
   }
 
-  /** Visits each slice once for all blocks, whose rows are adjacent in its buffer and its index. */
+  /** Visits each index once for all blocks, whose rows are adjacent in it and in its buffer. */
   private static void stageBlocks(
-      List<SourceBlock> blocks, int group, List<Slice> slices, List<byte[][]> buffers) {
+      List<SourceBlock> blocks, int group, List<StagingIndex> indexes, List<byte[][]> buffers) {
     List<SourceBlock> denseBlocks = new ArrayList<>();
     List<byte[]> blockBytes = new ArrayList<>();
     for (SourceBlock block : blocks) {
       int rowCount = 0;
-      for (Slice slice : slices) {
-        rowCount += slice.countRows(block.site(), block.blockIndex());
+      for (StagingIndex index : indexes) {
+        rowCount += index.countRows(block.site(), block.blockIndex());
       }
       List<PlaneView> planes = Lists.partition(block.planes(), Byte.SIZE).get(group);
       if (rowCount >= SPARSE_ROW_COUNT) {
@@ -94,18 +97,18 @@ public final class Permutation {
           BitTransposer.insertPlane(planes.get(bit), bit, blockBytes.getLast());
         }
       } else if (rowCount > 0) {
-        for (int i = 0; i < slices.size(); i++) {
-          slices.get(i).stageBits(block.site(), block.blockIndex(), planes, buffers.get(i)[group]);
+        for (int i = 0; i < indexes.size(); i++) {
+          indexes.get(i).stageBits(block.site(), block.blockIndex(), planes, buffers.get(i)[group]);
         }
       }
     }
-    for (int i = 0; i < slices.size(); i++) {
-      for (int index = 0; index < denseBlocks.size(); index++) {
-        SourceBlock block = denseBlocks.get(index);
-        slices
+    for (int i = 0; i < indexes.size(); i++) {
+      for (int dense = 0; dense < denseBlocks.size(); dense++) {
+        SourceBlock block = denseBlocks.get(dense);
+        indexes
             .get(i)
             .stageBytes(
-                block.site(), block.blockIndex(), blockBytes.get(index), buffers.get(i)[group]);
+                block.site(), block.blockIndex(), blockBytes.get(dense), buffers.get(i)[group]);
       }
     }
     blockBytes.forEach(BUFFERS::release);

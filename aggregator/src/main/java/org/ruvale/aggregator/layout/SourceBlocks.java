@@ -37,8 +37,9 @@ final class SourceBlocks {
     return firstBlockBySite[firstBlockBySite.length - 1];
   }
 
-  int getBlockNumber(int site, int row) {
-    return firstBlockBySite[site] + row / BLOCK_ROWS;
+  /** Returns a row's block number times {@link #BLOCK_ROWS}, plus its index in that block. */
+  long getRowNumber(int site, int row) {
+    return (long) firstBlockBySite[site] * BLOCK_ROWS + row;
   }
 
   /** Returns the number of a site's block, or -1 if the segment has no row in it. */

@@ -15,20 +15,18 @@ public final class Scheduler {
   private static final int MAX_RUNNING_QUERIES = 12;
   private static final Duration FIXED_DURATION = Duration.ofMillis(20);
 
-  /**
-   * A batch of any size holds one thread, so it weighs from this fraction of a full one up to one.
-   */
-  private static final int MIN_BATCH_WEIGHT_DIVISOR = 4;
+  /** A batch of any size holds one thread, so it weighs at least this much. */
+  private static final long MIN_BATCH_BYTES = 4 << 20;
+
+  private static final long FULL_BATCH_BYTES = 16 << 20;
 
   private final FairQueue queue;
   private final PriorityGate memoryGate;
   private final PriorityGate batchGate;
   private final long memoryBytes;
-  private final int batchSlotCount;
   private final long sentBytesPerSecond;
 
-  public Scheduler(AggregatorSettings settings, int batchSlotCount) {
-    this.batchSlotCount = batchSlotCount;
+  public Scheduler(AggregatorSettings settings) {
     sentBytesPerSecond = settings.sentBytesPerSecond();
     memoryBytes = AggregatorSettings.computeHeapBytes(settings.queryMemoryPercent());
     queue =
@@ -37,7 +35,7 @@ public final class Scheduler {
             settings.maxQueuedQueries(),
             System::nanoTime);
     memoryGate = new PriorityGate(memoryBytes);
-    batchGate = new PriorityGate((long) settings.maxConcurrentBatches() * batchSlotCount);
+    batchGate = new PriorityGate(settings.maxConcurrentBatches() * FULL_BATCH_BYTES);
   }
 
   /** Queues a query that sends {@code sentBytes}, or refuses it at once as overloaded. */
@@ -60,9 +58,9 @@ public final class Scheduler {
     return awaitPermit(memoryGate.request(priority, weight), links);
   }
 
-  /** Waits until a batch of {@code slotCount} slots may start, or its session fails. */
-  public PriorityGate.Permit awaitBatch(long priority, long slotCount, SessionLinks links) {
-    long weight = Math.clamp(slotCount, batchSlotCount / MIN_BATCH_WEIGHT_DIVISOR, batchSlotCount);
+  /** Waits until a batch that sends {@code sentBytes} may start, or its session fails. */
+  public PriorityGate.Permit awaitBatch(long priority, long sentBytes, SessionLinks links) {
+    long weight = Math.clamp(sentBytes, MIN_BATCH_BYTES, FULL_BATCH_BYTES);
     return awaitPermit(batchGate.request(priority, weight), links);
   }
 

@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.schedule;
 
+import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
@@ -32,11 +33,12 @@ public final class ThroughputMeter {
    * Runs {@code batch}, which sends {@code sentBytes}. If it throws, the time since the last
    * completion is discarded, because waiting for a failed worker is no measurement of speed.
    */
-  public void measureBatch(long sentBytes, Runnable batch) {
+  public <R> R measureBatch(long sentBytes, Supplier<R> batch) {
     startBatch();
     try {
-      batch.run();
+      R result = batch.get();
       recordCompletion(sentBytes);
+      return result;
     } finally {
       endBatch();
     }

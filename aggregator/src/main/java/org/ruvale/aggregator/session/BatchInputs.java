@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.session;
 
+import org.ruvale.protocol.node.Failpoints;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -11,9 +12,7 @@ import java.util.stream.IntStream;
 import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.column.SliceShareCache.Entry;
 import org.ruvale.aggregator.layout.Chunk;
-import org.ruvale.aggregator.layout.ChunkBatch;
 import org.ruvale.aggregator.layout.Slice;
-import org.ruvale.aggregator.session.InputPlan.ChunkInputs;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Replicator;
 import org.ruvale.mpc.party.Replicator.PairShare;
@@ -25,7 +24,6 @@ import org.ruvale.mpc.party.SharedPlane;
  *
  * @param generation marks the new shares
  * @param admittedColumns the columns whose new shares enter the cache
- * @param retainedColumns the columns that the session needs again, to build derivations
  */
 record BatchInputs(
     Task task,
@@ -33,18 +31,17 @@ record BatchInputs(
     ShareInventory inventory,
     PermutedShares permutedShares,
     long generation,
-    Set<Integer> admittedColumns,
-    Set<Integer> retainedColumns) {
+    Set<Integer> admittedColumns) {
 
   private record SliceColumn(Slice slice, int column) {}
 
   /** Returns the inputs of a batch, after one round for the shares that are not cached. */
-  List<org.ruvale.circuit.Chunk> assembleInputs(Party party, ChunkBatch batch) {
+  List<org.ruvale.circuit.Chunk> assembleInputs(Party party, List<Chunk> batch) {
     Map<SliceColumn, List<SharedPlane>> newShares = replicateMissingShares(party, batch);
     List<org.ruvale.circuit.Chunk> inputs = new ArrayList<>();
-    for (Chunk chunk : batch.chunks()) {
+    for (Chunk chunk : batch) {
       Map<Integer, List<SharedPlane>> columns = new HashMap<>();
-      for (int column : getInputs(chunk).columns()) {
+      for (int column : plan.getInputs(chunk).columns()) {
         List<List<SharedPlane>> planesBySlice = new ArrayList<>();
         for (Slice slice : chunk.slices()) {
           List<SharedPlane> planes = newShares.get(new SliceColumn(slice, column));
@@ -53,33 +50,27 @@ record BatchInputs(
         }
         columns.put(column, joinColumn(chunk, planesBySlice));
       }
-      inputs.add(createInput(task, chunk, columns, getInputs(chunk).derived()));
+      inputs.add(
+          new org.ruvale.circuit.Chunk(
+              chunk.getSlotCount(),
+              chunk.liveWords().length,
+              SharedPlane.wrapPublic(chunk.getOccupiedSlots(task.excludedSites())),
+              plan.getInputs(chunk).shape().hasEmptySlots(),
+              SharedPlane.wrapPublic(chunk.liveWords()),
+              columns,
+              plan.getInputs(chunk).derived()));
     }
     return inputs;
   }
 
-  static org.ruvale.circuit.Chunk createInput(
-      Task task,
-      Chunk chunk,
-      Map<Integer, List<SharedPlane>> columns,
-      Map<String, List<SharedPlane>> derived) {
-    return new org.ruvale.circuit.Chunk(
-        chunk.getSlotCount(),
-        chunk.liveWords().length,
-        chunk.getOccupiedSlots(task.excludedSites()),
-        chunk.liveWords(),
-        columns,
-        derived);
-  }
-
   private Map<SliceColumn, List<SharedPlane>> replicateMissingShares(
-      Party party, ChunkBatch batch) {
+      Party party, List<Chunk> batch) {
     List<SliceColumn> missing = new ArrayList<>();
     List<PairShare> pairShares = new ArrayList<>();
-    for (Chunk chunk : batch.chunks()) {
+    for (Chunk chunk : batch) {
       for (Slice slice : chunk.slices()) {
         Map<Integer, List<long[]>> heldPlanes = permutedShares.takePlanes(slice);
-        for (int index : getInputs(chunk).columns()) {
+        for (int index : plan.getInputs(chunk).columns()) {
           if (!inventory.hasPlanes(index, slice)) {
             missing.add(new SliceColumn(slice, index));
             Column column = task.columns().get(index);
@@ -101,17 +92,11 @@ record BatchInputs(
       firstPlane = endPlane;
       newShares.put(key, entry.planes());
       if (admittedColumns.contains(key.column())) {
+        Failpoints.corruptWord("aggregator.cached-share", entry.planes().getFirst().own());
         inventory.publishEntry(key.column(), key.slice(), entry);
-      }
-      if (retainedColumns.contains(key.column())) {
-        inventory.retainEntry(key.column(), key.slice(), entry);
       }
     }
     return newShares;
-  }
-
-  private ChunkInputs getInputs(Chunk chunk) {
-    return requireNonNull(plan.inputsByChunk().get(chunk));
   }
 
   private static List<SharedPlane> joinColumn(Chunk chunk, List<List<SharedPlane>> planesBySlice) {

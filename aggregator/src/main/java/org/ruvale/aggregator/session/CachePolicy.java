@@ -3,21 +3,30 @@ package org.ruvale.aggregator.session;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.column.ColumnAdmission;
+import org.ruvale.aggregator.layout.Slice;
 
 /**
- * The leader's choice of what its triple caches. A derivation costs as much as a few queries, so it
- * is built only when a second query could have used it, and by one session at a time.
+ * The leader's choice of what its triple caches. A slice's derivation costs about as much as one
+ * dense query for each slot, so it is built once queries have spent half of that without it.
  */
 public final class CachePolicy {
-  private final Cache<String, Boolean> recentKeys =
-      CacheBuilder.newBuilder().maximumSize(64).expireAfterAccess(Duration.ofMinutes(30)).build();
-  private final Set<String> claimedKeys = new HashSet<>();
+  private static final int MAX_KEY_COUNT = 16_384;
+  private static final double MIN_SPENT_SHARE = 2;
+
+  /** After a claim, so that the queries that run during the build do not claim it again. */
+  private static final double CLAIMED_SHARE = -8;
+
+  private record Key(String derivationKey, Slice.Id slice) {}
+
+  private final Cache<Key, Double> spentShares =
+      CacheBuilder.newBuilder()
+          .maximumSize(MAX_KEY_COUNT)
+          .expireAfterAccess(Duration.ofMinutes(30))
+          .build();
   private final ColumnAdmission admission = new ColumnAdmission();
 
   /** Records a query's columns, and returns the indexes of those whose new shares are cached. */
@@ -29,12 +38,18 @@ public final class CachePolicy {
         .toList();
   }
 
-  /** Records that a query lacks a derivation, and returns whether its session should build it. */
-  synchronized boolean claimBuild(String key) {
-    return recentKeys.asMap().put(key, true) != null && claimedKeys.add(key);
-  }
-
-  synchronized void releaseClaim(String key) {
-    claimedKeys.remove(key);
+  /**
+   * Records that a query lacked a derivation, and returns whether its session should build it.
+   *
+   * @param evaluatedShare the part of the slice's persons that the query evaluated
+   */
+  synchronized boolean claimBuild(String derivationKey, Slice slice, double evaluatedShare) {
+    Key key = new Key(derivationKey, slice.getId());
+    double spentShare = spentShares.asMap().merge(key, evaluatedShare, Double::sum);
+    boolean isDue = spentShare >= Math.max(MIN_SPENT_SHARE, slice.getSlotCount() / 2.0);
+    if (isDue) {
+      spentShares.put(key, CLAIMED_SHARE);
+    }
+    return isDue;
   }
 }

@@ -1,63 +1,66 @@
 package org.ruvale.aggregator.session;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.ruvale.aggregator.column.SliceShareCache.Entry;
-import org.ruvale.aggregator.layout.Chunk;
 import org.ruvale.aggregator.layout.Slice;
+import org.ruvale.circuit.Chunk;
 import org.ruvale.circuit.record.Derivation;
 import org.ruvale.mpc.party.Party;
-import org.ruvale.mpc.party.SharedPlane;
 
-/** Adds derived shares, such as the order of each person's records, to the caches of a triple. */
-record DerivationBuilder(Task task, List<Derivation> derivations, ShareInventory inventory) {
+/**
+ * Adds derived shares, such as the order of each person's records, to the caches of a triple. Build
+ * number {@code c * derivations.size() + d} is derivation d of chunk c.
+ */
+record DerivationBuilder(
+    Task task, List<Derivation> derivations, List<PlannedChunk> chunks, ShareInventory inventory) {
+  /** Bounds the cores that queries lose. */
   private static final int LANE_COUNT = 3;
 
-  /** Returns the chunks that can use a derivation and lack it. Joined chunks are too small. */
-  List<Chunk> listMissingChunks(int derivationIndex) {
-    if (!task.excludedSites().isEmpty()) {
-      return List.of();
+  /** On the leader: records what the query lacked, and returns the builds that are due. */
+  BitSet claimBuilds(CachePolicy policy) {
+    BitSet builds = new BitSet();
+    for (int build = 0; build < chunks.size() * derivations.size(); build++) {
+      PlannedChunk chunk = chunks.get(build / derivations.size());
+      Derivation derivation = derivations.get(build % derivations.size());
+      builds.set(
+          build,
+          canBuild(chunk, derivation)
+              && policy.claimBuild(
+                  derivation.getKey(), getSlice(chunk), chunk.estimate().evaluatedShare()));
     }
-    int item = inventory.getDerivationItem(derivationIndex);
-    return task.batches().stream()
-        .flatMap(batch -> batch.chunks().stream())
-        .filter(chunk -> Derivation.supportsSlotCount(chunk.getSlotCount()))
-        .filter(chunk -> chunk.slices().size() == 1)
-        .filter(chunk -> !inventory.hasPlanes(item, chunk.slices().getFirst()))
-        .toList();
+    return builds;
   }
 
-  /** Deals the missing chunks to a few lanes, which bounds the cores that queries lose. */
-  Collection<List<Chunk>> partitionMissingChunks(int derivationIndex) {
-    List<Chunk> chunks = listMissingChunks(derivationIndex);
-    Map<Integer, List<Chunk>> chunksByLane = new TreeMap<>();
-    for (int i = 0; i < chunks.size(); i++) {
-      chunksByLane.computeIfAbsent(i % LANE_COUNT, _ -> new ArrayList<>()).add(chunks.get(i));
-    }
-    return chunksByLane.values();
+  static List<List<Integer>> partitionBuilds(BitSet builds) {
+    List<Integer> numbers = new ArrayList<>(builds.stream().boxed().toList());
+    return Lists.partition(numbers, Math.max(1, Math.ceilDiv(numbers.size(), LANE_COUNT)));
   }
 
-  void buildDerivation(Party party, int derivationIndex, List<Chunk> chunks, long generation) {
-    Derivation derivation = derivations.get(derivationIndex);
-    for (Chunk chunk : chunks) {
-      Slice slice = chunk.slices().getFirst();
-      if (derivation.listColumns().stream()
-          .allMatch(column -> inventory.hasPlanes(column, slice))) {
-        Map<Integer, List<SharedPlane>> columns = new HashMap<>();
-        for (int column : derivation.listColumns()) {
-          columns.put(column, requireNonNull(inventory.findPlanes(column, slice)));
-        }
-        var input = BatchInputs.createInput(task, chunk, columns, Map.of());
-        List<SharedPlane> planes = derivation.derive(party, input);
-        inventory.publishEntry(
-            inventory.getDerivationItem(derivationIndex), slice, new Entry(generation, planes));
-      }
+  void runBuilds(Party party, List<Integer> builds, long generation) {
+    for (int build : builds) {
+      PlannedChunk chunk = chunks.get(build / derivations.size());
+      int derivationIndex = build % derivations.size();
+      inventory.publishEntry(
+          inventory.getDerivationItem(derivationIndex),
+          getSlice(chunk),
+          new Entry(generation, derivations.get(derivationIndex).derive(party, chunk.job().chunk())));
     }
+  }
+
+  /** Joined chunks are too small, and a circuit that reads none of the columns gains nothing. */
+  private boolean canBuild(PlannedChunk chunk, Derivation derivation) {
+    Chunk input = chunk.job().chunk();
+    return task.excludedSites().isEmpty()
+        && chunk.source().slices().size() == 1
+        && Derivation.supportsSlotCount(input.slotCount())
+        && !input.derived().containsKey(derivation.getKey())
+        && input.columns().keySet().containsAll(derivation.listColumns());
+  }
+
+  private static Slice getSlice(PlannedChunk chunk) {
+    return chunk.source().slices().getFirst();
   }
 }

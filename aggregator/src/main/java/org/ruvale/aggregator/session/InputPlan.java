@@ -3,16 +3,14 @@ package org.ruvale.aggregator.session;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.ruvale.aggregator.layout.Chunk;
-import org.ruvale.aggregator.layout.ChunkBatch;
 import org.ruvale.aggregator.layout.Slice;
+import org.ruvale.circuit.Chunk.Shape;
 import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.record.Derivation;
 import org.ruvale.mpc.party.SharedPlane;
@@ -23,97 +21,101 @@ import org.ruvale.mpc.party.SharedPlane;
  *
  * @param missingSlicesByColumn for each column that must be fetched, the slices that lack it
  * @param missingBytes the size of the replicated shares of those slices
- * @param circuitBytes about how much one worker sends in the circuits of all chunks
+ * @param evaluationBytes about how much one worker sends after the selection, for a usual cohort
  */
 record InputPlan(
     Map<Chunk, ChunkInputs> inputsByChunk,
     SortedMap<Integer, List<Slice>> missingSlicesByColumn,
     long missingBytes,
-    long circuitBytes) {
+    long evaluationBytes) {
+  /** The part of the dense cost that a query is priced at while its capacities are unknown. */
+  private static final double USUAL_COMPACTED_SHARE = 0.2;
 
-  private static final long MAX_JOINED_BYTES = 8 << 20;
-  private static final int MAX_BATCHES_PER_LANE = 4;
-  private static final int MIN_LANE_COUNT = 10;
+  /** Permuting a slot takes as long as sending this many bytes. */
+  private static final double PERMUTATION_BYTES_PER_SLOT = 0.75;
 
   /**
-   * The indexes of the columns that a chunk needs besides its cached derivations, and its traffic.
+   * What a chunk needs.
+   *
+   * @param columns the indexes of the columns besides its cached derivations
+   * @param selectionBytes about how much one worker sends up to the end of the selection
    */
   record ChunkInputs(
-      List<Integer> columns, Map<String, List<SharedPlane>> derived, long circuitBytes) {}
+      Shape shape,
+      List<Integer> columns,
+      Map<String, List<SharedPlane>> derived,
+      long selectionBytes) {}
 
-  private record Shape(int slotCount, Set<String> derivationKeys) {}
-
+  /** Compiles the chunks' circuits in parallel, unless they are cached. */
   static InputPlan create(Task task, QueryCircuit circuit, ShareInventory inventory) {
     Map<Chunk, ChunkInputs> inputsByChunk = new HashMap<>();
     SortedMap<Integer, List<Slice>> missingSlices = new TreeMap<>();
-    Map<Shape, List<Integer>> columnsByShape = new HashMap<>();
     long missingBytes = 0;
-    long circuitBytes = 0;
-    for (ChunkBatch batch : task.batches()) {
-      for (Chunk chunk : batch.chunks()) {
-        Map<String, List<SharedPlane>> derived = findDerived(chunk, circuit, inventory);
-        List<Integer> columns =
-            columnsByShape.computeIfAbsent(
-                new Shape(chunk.getSlotCount(), derived.keySet()),
-                shape ->
-                    sortIndexes(
-                        circuit.listRequiredColumns(shape.slotCount, shape.derivationKeys)));
-        long chunkBytes =
-            circuit.estimateSentBitsPerPerson(chunk.getSlotCount(), derived.keySet())
-                * chunk.liveWords().length
-                * Long.BYTES;
-        circuitBytes += chunkBytes;
-        inputsByChunk.put(chunk, new ChunkInputs(columns, derived, chunkBytes));
-        for (int column : columns) {
-          for (Slice slice : chunk.slices()) {
-            if (!inventory.hasPlanes(column, slice)) {
-              missingSlices.computeIfAbsent(column, _ -> new ArrayList<>()).add(slice);
-              long planeBytes = 2L * Long.BYTES * slice.getPlaneWordCount();
-              missingBytes += planeBytes * task.columns().get(column).getPlaneCount();
-            }
+    double evaluationBytes = 0;
+    List<Map<String, List<SharedPlane>>> derivedByChunk = new ArrayList<>();
+    List<Shape> shapes = new ArrayList<>();
+    for (Chunk chunk : task.chunks()) {
+      derivedByChunk.add(findDerived(chunk, circuit, inventory));
+      shapes.add(
+          new Shape(
+              chunk.getSlotCount(),
+              chunk.hasEmptySlots(task.excludedSites()),
+              derivedByChunk.getLast().keySet()));
+    }
+    shapes.stream().distinct().toList().parallelStream().forEach(circuit::listRequiredColumns);
+    for (int index = 0; index < shapes.size(); index++) {
+      Chunk chunk = task.chunks().get(index);
+      Shape shape = shapes.get(index);
+      List<Integer> columns = List.copyOf(circuit.listRequiredColumns(shape));
+      long chunkMissingBytes = 0;
+      for (int column : columns) {
+        for (Slice slice : chunk.slices()) {
+          if (!inventory.hasPlanes(column, slice)) {
+            missingSlices.computeIfAbsent(column, _ -> new ArrayList<>()).add(slice);
+            long planeBytes = 2L * Long.BYTES * slice.getPlaneWordCount();
+            chunkMissingBytes += planeBytes * task.columns().get(column).getPlaneCount();
           }
         }
       }
+      int wordCount = chunk.liveWords().length;
+      long bytesPerBit = (long) wordCount * Long.BYTES;
+      // Two of the three workers send one of the two replicated shares.
+      long selectionBytes =
+          chunkMissingBytes / 3
+              + circuit.estimateSelectionBitsPerPerson(shape.slotCount()) * bytesPerBit;
+      inputsByChunk.put(
+          chunk, new ChunkInputs(shape, columns, derivedByChunk.get(index), selectionBytes));
+      missingBytes += chunkMissingBytes;
+      evaluationBytes +=
+          (double) (circuit.estimateDenseBitsPerPerson(shape) * bytesPerBit)
+              * (circuit.hasCapacity(wordCount) ? USUAL_COMPACTED_SHARE : 1);
     }
-    return new InputPlan(inputsByChunk, missingSlices, missingBytes, circuitBytes);
+    return new InputPlan(inputsByChunk, missingSlices, missingBytes, (long) evaluationBytes);
   }
 
-  /** Returns about how much one worker sends, which is the query's cost. */
+  /** Returns about how much one worker sends. It does not depend on record values. */
   long estimateSentBytes() {
-    // Two of the three workers send one of the two replicated shares.
-    return circuitBytes + missingBytes / 3;
+    return evaluationBytes
+        + inputsByChunk.values().stream().mapToLong(ChunkInputs::selectionBytes).sum();
   }
 
-  /** Joins the batches of a cheap plan, whose messages would cost more than their content. */
-  List<ChunkBatch> mergeBatches(List<ChunkBatch> batches) {
-    long maxBytes = Math.min(MAX_JOINED_BYTES, estimateSentBytes() / MIN_LANE_COUNT);
-    List<ChunkBatch> merged = new ArrayList<>();
-    int joinedCount = MAX_BATCHES_PER_LANE;
-    long joinedBytes = 0;
-    for (ChunkBatch batch : batches) {
-      long bytes = countCircuitBytes(batch);
-      if (joinedCount == MAX_BATCHES_PER_LANE || joinedBytes + bytes > maxBytes) {
-        merged.add(new ChunkBatch(merged.size(), new ArrayList<>()));
-        joinedCount = 0;
-        joinedBytes = 0;
-      }
-      merged.getLast().chunks().addAll(batch.chunks());
-      joinedCount++;
-      joinedBytes += bytes;
-    }
-    return merged;
+  long estimateSelectionBytes(Chunk chunk) {
+    return getInputs(chunk).selectionBytes();
   }
 
-  /** Returns the part of {@link #estimateSentBytes()} that {@code batch} sends. */
-  long estimateSentBytes(ChunkBatch batch) {
-    return (long)
-        ((double) estimateSentBytes() * countCircuitBytes(batch) / Math.max(1, circuitBytes));
+  List<List<Chunk>> packSelectionBatches(List<Chunk> chunks) {
+    long totalBytes = chunks.stream().mapToLong(this::estimateSelectionWork).sum();
+    return Batches.packItems(
+        chunks, this::estimateSelectionWork, Batches.chooseBatchBytes(totalBytes));
   }
 
-  private long countCircuitBytes(ChunkBatch batch) {
-    return batch.chunks().stream()
-        .mapToLong(chunk -> requireNonNull(inputsByChunk.get(chunk)).circuitBytes())
-        .sum();
+  ChunkInputs getInputs(Chunk chunk) {
+    return requireNonNull(inputsByChunk.get(chunk));
+  }
+
+  private long estimateSelectionWork(Chunk chunk) {
+    return estimateSelectionBytes(chunk)
+        + (long) (PERMUTATION_BYTES_PER_SLOT * (double) chunk.getPlaneBitCount());
   }
 
   private static Map<String, List<SharedPlane>> findDerived(
@@ -127,9 +129,5 @@ record InputPlan(
       }
     }
     return derived;
-  }
-
-  private static List<Integer> sortIndexes(Collection<Integer> indexes) {
-    return indexes.stream().sorted().toList();
   }
 }

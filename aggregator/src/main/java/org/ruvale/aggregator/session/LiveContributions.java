@@ -1,5 +1,7 @@
 package org.ruvale.aggregator.session;
 
+import org.ruvale.aggregator.column.ChunkShare;
+import org.ruvale.mpc.party.CorruptShareException;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.Arrays;
@@ -27,9 +29,19 @@ public record LiveContributions(RowShareStore store) {
             task.request(), watermarks, heldColumns, task.request().getSessionId(), checkActive));
   }
 
-  /** Two shares give the value only if they have the same mask, which their chunk ids show. */
-  public void compareChunkIds(
+  /**
+   * Checks each share against its site's checksum, also if it was cached. Two shares give the value
+   * only if they have the same mask, so their holders also compare the chunk ids.
+   */
+  public void verifyShares(
       List<Column> heldColumns, List<SiteContribution> contributions, TripleChannel channel) {
+    if (!contributions.stream()
+        .flatMap(site -> site.chunksByColumn().stream())
+        .flatMap(List::stream)
+        .allMatch(ChunkShare::isIntact)) {
+      heldColumns.forEach(store::invalidateColumn);
+      throw new CorruptShareException("a site's share differs from its checksum");
+    }
     byte[][] digests = new byte[Peer.values().length][];
     for (Peer peer : Peer.values()) {
       Hasher hasher = Hashing.sha256().newHasher();

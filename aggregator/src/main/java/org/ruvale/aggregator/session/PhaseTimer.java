@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.session;
 
+import java.util.List;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -29,13 +30,13 @@ final class PhaseTimer {
     phaseStartNanos = now;
   }
 
-  void logIfSlow(Task task, InputPlan plan) {
+  void logIfSlow(Task task, InputPlan plan, List<PlannedChunk> chunks) {
     if (phaseStartNanos - startNanos > SLOW_SESSION_DURATION.toNanos()) {
       LOGGER.info(
-          "query {} was slow: {} ms, {} MB to send, {} MB of shares not cached",
+          "query {} was slow: {} ms, {} MB to send after the selection, {} MB of shares not cached",
           task.request().getQueryId(),
           millisByPhase,
-          plan.estimateSentBytes() >> 20,
+          chunks.stream().mapToLong(chunk -> chunk.estimate().sentBytes()).sum() >> 20,
           plan.missingBytes() >> 20);
     }
   }

@@ -1,49 +1,69 @@
 package org.ruvale.aggregator.session;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.column.SiteContribution;
 import org.ruvale.aggregator.layout.Chunk;
-import org.ruvale.aggregator.layout.ChunkBatch;
 import org.ruvale.aggregator.link.SessionLinks;
-import org.ruvale.aggregator.link.TripleLink;
 import org.ruvale.aggregator.schedule.FairQueue;
 import org.ruvale.aggregator.schedule.PriorityGate;
+import org.ruvale.aggregator.session.CohortPlanner.Selected;
 import org.ruvale.circuit.QueryCircuit;
-import org.ruvale.mpc.party.Party;
+import org.ruvale.circuit.QueryCircuit.BatchResult;
+import org.ruvale.circuit.QueryCircuit.SelectedChunk;
+import org.ruvale.circuit.compact.Capacity;
+import org.ruvale.mpc.noise.Padding;
+import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.wire.AggregatorHello;
 
 /**
  * One worker's steps in one attempt of a query. They run on a virtual thread, which hands all
- * computation to platform threads. No step's control flow or message sizes depend on record values.
+ * computation to platform threads. Before the debit nothing depends on record values, and after it
+ * only through the capacities.
  */
 final class Session {
-  private static final byte[] START_SIGNAL = {1};
-
   private final Worker worker;
   private final Assignment assignment;
   private final SessionLinks links;
   private final Task task;
   private final QueryCircuit circuit;
   private final TripleChannel channel;
+  private final BatchRunner runner;
   private final PhaseTimer timer;
+
+  /** The gateway's side of a session. */
+  interface Caller {
+    /** Reports that the sites have answered. The future completes when the debit is committed. */
+    CompletableFuture<Void> requestDebit();
+
+    /** Delivers the output shares of shard 0, and nothing for another shard. */
+    void sendOutput(Optional<SharedPlane> output);
+  }
 
   /** The leader's queue ticket and memory permit; null on the other workers. */
   private record Admission(FairQueue.Ticket ticket, PriorityGate.Permit memory) {}
 
   /** What the three workers have agreed on. */
   private record Agreement(
-      ShareInventory inventory, AggregatorHello choices, @Nullable Admission admission) {}
+      ShareInventory inventory, AggregatorHello choices, @Nullable Admission admission) {
+    FairQueue.@Nullable Ticket getTicket() {
+      return admission == null ? null : admission.ticket();
+    }
+  }
 
   Session(Worker worker, Assignment assignment, SessionLinks links, Task task, PhaseTimer timer) {
     this.worker = worker;
@@ -53,19 +73,44 @@ final class Session {
     this.timer = timer;
     circuit = new QueryCircuit(task.query().plan(), assignment.partyIndex());
     channel = new TripleChannel(assignment, links);
+    runner = new BatchRunner(worker, assignment, links, channel);
   }
 
-  /**
-   * Evaluates the shard, calls {@code onEvaluated}, and then improves the caches for later queries.
-   */
-  void run(Runnable onEvaluated) {
+  /** Evaluates the shard, and then improves the caches for later queries. */
+  void run(Caller caller) {
     // This also compiles the circuit, which the three workers thus do at the same time.
-    InputPlan estimate = compute(() -> InputPlan.create(task, circuit, createInventory()));
+    InputPlan estimate = runner.compute(() -> InputPlan.create(task, circuit, createInventory()));
     timer.endPhase("load");
     Agreement agreement = assignment.isLeader() ? leadHandshake(estimate) : followHandshake();
     timer.endPhase("queue");
-    BatchInputs inputs = prepareInputs(agreement);
-    PartialSums sums = evaluateBatches(inputs, agreement.admission());
+
+    CohortPlanner planner = new CohortPlanner(task, circuit);
+    Optional<CompletableFuture<List<Padding>>> paddings =
+        Optional.of(planner)
+            .filter(CohortPlanner::hasCapacities)
+            .map(_ -> runner.startLane(party -> planner.samplePaddings(party, worker.noiseKey())));
+    InputPlan plan = runner.compute(() -> InputPlan.create(task, circuit, agreement.inventory()));
+    List<SiteContribution> contributions = fetchMissingColumns(plan);
+    timer.endPhase("fetch");
+
+    // The selection opens nothing, so it runs while the debit is committed.
+    CompletableFuture<Void> debit =
+        caller
+            .requestDebit()
+            .thenRunAsync(
+                () -> worker.debitVerifier().verifyDebit(task), Thread::startVirtualThread);
+    List<Selected> selected = selectPersons(agreement, plan, contributions);
+    timer.endPhase("select");
+    channel.awaitResult(debit);
+    timer.endPhase("debit");
+
+    List<Capacity> capacities =
+        paddings
+            .map(channel::awaitResult)
+            .map(all -> runner.runLane(party -> planner.openCapacities(party, selected, all)))
+            .orElse(List.of());
+    List<PlannedChunk> chunks = runner.compute(() -> planner.planChunks(selected, capacities));
+    PartialSums sums = evaluateChunks(chunks, agreement);
     if (agreement.admission() != null) {
       // Waiting for other shards while holding these could deadlock with their leaders' queues.
       agreement.admission().memory().close();
@@ -73,40 +118,24 @@ final class Session {
     }
     timer.endPhase("evaluate");
     Failpoints.hit("aggregator.evaluated");
-    finishShard(sums);
-    timer.endPhase("release");
-    onEvaluated.run();
 
-    timer.logIfSlow(task, inputs.plan());
-    var builder = new DerivationBuilder(task, circuit.listDerivations(), agreement.inventory());
-    for (int derivationIndex : agreement.choices().getBuildDerivationsList()) {
-      List<CompletableFuture<Void>> runs = new ArrayList<>();
-      for (List<Chunk> chunks : builder.partitionMissingChunks(derivationIndex)) {
-        runs.add(
-            startLane(party ->
-                builder.buildDerivation(
-                    party, derivationIndex, chunks, agreement.choices().getGeneration())));
-      }
-      channel.awaitResult(TaskFutures.collectResults(runs));
-      timer.endPhase("derive");
-    }
+    caller.sendOutput(finishShard(sums));
+    timer.endPhase("release");
+    timer.logIfSlow(task, plan, chunks);
+    buildDerivations(chunks, agreement);
   }
 
   private Agreement leadHandshake(InputPlan estimate) {
-
     FairQueue.Ticket ticket =
         worker.scheduler().enqueueQuery(task.request().getProject(), estimate.estimateSentBytes());
     links.addEndListener(_ -> ticket.close());
-    // Row-order shares and staging buffers together are at most as large as the replicated shares,
-    // which enter the cache or live for one batch only.
+    // Row-order shares and staging buffers together are at most as large as the replicated shares.
     PriorityGate.Permit memory =
         worker.scheduler().awaitMemory(ticket.getPriority(), estimate.missingBytes(), links);
-
     ShareInventory inventory = createInventory();
     AggregatorHello choices =
         AggregatorHello.newBuilder()
             .setGeneration(Handshake.createGeneration())
-            .addAllBuildDerivations(claimDerivations(inventory))
             .addAllAdmittedColumns(worker.cachePolicy().admitColumns(task))
             .build();
     new Handshake(task, channel).exchangeHellos(inventory, choices, Map.of());
@@ -128,22 +157,7 @@ final class Session {
     return new ShareInventory(worker.sliceCache(), task, circuit.listDerivations());
   }
 
-  private List<Integer> claimDerivations(ShareInventory inventory) {
-    var builder = new DerivationBuilder(task, circuit.listDerivations(), inventory);
-    List<Integer> claimed = new ArrayList<>();
-    for (int i = 0; i < builder.derivations().size(); i++) {
-      String key = builder.derivations().get(i).getKey();
-      if (!builder.listMissingChunks(i).isEmpty() && worker.cachePolicy().claimBuild(key)) {
-        links.addEndListener(_ -> worker.cachePolicy().releaseClaim(key));
-        claimed.add(i);
-      }
-    }
-    return claimed;
-  }
-
-  /** Fetches the columns that are not cached, and starts their permutation. */
-  private BatchInputs prepareInputs(Agreement agreement) {
-    InputPlan plan = InputPlan.create(task, circuit, agreement.inventory());
+  private List<SiteContribution> fetchMissingColumns(InputPlan plan) {
     worker
         .metrics()
         .counter("ruvale.aggregator.replicated.bytes")
@@ -154,82 +168,73 @@ final class Session {
         missingColumns.isEmpty()
             ? List.of()
             : worker.contributions().collectContributions(task, missingColumns, channel);
-    timer.endPhase("fetch");
     Failpoints.hit("aggregator.fetched");
-    PermutedShares permutedShares =
-        compute(() -> new PermutedShares(task, plan, assignment.partyIndex(), contributions));
-    timer.endPhase("permute");
-    Set<Integer> retainedColumns = new HashSet<>();
-    for (int derivationIndex : agreement.choices().getBuildDerivationsList()) {
-      retainedColumns.addAll(circuit.listDerivations().get(derivationIndex).listColumns());
-    }
-    boolean fitsCache = plan.missingBytes() <= worker.sliceCache().getMaxBytes() / 3 * 2;
-    return new BatchInputs(
-        task,
-        plan,
-        agreement.inventory(),
-        permutedShares,
-        agreement.choices().getGeneration(),
-        fitsCache ? Set.copyOf(agreement.choices().getAdmittedColumnsList()) : Set.of(),
-        retainedColumns);
+    return contributions;
   }
 
-  /** Runs each batch on a thread of its own, from the moment at which the leader starts it. */
-  private PartialSums evaluateBatches(BatchInputs inputs, @Nullable Admission admission) {
+  /** Permutes and replicates the new shares, and applies the plan's selection. */
+  private List<Selected> selectPersons(
+      Agreement agreement, InputPlan plan, List<SiteContribution> contributions) {
+    boolean fitsCache = plan.missingBytes() <= worker.sliceCache().getMaxBytes() / 3 * 2;
+    BatchInputs inputs =
+        new BatchInputs(
+            task,
+            plan,
+            agreement.inventory(),
+            runner.compute(
+                () -> new PermutedShares(task, plan, assignment.partyIndex(), contributions)),
+            agreement.choices().getGeneration(),
+            fitsCache ? Set.copyOf(agreement.choices().getAdmittedColumnsList()) : Set.of());
+    timer.endPhase("permute");
+    List<List<Chunk>> batches = plan.packSelectionBatches(task.chunks());
+    return runner
+        .runBatches(
+            batches,
+            plan::estimateSelectionBytes,
+            agreement.getTicket(),
+            (party, batch, batchIndex) -> {
+              List<SelectedChunk> shares =
+                  circuit.selectPersons(party, inputs.assembleInputs(party, batch), batchIndex);
+              return IntStream.range(0, batch.size())
+                  .mapToObj(index -> new Selected(batch.get(index), shares.get(index)))
+                  .toList();
+            })
+        .stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Chunks of one route form batches of their own, so that none waits for others' rounds. */
+  private PartialSums evaluateChunks(List<PlannedChunk> chunks, Agreement agreement) {
+    long batchBytes =
+        Batches.chooseBatchBytes(chunks.stream().mapToLong(PlannedChunk::getCostBytes).sum());
+    List<List<PlannedChunk>> batches = new ArrayList<>();
+    chunks.stream()
+        .collect(groupingBy(chunk -> chunk.job().route().getName(), TreeMap::new, toList()))
+        .forEach((route, routeChunks) -> {
+          batches.addAll(Batches.packItems(routeChunks, PlannedChunk::getCostBytes, batchBytes));
+          worker
+              .metrics()
+              .counter("ruvale.aggregator.chunks", "route", route)
+              .increment(routeChunks.size());
+        });
     PartialSums sums = new PartialSums(circuit.getPartialLength());
-    List<CompletableFuture<Void>> runs = new ArrayList<>();
-    for (ChunkBatch batch : inputs.plan().mergeBatches(task.batches())) {
-      PriorityGate.Permit permit = awaitBatchStart(batch, admission);
-      long sentBytes = inputs.plan().estimateSentBytes(batch);
-      runs.add(
-          startLane(party -> {
-            Runnable evaluation =
-                () ->
-                    sums.addSums(
-                        circuit.evaluate(
-                            party, inputs.assembleInputs(party, batch), batch.index()));
-            try (permit) {
-              worker.throughputMeter().measureBatch(sentBytes, evaluation);
-            }
-          }));
+    for (BatchResult result :
+        runner.runBatches(
+            batches,
+            chunk -> chunk.estimate().sentBytes(),
+            agreement.getTicket(),
+            (party, batch, batchIndex) ->
+                circuit.evaluateJobs(
+                    party, batch.stream().map(PlannedChunk::job).toList(), batchIndex))) {
+      sums.addSums(result.totals());
+      worker.metrics().counter("ruvale.aggregator.overflows").increment(result.overflowCount());
     }
-    channel.awaitResult(TaskFutures.collectResults(runs));
     return sums;
   }
 
-  /**
-   * Runs {@code protocol} on a new lane and a thread of its own. Its failure aborts the session.
-   */
-  private CompletableFuture<Void> startLane(Consumer<Party> protocol) {
-    TripleLink lane = channel.openLane();
-    Party party = channel.createParty(lane);
-    return CompletableFuture.runAsync(
-        () -> {
-          try {
-            protocol.accept(party);
-            party.flush();
-            lane.finish();
-          } catch (RuntimeException | Error e) {
-            throw links.abort(SessionService.describeFailure(e));
-          }
-        },
-        worker.computeThreads());
-  }
-
-  private PriorityGate.@Nullable Permit awaitBatchStart(
-      ChunkBatch batch, @Nullable Admission admission) {
-    if (admission == null) {
-      channel.getControlLink().getStream(assignment.getLeaderPeer()).receiveMessage();
-      return null;
-    }
-    PriorityGate.Permit permit =
-        worker.scheduler().awaitBatch(admission.ticket().getPriority(), batch.countSlots(), links);
-    channel.getControlLink().broadcastMessage(START_SIGNAL);
-    return permit;
-  }
-
-  /** Shard 0 adds up all shards, applies noise and thresholds, and holds the output share. */
-  private void finishShard(PartialSums sums) {
+  /** Shard 0 adds up all shards, and applies noise and thresholds. */
+  private Optional<SharedPlane> finishShard(PartialSums sums) {
     for (NodeDescriptor peer : assignment.listShardPeers()) {
       if (assignment.shardIndex() == 0) {
         sums.receiveSums(links.openStream(peer, 0), task);
@@ -237,17 +242,36 @@ final class Session {
         sums.sendSums(links.openStream(peer, 0), task);
       }
     }
-    if (assignment.shardIndex() == 0) {
-      Party party = channel.openParty();
-      byte[] contentDigest = task.epoch().getContentDigest().toByteArray();
-      long[] share =
-          compute(() -> circuit.release(party, sums.getSums(), worker.noiseKey(), contentDigest));
-      party.flush();
-      worker.outputShares().holdShare(task, share);
+    if (assignment.shardIndex() != 0) {
+      return Optional.empty();
     }
+    byte[] contentDigest = task.epoch().getContentDigest().toByteArray();
+    return Optional.of(
+        runner.runLane(
+            party -> circuit.release(party, sums.getSums(), worker.noiseKey(), contentDigest)));
   }
 
-  private <T> T compute(Supplier<T> step) {
-    return channel.awaitResult(CompletableFuture.supplyAsync(step, worker.computeThreads()));
+  private void buildDerivations(List<PlannedChunk> chunks, Agreement agreement) {
+    var builder =
+        new DerivationBuilder(task, circuit.listDerivations(), chunks, agreement.inventory());
+    BitSet builds;
+    if (assignment.isLeader()) {
+      builds = builder.claimBuilds(worker.cachePolicy());
+      channel.getControlLink().broadcastMessage(builds.toByteArray());
+    } else {
+      builds =
+          BitSet.valueOf(
+              channel.getControlLink().getStream(assignment.getLeaderPeer()).receiveMessage());
+    }
+    List<CompletableFuture<Boolean>> runs = new ArrayList<>();
+    for (List<Integer> laneBuilds : DerivationBuilder.partitionBuilds(builds)) {
+      runs.add(
+          runner.startLane(party -> {
+            builder.runBuilds(party, laneBuilds, agreement.choices().getGeneration());
+            return true;
+          }));
+    }
+    channel.awaitResult(TaskFutures.collectResults(runs));
+    timer.endPhase("derive");
   }
 }

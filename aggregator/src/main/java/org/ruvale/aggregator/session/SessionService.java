@@ -1,6 +1,6 @@
 package org.ruvale.aggregator.session;
 
-import com.google.common.primitives.Longs;
+import io.grpc.StatusRuntimeException;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
@@ -19,15 +19,10 @@ import org.ruvale.protocol.wire.AggregatorEvaluateResponse;
 import org.ruvale.protocol.wire.AggregatorFailure.Kind;
 import org.ruvale.protocol.wire.AggregatorLoad;
 import org.ruvale.protocol.wire.AggregatorLoadRequest;
-import org.ruvale.protocol.wire.AggregatorReleaseRequest;
-import org.ruvale.protocol.wire.AggregatorReleaseResponse;
 import org.ruvale.protocol.wire.AggregatorServiceGrpc;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The RPCs with which gateways run sessions on this worker. */
 public final class SessionService extends AggregatorServiceGrpc.AggregatorServiceImplBase {
-  private static final Logger LOGGER = LoggerFactory.getLogger(SessionService.class);
 
   private static final int WARM_SESSION_COUNT = 12;
 
@@ -64,8 +59,7 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
   public static AccessPolicy createAccessPolicy() {
     return new AccessPolicy()
         .allow(AggregatorServiceGrpc.getWatchLoadMethod(), Role.GATEWAY)
-        .allow(AggregatorServiceGrpc.getEvaluateMethod(), Role.GATEWAY)
-        .allow(AggregatorServiceGrpc.getReleaseMethod(), Role.GATEWAY);
+        .allow(AggregatorServiceGrpc.getEvaluateMethod(), Role.GATEWAY);
   }
 
   @Override
@@ -74,53 +68,60 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
   }
 
   @Override
-  public void evaluate(
-      AggregatorEvaluateRequest request, StreamObserver<AggregatorEvaluateResponse> response) {
+  public StreamObserver<AggregatorEvaluateRequest> evaluate(
+      StreamObserver<AggregatorEvaluateResponse> responses) {
+    GatewayCall call = new GatewayCall(responses);
+    CompletableFuture<Void> cancellation = new CompletableFuture<>();
+    ((ServerCallStreamObserver<?>) responses).setOnCancelHandler(() -> cancellation.complete(null));
+    return new StreamObserver<>() {
+      private boolean hasRequest;
+
+      @Override
+      public void onNext(AggregatorEvaluateRequest request) {
+        try {
+          if (!hasRequest) {
+            hasRequest = true;
+            startSession(request, call, cancellation);
+          }
+        } catch (StatusRuntimeException e) {
+          responses.onError(e);
+        }
+      }
+
+      @Override
+      public void onError(Throwable error) {
+        cancellation.complete(null);
+      }
+
+      @Override
+      public void onCompleted() {
+        call.announceDebit();
+      }
+    };
+  }
+
+  private void startSession(
+      AggregatorEvaluateRequest request, GatewayCall call, CompletableFuture<Void> cancellation) {
     Assignment assignment =
         Assignment.create(request.getShardsList(), context.self(), context.network());
     SessionLinks links =
         worker.network().openSession(request.getSessionId(), assignment.listAllPeers());
-    CompletableFuture<AggregatorEvaluateResponse> outcome = new CompletableFuture<>();
     sessionCount.incrementAndGet();
     weight.add(request.getWeight());
-    ((ServerCallStreamObserver<?>) response)
-        .setOnCancelHandler(() -> {
-          if (!outcome.isDone()) {
+    var _ =
+        cancellation.thenRun(() -> {
+          if (!call.getOutcome().isDone()) {
             var _ = links.abort(new SessionFailure(Kind.TRANSIENT, "The gateway cancelled"));
           }
         });
     var _ =
-        outcome.thenAccept(message -> {
-          sessionCount.decrementAndGet();
-          weight.add(-request.getWeight());
-          response.onNext(message);
-          response.onCompleted();
-        });
-    Thread.startVirtualThread(() -> runSession(request, assignment, links, outcome));
-  }
-
-  @Override
-  public void release(
-      AggregatorReleaseRequest request, StreamObserver<AggregatorReleaseResponse> response) {
-    var message = AggregatorReleaseResponse.newBuilder();
-    try {
-      long[] share = worker.outputShares().releaseShare(request.getSessionId());
-      message.addAllOutputShare(Longs.asList(share));
-    } catch (SessionFailure e) {
-      message.setFailure(e.getFailure());
-    }
-    response.onNext(message.build());
-    response.onCompleted();
-  }
-
-  /** Logs an unexpected error, whose details stay on this worker. */
-  static SessionFailure describeFailure(Throwable error) {
-    if (error instanceof SessionFailure failure) {
-      return failure;
-    }
-    LOGGER.error("a session failed", error);
-    return new SessionFailure(
-        Kind.TRANSIENT, "A worker failed with " + error.getClass().getSimpleName());
+        call.getOutcome()
+            .thenAccept(succeeded -> {
+              sessionCount.decrementAndGet();
+              weight.add(-request.getWeight());
+              evaluatedSessionCount.add(succeeded ? 1 : 0);
+            });
+    Thread.startVirtualThread(() -> runSession(request, assignment, links, call));
   }
 
   private AggregatorLoad getLoad() {
@@ -142,19 +143,13 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
       AggregatorEvaluateRequest request,
       Assignment assignment,
       SessionLinks links,
-      CompletableFuture<AggregatorEvaluateResponse> outcome) {
+      GatewayCall call) {
     PhaseTimer timer = new PhaseTimer(worker.metrics());
     try {
       Task task = worker.taskLoader().loadTask(request, assignment.shardIndex(), links);
-      new Session(worker, assignment, links, task, timer)
-          .run(() -> {
-            evaluatedSessionCount.increment();
-            outcome.complete(AggregatorEvaluateResponse.getDefaultInstance());
-          });
+      new Session(worker, assignment, links, task, timer).run(call);
     } catch (RuntimeException | Error e) {
-      SessionFailure failure = links.abort(describeFailure(e));
-      outcome.complete(
-          AggregatorEvaluateResponse.newBuilder().setFailure(failure.getFailure()).build());
+      call.sendFailure(links.abort(worker.handleFailure(e)));
     } finally {
       links.close();
     }

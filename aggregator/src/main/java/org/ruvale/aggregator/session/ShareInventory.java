@@ -82,11 +82,6 @@ final class ShareInventory {
     return findPlanes(item, slice) != null;
   }
 
-  /** Keeps new shares for a later step of this session. */
-  void retainEntry(int item, Slice slice, Entry entry) {
-    entries.set(getIndex(item, slice), entry);
-  }
-
   /** Offers new shares to later sessions. */
   void publishEntry(int item, Slice slice, Entry entry) {
     cache.addEntry(keys.get(getIndex(item, slice)), entry);

@@ -1,5 +1,7 @@
 package org.ruvale.aggregator.session;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -7,7 +9,7 @@ import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.List;
 import org.ruvale.aggregator.column.Column;
-import org.ruvale.aggregator.layout.ChunkBatch;
+import org.ruvale.aggregator.layout.Chunk;
 import org.ruvale.aggregator.layout.EpochLayout;
 import org.ruvale.aggregator.layout.Slice;
 import org.ruvale.protocol.config.NetworkConfig;
@@ -19,7 +21,8 @@ import org.ruvale.query.CompiledQuery;
 /**
  * What a session computes, as this worker has derived it from the query's text and from control.
  *
- * @param batches the batches of this worker's shard
+ * @param chunks those of this worker's shard
+ * @param chunkingDigest determines the persons and the records of each chunk of the layout
  * @param watermarks of the required sites that have rows
  * @param excludedSites the positions of the other sites that have rows
  * @param digest equal on all workers of all shards, or else the attempt fails
@@ -28,7 +31,9 @@ public record Task(
     AggregatorEvaluateRequest request,
     CompiledQuery query,
     ControlEpoch epoch,
-    List<ChunkBatch> batches,
+    List<Chunk> chunks,
+    int layoutChunkCount,
+    HashCode chunkingDigest,
     List<Column> columns,
     List<ControlWatermark> watermarks,
     BitSet excludedSites,
@@ -51,22 +56,29 @@ public record Task(
     sitesWithRows.stream()
         .filter(site -> !watermarks.contains(site))
         .forEach(site -> excludedSites.set(network.getSitePosition(site.getSite())));
+    Hasher chunking =
+        Hashing.sha256()
+            .newHasher()
+            .putBytes(epoch.getContentDigest().toByteArray())
+            .putBytes(epoch.getLayoutDigest().toByteArray())
+            .putInt(layout.batchSlotCount());
+    layout.chunks().forEach(chunk -> chunking.putLong(chunk.getPlaneBitCount()));
+    HashCode chunkingDigest = chunking.hash();
     var hasher =
         Hashing.sha256()
             .newHasher()
             .putBytes(query.plan().digest().asBytes())
             .putLong(epoch.getNumber())
-            .putBytes(epoch.getContentDigest().toByteArray())
-            .putBytes(epoch.getLayoutDigest().toByteArray())
+            .putBytes(chunkingDigest.asBytes())
             .putString(excludedSites.toString(), UTF_8)
             .putBytes(request.toByteArray());
-    hasher.putInt(layout.batchSlotCount());
-    layout.chunks().forEach(chunk -> hasher.putLong(chunk.getPlaneBitCount()));
     return new Task(
         request,
         query,
         epoch,
         layout.getShard(shardIndex, request.getShardsCount()),
+        layout.chunks().size(),
+        chunkingDigest,
         query.plan().columns().stream().map(Column::create).toList(),
         watermarks,
         excludedSites,
@@ -74,8 +86,7 @@ public record Task(
   }
 
   List<Slice> listSlices() {
-    return batches.stream()
-        .flatMap(batch -> batch.chunks().stream())
+    return chunks.stream()
         .flatMap(chunk -> chunk.slices().stream())
         .toList();
   }

@@ -1,5 +1,10 @@
 package org.ruvale.aggregator.session;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.ruvale.aggregator.link.SessionFailure;
+import org.ruvale.mpc.party.CorruptShareException;
+import org.ruvale.protocol.wire.AggregatorFailure.Kind;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
 import org.ruvale.aggregator.column.SliceShareCache;
@@ -22,7 +27,26 @@ public record Worker(
     ContributionSource contributions,
     SliceShareCache sliceCache,
     CachePolicy cachePolicy,
-    OutputShares outputShares,
+    DebitVerifier debitVerifier,
     Executor computeThreads,
     byte[] noiseKey,
-    MeterRegistry metrics) {}
+    MeterRegistry metrics) {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
+
+  /**
+   * Returns what the peers and the gateway are told of an error, whose details stay in the log. A
+   * corrupt share empties the slice cache, so that the rerun has fresh shares on all three workers.
+   */
+  SessionFailure handleFailure(Throwable error) {
+    if (error instanceof SessionFailure failure) {
+      return failure;
+    }
+    LOGGER.error("a session failed", error);
+    if (error instanceof CorruptShareException) {
+      metrics.counter("ruvale.aggregator.corrupt.shares").increment();
+      sliceCache.clear();
+    }
+    return new SessionFailure(
+        Kind.TRANSIENT, "A worker failed with " + error.getClass().getSimpleName());
+  }
+}

@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.standby;
 
+import org.ruvale.mpc.party.ShareChecksum;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -93,8 +94,8 @@ final class ColumnCircuit {
     return planes.length + circuit.getSentBitsPerLane();
   }
 
-  /** Evaluates the first {@code wordCount} words of rows of a chunk. */
-  Outputs evaluateChunk(Party party, ChunkFile file, int wordCount, List<SharedPlane> cachedMatches)
+  /** Evaluates the first {@code wordCount} words of rows of a chunk, and adds their checksum. */
+  Outputs evaluateChunk(Party party, ChunkFile file, int wordCount, List<SharedPlane> cachedMatches, ShareChecksum checksum)
       throws IOException {
     try (PlanePool pool = PlanePool.acquire()) {
       List<SharedPlane> stored =
@@ -110,6 +111,7 @@ final class ColumnCircuit {
           wordCount,
           stored.stream().map(SharedPlane::previous).toArray(long[][]::new));
       List<SharedPlane> inputs = Stream.concat(cachedMatches.stream(), stored.stream()).toList();
+      inputs.forEach(plane -> checksum.addWords(plane, 0, wordCount));
       List<SharedPlane> outputs = circuit.evaluate(party, inputs, wordCount);
       stored.forEach(pool::release);
       return new Outputs(

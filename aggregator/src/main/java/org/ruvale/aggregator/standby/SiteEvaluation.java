@@ -1,5 +1,7 @@
 package org.ruvale.aggregator.standby;
 
+import org.ruvale.mpc.party.ShareChecksum;
+import org.ruvale.mpc.party.CorruptShareException;
 import static org.ruvale.protocol.site.ColumnSharing.CHUNK_ROWS;
 
 import java.io.IOException;
@@ -99,6 +101,7 @@ final class SiteEvaluation {
   }
 
   private void evaluateChunks(Party party, int firstChunk, int stride) {
+    ShareChecksum checksum = new ShareChecksum();
     for (int index = firstChunk; index < outputsByChunk.length; index += stride) {
       List<SharedPlane> cachedMatches = new ArrayList<>();
       for (int call : listCachedCalls(index)) {
@@ -109,11 +112,17 @@ final class SiteEvaluation {
             circuitByChunk
                 .get(index)
                 .evaluateChunk(
-                    party, agreement.chunks().get(index), getWordCount(index), cachedMatches);
+                    party, agreement.chunks().get(index), getWordCount(index), cachedMatches, checksum);
       } catch (IOException e) {
         LOGGER.warn("cannot read standby shares: {}", e.toString());
         throw new SessionFailure(Kind.TRANSIENT, "A worker cannot read its standby shares");
       }
+    }
+    try {
+      checksum.verify(party);
+    } catch (CorruptShareException e) {
+      offer.clearCachedMatches();
+      throw e;
     }
   }
 

@@ -86,7 +86,7 @@ public record StandbyContributions(
                   task.watermarks().stream()
                       .map(site -> evaluations.getOrDefault(site, fetches.get(site)))
                       .toList()));
-      source.live.compareChunkIds(
+      source.live.verifyShares(
           heldColumns,
           liveSites.stream().map(fetches::get).map(CompletableFuture::join).toList(),
           channel);

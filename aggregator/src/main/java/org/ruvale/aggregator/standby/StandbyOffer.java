@@ -104,6 +104,10 @@ final class StandbyOffer {
     cache.addEntry(createKey(calls.get(callIndex)), entry);
   }
 
+  void clearCachedMatches() {
+    cache.invalidateSite(watermark.getSite());
+  }
+
   long getWatermark() {
     return watermark.getRowCount();
   }

@@ -37,7 +37,6 @@ class PermutationTest {
         IntStream.range(0, 3)
             .mapToObj(shardIndex -> layout.getShard(shardIndex, 3))
             .flatMap(List::stream)
-            .flatMap(batch -> batch.chunks().stream())
             .toList();
     List<Slice> slices = chunks.stream().flatMap(chunk -> chunk.slices().stream()).toList();
     var permutation = new Permutation(slices, createBlocks(planeCount), planeCount);

@@ -44,13 +44,17 @@ final class BucketBuilder {
   List<Bit> buildUnits() {
     Plan.Index index = program.plan.index();
     List<UnitFields.Unit> units = new ArrayList<>();
+    // A selected person has a first unit, and only selected persons are live.
+    boolean isSelected = program.plan.selection() != null;
     if (index == null) {
-      units.add(new UnitBuilder(null).buildUnit(Rows.reduceOr(wires.present, slotCount)));
+      Bit exists = isSelected ? Bit.ONE : Rows.reduceOr(wires.present, slotCount);
+      units.add(new UnitBuilder(null).buildUnit(exists));
     } else {
       Bit candidates = records.compileCondition(index.filter()).and(wires.present);
       for (int unit = 0; unit < program.countUnits(slotCount); unit++) {
         Selection selection = selectRecord(candidates, index.orderKey(), index.last());
-        units.add(new UnitBuilder(selection).buildUnit(selection.exists()));
+        Bit exists = isSelected && unit == 0 ? Bit.ONE : selection.exists();
+        units.add(new UnitBuilder(selection).buildUnit(exists));
         candidates = candidates.xor(selection.oneHot());
       }
     }

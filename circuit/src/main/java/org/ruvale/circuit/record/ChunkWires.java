@@ -47,13 +47,26 @@ final class ChunkWires {
   private final Map<Integer, BitVector> columns = new TreeMap<>();
   private final Map<String, Bit> matrices = new HashMap<>();
 
-  ChunkWires(Plan plan, int slotCount) {
+  private ChunkWires(Plan plan, int slotCount, Bit present, Bit live) {
     this.plan = plan;
     this.slotCount = slotCount;
-    this.present = Bit.publicInput(slotCount);
-    this.live = Bit.publicInput(1);
-    addInput(present, chunk -> SharedPlane.wrapPublic(chunk.present()));
-    addInput(live, chunk -> SharedPlane.wrapPublic(chunk.live()));
+    this.present = addInput(present, Chunk::present);
+    this.live = addInput(live, Chunk::live);
+  }
+
+  /** Returns the wires of a chunk of the layout, whose slots and live persons are public. */
+  static ChunkWires createUnselected(Plan plan, int slotCount) {
+    return new ChunkWires(plan, slotCount, Bit.publicInput(slotCount), Bit.publicInput(1));
+  }
+
+  /** Returns the wires of a chunk after the plan's selection, and perhaps after a compaction. */
+  static ChunkWires createSelected(Plan plan, Chunk.Shape shape) {
+    int slotCount = shape.slotCount();
+    if (plan.selection() == null) {
+      return createUnselected(plan, slotCount);
+    }
+    Bit present = shape.hasEmptySlots() ? Bit.input(slotCount) : Bit.publicInput(slotCount);
+    return new ChunkWires(plan, slotCount, present, Bit.input());
   }
 
   /** Returns a compiler for expressions over record columns. */

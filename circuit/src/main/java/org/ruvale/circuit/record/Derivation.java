@@ -92,7 +92,7 @@ public final class Derivation {
 
   /** Computes the whole order matrix, or the window of slot {@code pass}, which bounds memory. */
   private void runPass(Party party, Chunk chunk, int pass, SharedPlane matrix) {
-    ChunkWires wires = new ChunkWires(plan, chunk.slotCount());
+    ChunkWires wires = ChunkWires.createUnselected(plan, chunk.slotCount());
     List<Bit> outputs = buildPass(wires, pass);
     int length = (chunk.slotCount() - (isOrder ? 1 : 0)) * chunk.wordCount();
     try (PlanePool pool = PlanePool.acquire()) {

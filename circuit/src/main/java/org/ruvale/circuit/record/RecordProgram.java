@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +31,6 @@ public final class RecordProgram {
    */
   record SplitFilter(Expression rest, @Nullable Derivation window) {}
 
-  private record Shape(int slotCount, Set<String> derivedKeys) {}
-
   /** {@code usedPlanes} are the unit planes that are not zero by construction. */
   private record BucketCircuit(ChunkCircuit circuit, BitSet usedPlanes) {}
 
@@ -44,7 +41,7 @@ public final class RecordProgram {
 
   private final int partyIndex;
   private final Map<String, Derivation> derivations = new LinkedHashMap<>();
-  private final Map<Shape, BucketCircuit> circuits = new ConcurrentHashMap<>();
+  private final Map<Chunk.Shape, BucketCircuit> circuits = new ConcurrentHashMap<>();
 
   public RecordProgram(Plan plan, UnitFields fields, int partyIndex) {
     this.plan = plan;
@@ -63,21 +60,21 @@ public final class RecordProgram {
     return List.copyOf(derivations.values());
   }
 
-  public SortedSet<Integer> listRequiredColumns(int slotCount, Set<String> derivedKeys) {
-    return getCircuit(slotCount, derivedKeys).circuit().columnIndexes();
+  public SortedSet<Integer> listRequiredColumns(Chunk.Shape shape) {
+    return getCircuit(shape).circuit().columnIndexes();
   }
 
-  public long getSentBitsPerPerson(int slotCount, Set<String> derivedKeys) {
-    return getCircuit(slotCount, derivedKeys).circuit().circuit().getSentBitsPerLane();
+  public long getSentBitsPerPerson(Chunk.Shape shape) {
+    return getCircuit(shape).circuit().circuit().getSentBitsPerLane();
   }
 
-  public long getMemoryBitsPerPerson(int slotCount, Set<String> derivedKeys) {
-    return getCircuit(slotCount, derivedKeys).circuit().circuit().getMemoryBitsPerLane();
+  public long getMemoryBitsPerPerson(Chunk.Shape shape) {
+    return getCircuit(shape).circuit().circuit().getMemoryBitsPerLane();
   }
 
   /** Returns the unit planes that can be non-zero, whatever the records' values are. */
-  public BitSet getUsedPlanes(int slotCount, Set<String> derivedKeys) {
-    return (BitSet) getCircuit(slotCount, derivedKeys).usedPlanes().clone();
+  public BitSet getUsedPlanes(Chunk.Shape shape) {
+    return (BitSet) getCircuit(shape).usedPlanes().clone();
   }
 
   /** Returns the number of words that the units of {@code chunks} fill. */
@@ -97,7 +94,7 @@ public final class RecordProgram {
     List<Execution> executions = new ArrayList<>();
     for (Chunk chunk : chunks) {
       executions.add(
-          getCircuit(chunk.slotCount(), chunk.derived().keySet())
+          getCircuit(chunk.getShape())
               .circuit()
               .prepareExecution(chunk, pool));
     }
@@ -122,14 +119,12 @@ public final class RecordProgram {
     return plan.index() == null ? 1 : Math.min(slotCount, plan.index().limit());
   }
 
-  private BucketCircuit getCircuit(int slotCount, Set<String> derivedKeys) {
-    Set<String> usableKeys =
-        Derivation.supportsSlotCount(slotCount) ? Set.copyOf(derivedKeys) : Set.of();
+  private BucketCircuit getCircuit(Chunk.Shape shape) {
     return circuits.computeIfAbsent(
-        new Shape(slotCount, usableKeys),
+        shape,
         _ -> {
-          ChunkWires wires = new ChunkWires(plan, slotCount);
-          List<Bit> outputs = new BucketBuilder(this, wires, usableKeys).buildUnits();
+          ChunkWires wires = ChunkWires.createSelected(plan, shape);
+          List<Bit> outputs = new BucketBuilder(this, wires, shape.derivedKeys()).buildUnits();
           BitSet usedPlanes = new BitSet();
           for (int output = 0; output < outputs.size(); output++) {
             if (outputs.get(output) != Bit.ZERO) {

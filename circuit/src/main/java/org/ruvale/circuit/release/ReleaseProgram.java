@@ -1,5 +1,7 @@
 package org.ruvale.circuit.release;
 
+import java.util.function.Function;
+import org.ruvale.mpc.party.Peer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,12 +39,12 @@ public final class ReleaseProgram {
   }
 
   /**
-   * Returns this party's share of the plan's output. The XOR of the three parties' shares is the
+   * Returns this party's shares of the plan's output. The XOR of the three own shares is the
    * output, and they are otherwise uniformly random.
    *
    * @param totals additive shares modulo 2^64, in (group, total) order
    */
-  public long[] evaluate(Party party, long[] totals, PairKeys noiseKeys) {
+  public SharedPlane evaluate(Party party, long[] totals, PairKeys noiseKeys) {
     double[] scales =
         releases.stream()
             .flatMap(release -> release.statistics().stream())
@@ -134,7 +136,7 @@ public final class ReleaseProgram {
   }
 
   /** The last gate is an AND, whose resharing makes the returned shares uniformly random. */
-  private static long[] maskOutput(
+  private static SharedPlane maskOutput(
       Party party, List<SharedPlane> planes, SharedPlane passes, int[] releaseByWord) {
     BitVector inputs = BitVector.input(Long.SIZE + 1);
     List<SharedPlane> inputPlanes = new ArrayList<>(planes);
@@ -143,8 +145,12 @@ public final class ReleaseProgram {
     List<SharedPlane> outputPlanes =
         new SharedCircuit(party.getIndex(), inputs.bits(), masked.bits())
             .evaluate(party, inputPlanes, Math.ceilDiv(releaseByWord.length, Long.SIZE));
-    return BitMatrix.convertToValues(
-        outputPlanes.stream().map(SharedPlane::own).toArray(long[][]::new), releaseByWord.length);
+    Function<Peer, long[]> getWords =
+        peer ->
+            BitMatrix.convertToValues(
+                outputPlanes.stream().map(x -> x.getCommonShare(peer)).toArray(long[][]::new),
+                releaseByWord.length);
+    return new SharedPlane(getWords.apply(Peer.NEXT), getWords.apply(Peer.PREVIOUS));
   }
 
   /** Copies lane {@code sourceLane(i)}, or 0 if that is negative, into each lane i. */

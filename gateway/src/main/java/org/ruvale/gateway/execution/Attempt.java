@@ -1,10 +1,8 @@
 package org.ruvale.gateway.execution;
 
-import com.google.common.util.concurrent.Futures;
-import com.google.common.util.concurrent.ListenableFuture;
-import com.google.common.util.concurrent.MoreExecutors;
+import java.util.concurrent.CompletableFuture;
+import org.ruvale.protocol.wire.AggregatorOutput;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.grpc.Status;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,18 +10,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.rpc.RpcChannels;
 import org.ruvale.protocol.wire.AggregatorEvaluateRequest;
-import org.ruvale.protocol.wire.AggregatorEvaluateResponse;
 import org.ruvale.protocol.wire.AggregatorFailure;
-import org.ruvale.protocol.wire.AggregatorReleaseRequest;
-import org.ruvale.protocol.wire.AggregatorReleaseResponse;
-import org.ruvale.protocol.wire.AggregatorServiceGrpc;
-import org.ruvale.protocol.wire.AggregatorServiceGrpc.AggregatorServiceFutureStub;
 import org.ruvale.protocol.wire.AggregatorShard;
 
 /** One run of a query on fixed triples, under a fresh session id. */
@@ -82,8 +74,12 @@ final class Attempt {
     }
   }
 
-  /** Returns when the first triple holds the output shares. */
-  void evaluate(ExecutionRequest query, Duration timeout) throws FailedException {
+  /**
+   * Returns the query's output.
+   *
+   * @param commitDebit runs once all workers have their inputs, and before they open anything
+   */
+  long[] run(ExecutionRequest query, Runnable commitDebit) throws FailedException {
     AggregatorEvaluateRequest request =
         AggregatorEvaluateRequest.newBuilder()
             .setProject(query.project())
@@ -95,82 +91,64 @@ final class Attempt {
             .setWeight(query.weight())
             .setTicket(query.ticket())
             .build();
-    callWorkers(
-        triples, timeout, stub -> stub.evaluate(request), AggregatorEvaluateResponse::getFailure);
+    List<WorkerCall> calls = new ArrayList<>();
+    try {
+      for (Triple triple : triples) {
+        for (NodeDescriptor worker : triple.workers()) {
+          calls.add(new WorkerCall(worker, channels.getChannel(worker), request));
+        }
+      }
+      awaitCalls(calls, call -> call.fetched);
+      commitDebit.run();
+      calls.forEach(WorkerCall::announceDebit);
+      awaitCalls(calls, call -> call.output);
+      int operatorCount = triples.getFirst().workers().size();
+      return reconstructOutput(
+          calls.stream().limit(operatorCount).map(call -> call.output.resultNow()).toList());
+    } finally {
+      calls.forEach(WorkerCall::cancel);
+    }
   }
 
-  /** Collects the output shares of a debited query, and reconstructs the output. */
-  long[] release(Duration timeout) throws FailedException {
-    AggregatorReleaseRequest request =
-        AggregatorReleaseRequest.newBuilder().setSessionId(sessionId).build();
-    List<AggregatorReleaseResponse> responses =
-        callWorkers(
-            triples.subList(0, 1),
-            timeout,
-            stub -> stub.release(request),
-            AggregatorReleaseResponse::getFailure);
-    long[] output = new long[responses.getFirst().getOutputShareCount()];
-    for (AggregatorReleaseResponse response : responses) {
-      if (response.getOutputShareCount() != output.length) {
-        throw new IllegalStateException("the operators' output shares differ in length");
+  /** Combines the operators' shares, in party order, if both copies of each share are equal. */
+  static long[] reconstructOutput(List<AggregatorOutput> shares) throws FailedException {
+    long[] output = new long[shares.getFirst().getOwnShareCount()];
+    for (int party = 0; party < shares.size(); party++) {
+      List<Long> share = shares.get(party).getOwnShareList();
+      if (share.size() != output.length
+          || !share.equals(shares.get((party + 1) % shares.size()).getPreviousShareList())) {
+        throw new FailedException(
+            AggregatorFailure.newBuilder()
+                .setMessage("Two operators sent different copies of an output share")
+                .build());
       }
-      Arrays.setAll(output, i -> output[i] ^ response.getOutputShare(i));
+      Arrays.setAll(output, i -> output[i] ^ share.get(i));
     }
     return output;
   }
 
-  /** Calls all workers, and cancels the remaining calls at the first failure. */
-  private <T> List<T> callWorkers(
-      List<Triple> calledTriples,
-      Duration timeout,
-      Function<AggregatorServiceFutureStub, ListenableFuture<T>> startCall,
-      Function<T, AggregatorFailure> getFailure)
+  /** Waits for one step of all calls, and throws at the first failure of any. */
+  private void awaitCalls(List<WorkerCall> calls, Function<WorkerCall, CompletableFuture<?>> step)
       throws FailedException {
-    List<NodeDescriptor> workers =
-        calledTriples.stream().flatMap(triple -> triple.workers().stream()).toList();
-    List<ListenableFuture<T>> calls = new ArrayList<>();
     Semaphore completions = new Semaphore(0);
-    try {
-      for (NodeDescriptor worker : workers) {
-        ListenableFuture<T> call =
-            startCall.apply(
-                AggregatorServiceGrpc.newFutureStub(channels.getChannel(worker))
-                    .withDeadlineAfter(timeout.toMillis(), TimeUnit.MILLISECONDS));
-        call.addListener(completions::release, MoreExecutors.directExecutor());
-        calls.add(call);
-      }
-      while (true) {
-        var _ = Uninterruptibles.tryAcquireUninterruptibly(completions, POLL_INTERVAL);
-        boolean complete = calls.stream().allMatch(Future::isDone);
-        for (int i = 0; i < calls.size(); i++) {
-          checkCall(workers.get(i), calls.get(i), getFailure);
-        }
-        if (complete) {
-          return calls.stream().map(Futures::getUnchecked).toList();
-        }
-        checkActive.run();
-        var replaceable = selector.findReplaceableWorker(calledTriples, silenceLimit.get());
-        if (replaceable.isPresent()) {
-          throw new FailedException(replaceable.get(), "does not answer");
+    for (WorkerCall call : calls) {
+      var _ = step.apply(call).whenComplete((_, _) -> completions.release());
+    }
+    while (true) {
+      var _ = Uninterruptibles.tryAcquireUninterruptibly(completions, POLL_INTERVAL);
+      boolean complete = calls.stream().map(step).allMatch(Future::isDone);
+      for (WorkerCall call : calls) {
+        if (call.output.isCompletedExceptionally()) {
+          throw (FailedException) call.output.exceptionNow();
         }
       }
-    } finally {
-      calls.forEach(call -> call.cancel(false));
-    }
-  }
-
-  private <T> void checkCall(
-      NodeDescriptor worker, Future<T> call, Function<T, AggregatorFailure> getFailure)
-      throws FailedException {
-    Future.State state = call.state();
-    if (state == Future.State.FAILED) {
-      Status status = Status.fromThrowable(call.exceptionNow());
-      throw new FailedException(worker, status.getCode() + ": " + status.getDescription());
-    }
-    if (state == Future.State.SUCCESS) {
-      AggregatorFailure failure = getFailure.apply(call.resultNow());
-      if (!failure.equals(AggregatorFailure.getDefaultInstance())) {
-        throw new FailedException(failure);
+      if (complete) {
+        return;
+      }
+      checkActive.run();
+      var replaceable = selector.findReplaceableWorker(triples, silenceLimit.get());
+      if (replaceable.isPresent()) {
+        throw new FailedException(replaceable.get(), "does not answer");
       }
     }
   }

@@ -18,8 +18,8 @@ public interface QueryExecutor extends AutoCloseable {
   }
 
   /**
-   * Evaluates the query, calls {@code committer} at most once when all three operators hold an
-   * output share, and then reconstructs the output.
+   * Evaluates the query, calls {@code committer} at most once when the sites have answered and
+   * before anything depends on record values, and then reconstructs the output.
    *
    * <p>The future gives the circuit's released integers, which are the same for every execution of
    * one plan on one epoch. It fails with an {@link ExecutionRefusedException}, or with the

@@ -1,5 +1,6 @@
 package org.ruvale.gateway.execution;
 
+import java.time.Instant;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Collections;
@@ -30,8 +31,11 @@ public final class WorkerQueryExecutor implements QueryExecutor {
 
   private static final Duration MAX_SILENCE_LIMIT = Duration.ofSeconds(10);
 
-  /** A debit is never refunded, so its output is worth collecting after the deadline. */
-  private static final Duration RELEASE_GRACE = Duration.ofSeconds(10);
+  /** A debit is never refunded, so its evaluation is worth finishing after the deadline. */
+  private static final Duration DEBITED_GRACE = Duration.ofSeconds(10);
+
+  /** After that, an attempt that has not failed goes on, since a rerun would be no faster. */
+  private static final Duration MAX_DEBITED_ATTEMPT_DURATION = Duration.ofMinutes(30);
 
   private final NodeContext context;
   private final WorkerMonitor monitor;
@@ -71,6 +75,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
     private final Set<String> awaitedSites = new HashSet<>();
     private @Nullable AggregatorFailure lastFailure;
     private boolean debitCommitted;
+    private Instant attemptDeadline = Instant.MIN;
 
     /**
      * Doubles with each rerun, or overloaded workers would cause reruns that overload them more.
@@ -125,19 +130,23 @@ public final class WorkerQueryExecutor implements QueryExecutor {
               context.channels(), selector, triples, this::getSilenceLimit, this::checkActive);
       attemptCount.incrementAndGet();
       try {
-        attempt.evaluate(request, getRemainingTime().plusSeconds(1));
+        return attempt.run(request, this::commitDebit);
       } finally {
+        attemptDeadline = Instant.MIN;
         attemptCount.decrementAndGet();
         selector.releaseTriples(triples, request.weight());
       }
+    }
+
+    private void commitDebit() {
       awaitedSites.forEach(outages::endOutage);
       if (!debitCommitted) {
         checkActive();
-        Failpoints.hit("gateway.evaluated");
+        Failpoints.hit("gateway.fetched");
         committer.commitDebit();
         debitCommitted = true;
       }
-      return attempt.release(getRemainingTime().plusSeconds(1));
+      attemptDeadline = context.clock().instant().plus(MAX_DEBITED_ATTEMPT_DURATION);
     }
 
     /** Saturated workers report late, and rerunning all their queries would saturate them more. */
@@ -186,7 +195,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
       if (result.isDone() || closed) {
         throw new CancellationException("query " + request.queryId() + " was cancelled");
       }
-      if (getRemainingTime().isPositive()) {
+      if (getRemainingTime().isPositive() || context.clock().instant().isBefore(attemptDeadline)) {
         return;
       }
       List<String> operators = selector.listUnavailableOperators();
@@ -204,7 +213,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
 
     private Duration getRemainingTime() {
       Duration remaining = Duration.between(context.clock().instant(), request.deadline());
-      return debitCommitted ? remaining.plus(RELEASE_GRACE) : remaining;
+      return debitCommitted ? remaining.plus(DEBITED_GRACE) : remaining;
     }
 
     private void sleepBeforeRetry(Duration delay) {

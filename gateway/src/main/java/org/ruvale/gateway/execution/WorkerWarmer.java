@@ -1,6 +1,5 @@
 package org.ruvale.gateway.execution;
 
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -14,13 +13,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replays recent queries on a triple with a restarted worker, until its code is compiled and its
- * caches hold the common columns. A replay never asks for the output, so it releases nothing.
+ * caches hold the common columns. A replay repeats a debited query's noise, so it reveals nothing new.
  */
 final class WorkerWarmer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerWarmer.class);
   private static final int MAX_QUERY_COUNT = 16;
   private static final long REPLAY_INTERVAL_MILLIS = 300;
-  private static final Duration REPLAY_TIMEOUT = Duration.ofSeconds(60);
 
   private final RpcChannels channels;
   private final TripleSelector selector;
@@ -65,7 +63,7 @@ final class WorkerWarmer implements AutoCloseable {
     }
     try {
       new Attempt(channels, selector, List.of(triple), () -> WorkerMonitor.SILENCE_LIMIT, () -> {})
-          .evaluate(query.get(), REPLAY_TIMEOUT);
+          .run(query.get(), () -> {});
       recordQuery(query.get());
     } catch (Attempt.FailedException e) {
       LOGGER.debug("a warm-up query failed: {}", e.getMessage());

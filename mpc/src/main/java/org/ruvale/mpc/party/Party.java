@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkElementIndex;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
 
 /**
  * One thread's end of a three-party computation: a link, and the two random streams that it has in
@@ -65,6 +66,23 @@ public final class Party {
       MemorySegment.copy(block, ValueLayout.JAVA_LONG_UNALIGNED, 0, own, done, words);
       link.send(Peer.NEXT, block.asSlice(0, 8L * words));
     }
+  }
+
+  /** Reveals additively shared values modulo 2^64 to all three parties, in one round. */
+  public long[] openSums(long[] shares) {
+    long[] sums = new long[shares.length];
+    long[] addends = new long[shares.length];
+    nextPrg.fill(sums, 0, sums.length);
+    previousPrg.fill(addends, 0, addends.length);
+    Arrays.setAll(sums, lane -> shares[lane] + sums[lane] - addends[lane]);
+    send(Peer.NEXT, sums, sums.length);
+    send(Peer.PREVIOUS, sums, sums.length);
+    flush();
+    for (Peer peer : Peer.values()) {
+      receive(peer, addends, addends.length);
+      Arrays.setAll(sums, lane -> sums[lane] + addends[lane]);
+    }
+    return sums;
   }
 
   /** Sends the first {@code length} words. The caller is responsible for masking them. */

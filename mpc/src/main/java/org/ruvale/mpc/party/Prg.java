@@ -14,6 +14,7 @@ public final class Prg {
   /** The JIT uses the AES intrinsic early only if calls are short: 20 GB/s against 0.3 GB/s. */
   static final int BLOCK_BYTES = 16 * 1024;
 
+  private static final int FORK_SEED_BYTES = 16;
   private static final byte[] ZEROS = new byte[BLOCK_BYTES];
 
   private final Cipher cipher;
@@ -53,6 +54,46 @@ public final class Prg {
       mask(ZEROS, 0, buffer, 0, length);
       MemorySegment.copy(MemorySegment.ofArray(buffer), 0, target, done, length);
     }
+  }
+
+  /** Returns an independent stream, whose seed is the next bytes of this one. */
+  public Prg fork() {
+    byte[] seed = new byte[FORK_SEED_BYTES];
+    fill(seed, 0, seed.length);
+    return new Prg(seed);
+  }
+
+  /** XORs the next {@code length} words of the stream into {@code words}. */
+  public void maskWords(long[] words, int length) {
+    long[] block = new long[Math.min(length, BLOCK_BYTES / Long.BYTES)];
+    for (int done = 0; done < length; done += block.length) {
+      int blockLength = Math.min(block.length, length - done);
+      fill(block, 0, blockLength);
+      for (int word = 0; word < blockLength; word++) {
+        words[done + word] ^= block[word];
+      }
+    }
+  }
+
+  /** Returns a uniform permutation of 0 to {@code size - 1}, by Fisher and Yates's shuffle. */
+  public int[] drawPermutation(int size) {
+    int[] order = new int[size];
+    int[] block = new int[Math.min(size, BLOCK_BYTES / Integer.BYTES)];
+    for (int index = 0; index < size; ) {
+      fill(MemorySegment.ofArray(block));
+      for (int draw = 0; draw < block.length && index < size; draw++) {
+        // Lemire's rejection test makes the product's high half exactly uniform up to index.
+        long bound = index + 1L;
+        long product = Integer.toUnsignedLong(block[draw]) * bound;
+        long lowHalf = product & 0xffff_ffffL;
+        if (lowHalf >= bound || lowHalf >= (1L << Integer.SIZE) % bound) {
+          int other = (int) (product >>> Integer.SIZE);
+          order[index] = order[other];
+          order[other] = index++;
+        }
+      }
+    }
+    return order;
   }
 
   /** Writes {@code source} XOR the stream. It is fastest if the two arrays are different. */

@@ -19,9 +19,20 @@ public final class Failpoints {
   private Failpoints() {}
 
   public static void hit(String name) {
-    if (ARMED_NAME.equals(name) || (!DIRECTORY.isEmpty() && new File(DIRECTORY, name).delete())) {
+    if (isArmed(name)) {
       LoggerFactory.getLogger(Failpoints.class).warn("halting at failpoint {}", name);
       Runtime.getRuntime().halt(EXIT_STATUS);
     }
+  }
+
+  /** Like {@link #hit}, but inverts the first of {@code words} instead of halting. */
+  public static void corruptWord(String name, long[] words) {
+    if (words.length > 0 && isArmed(name)) {
+      words[0] = ~words[0];
+    }
+  }
+
+  private static boolean isArmed(String name) {
+    return ARMED_NAME.equals(name) || (!DIRECTORY.isEmpty() && new File(DIRECTORY, name).delete());
   }
 }

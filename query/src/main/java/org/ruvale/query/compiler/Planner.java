@@ -27,12 +27,18 @@ record Planner(Optional<IndexDefinition> index, Variables definitions, Expressio
   /** The parts of a {@link Plan} that precede disclosure control. */
   record Dataflow(
       List<RecordExpression> columns,
+      List<Expression> selection,
       Optional<Plan.Index> index,
       List<Plan.Variable> variables,
       Tabulation tabulation) {}
 
-  /** {@code logical} is over site inputs of the index record and {@link Variables}' inputs. */
-  Dataflow planDataflow(Tabulation logical) {
+  /**
+   * Lowers a tabulation.
+   *
+   * @param logical over site inputs of the index record and {@link Variables}' inputs
+   * @param conditions from {@link SelectionReader}
+   */
+  Dataflow planDataflow(Tabulation logical, List<List<Expression>> conditions) {
     Tabulation tabulation = logical.withFilter(groupIndexConjuncts(logical.filter()));
     List<Expression> roots = tabulation.listExpressions();
     var columns = new SharedColumns();
@@ -49,10 +55,15 @@ record Planner(Optional<IndexDefinition> index, Variables definitions, Expressio
       }
     }
     List<Plan.Variable> variables = reductions.stream().map(x -> planVariable(x, columns)).toList();
+    List<Expression> selection =
+        conditions.stream()
+            .flatMap(x -> x.stream().map(columns::shareRecordValue).reduce(Expressions::or).stream())
+            .toList();
     Optional<Plan.Index> plannedIndex = index.map(x -> planIndex(x, columns));
     Map<Expression, Expression> lowered = new HashMap<>();
     return new Dataflow(
         columns.getColumns(),
+        selection,
         plannedIndex,
         variables,
         tabulation.mapExpressions(root ->

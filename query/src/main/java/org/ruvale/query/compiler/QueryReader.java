@@ -1,5 +1,6 @@
 package org.ruvale.query.compiler;
 
+import org.ruvale.query.privacy.CapacityBudget;
 import static org.ruvale.query.QueryLimits.MAX_GATES_PER_RECORD;
 import static org.ruvale.query.QueryLimits.MAX_GROUPS;
 import static org.ruvale.query.QueryLimits.MAX_SHARED_PLANES;
@@ -83,10 +84,17 @@ public final class QueryReader {
     OptionalLong epoch =
         root.findField("epoch").stream().mapToLong(x -> x.readInteger(0, Long.MAX_VALUE)).findAny();
 
+    Expression filter = Expressions.andAll(conditions);
+    List<List<Expression>> selection =
+        new SelectionReader(index, variables).listConditions(filter, Tabulation.countCells(groups));
+    CapacityBudget capacityBudget =
+        selection.isEmpty()
+            ? CapacityBudget.NONE
+            : CapacityBudget.allocate(epsilon.doubleValue(), settings.delta().doubleValue());
     var parameters =
         new DisclosureControl.Parameters(
-            epsilon.doubleValue(),
-            settings.delta().doubleValue(),
+            epsilon.doubleValue() - capacityBudget.epsilon(),
+            settings.delta().doubleValue() - capacityBudget.delta(),
             settings.minCellSize(),
             index.map(IndexDefinition::limit).orElse(1),
             Tabulation.countCells(groups));
@@ -95,15 +103,16 @@ public final class QueryReader {
     checkResultSize(mechanism, parameters.groupCount());
 
     var planner = new Planner(index, variables, records.resolveName("start_date").value());
-    var tabulation = new Tabulation(Expressions.andAll(conditions), groups, mechanism.tallies());
-    Planner.Dataflow dataflow = Errors.locate(root, () -> planner.planDataflow(tabulation));
+    var tabulation = new Tabulation(filter, groups, mechanism.tallies());
+    Planner.Dataflow dataflow = Errors.locate(root, () -> planner.planDataflow(tabulation, selection));
     String canonicalText = formatCanonical(codeLists, sites);
-    Plan plan = assemblePlan(canonicalText, sites, dataflow, mechanism);
+    Plan plan = assemblePlan(canonicalText, sites, dataflow, capacityBudget, mechanism);
     return new CompiledQuery(
         canonicalText,
         epoch,
         epsilon,
         settings.delta(),
+        capacityBudget,
         plan,
         checkCost(plan),
         dimensions,
@@ -112,12 +121,17 @@ public final class QueryReader {
   }
 
   private static Plan assemblePlan(
-      String canonicalText, List<String> sites, Planner.Dataflow dataflow, Mechanism mechanism) {
+      String canonicalText, List<String> sites, Planner.Dataflow dataflow, CapacityBudget capacityBudget, Mechanism mechanism) {
+    Optional<Plan.Selection> selection =
+        Optional.of(dataflow.selection())
+            .filter(conditions -> !conditions.isEmpty())
+            .map(conditions -> new Plan.Selection(conditions, capacityBudget.createNoise()));
     List<Object> parts =
         List.of(
             canonicalText,
             sites,
             dataflow.columns(),
+            selection.stream().toList(),
             dataflow.index().stream().toList(),
             dataflow.variables(),
             dataflow.tabulation(),
@@ -126,6 +140,7 @@ public final class QueryReader {
         PlanDigest.computeDigest(parts),
         sites,
         dataflow.columns(),
+        selection.orElse(null),
         dataflow.index().orElse(null),
         dataflow.variables(),
         dataflow.tabulation(),

@@ -37,6 +37,7 @@ final class Variables {
   private final Optional<IndexDefinition> index;
   private final SqlValue startDate;
   private final List<Reduction> reductions = new ArrayList<>();
+  private boolean hasIndexVariable;
 
   Variables(RecordScope scope, Optional<IndexDefinition> index) {
     this.scope = scope;
@@ -58,6 +59,13 @@ final class Variables {
 
   Reduction getReduction(int reductionIndex) {
     return reductions.get(reductionIndex);
+  }
+
+  /** Returns whether all variables are {@code exists} without a window, which cost one gate. */
+  boolean areOnlyFlags() {
+    return !hasIndexVariable
+        && reductions.stream()
+            .allMatch(x -> x.aggregate == Aggregate.EXISTS && x.window.isEmpty() && !x.excludeIndex);
   }
 
   private SqlValue readVariable(DocumentNode node) {
@@ -96,6 +104,7 @@ final class Variables {
   private SqlValue readIndexVariable(DocumentNode node) {
     node.checkFields("aggregate", "where", "value");
     IndexDefinition definition = requireIndex(node, "aggregate: index");
+    hasIndexVariable = true;
     SqlValue value = scope.bindExpression(node.getField("value"));
     return value.withExpressions(
         definition.simplify(value.value()),

@@ -1,5 +1,6 @@
 package org.ruvale.query.expression;
 
+import java.util.LinkedHashSet;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.time.LocalDate;
@@ -274,6 +275,17 @@ public final class Expressions {
       case YEAR -> year(first);
       case MONTH -> month(first);
     };
+  }
+
+  /** Returns the distinct operands of a tree of {@code operator}, or else {@code root} alone. */
+  public static List<Expression> splitOperands(Operator operator, Expression root) {
+    var operands = new LinkedHashSet<>(List.of(root));
+    for (Expression node : Expression.listNodes(List.of(root)).reversed()) {
+      if (node.getOperator() == operator && operands.remove(node)) {
+        operands.addAll(node.getOperands());
+      }
+    }
+    return List.copyOf(operands);
   }
 
   /** Rebuilds {@code root}, substituting each node for which {@code replacement} has a result. */

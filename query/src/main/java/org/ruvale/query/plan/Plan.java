@@ -24,6 +24,7 @@ import org.ruvale.query.expression.RecordExpression;
  * @param digest SHA-256 of everything that determines the output and its noise, without the epoch
  * @param sites the required sites, in configuration order
  * @param columns the inputs {@code SharedColumn(i)}; none is constant
+ * @param selection null if every circuit runs on all persons
  * @param variables the inputs {@code VariableValue(i)}
  * @param releases the same list applies to each group
  * @param maxPersonCount a population for which no statistic overflows 64 bits; a larger epoch must
@@ -33,6 +34,7 @@ public record Plan(
     HashCode digest,
     List<String> sites,
     List<RecordExpression> columns,
+    @Nullable Selection selection,
     @Nullable Index index,
     List<Variable> variables,
     Tabulation tabulation,
@@ -46,6 +48,14 @@ public record Plan(
     return tabulation.getGroupCount()
         * releases.stream().mapToInt(release -> 1 + release.statistics().size()).sum();
   }
+
+  /**
+   * The persons on whom the rest of the plan runs. It changes the cost, and never the output.
+   *
+   * @param conditions over {@code SharedColumn} inputs. A person is selected if each holds for one
+   *     of their records. Every selected person has a unit, and no other person has one that counts.
+   */
+  public record Selection(List<Expression> conditions, CapacityNoise capacityNoise) {}
 
   /**
    * Selects up to {@code limit} units for each person: the first records, or the last one, among

@@ -85,6 +85,7 @@ public final class ResultBuilder {
       entry.set("epsilon", formatNumber(allocation.epsilon()));
       entry.set("standard_deviation", formatNumber(deviation / allocation.unitSensitivity()));
     }
+    writeCapacity(query, summary);
     summary.put("shared_bits_per_record", CostModel.countSharedPlanes(query.plan()));
     summary.put("estimated_gates_per_record", query.estimatedGatesPerRecord());
     return summary.toString().getBytes(UTF_8);
@@ -118,6 +119,18 @@ public final class ResultBuilder {
             + " needs about "
             + likelyCount
             + " persons, and which has fewer is not disclosed; drop or merge rare levels, or use a larger cohort or epsilon";
+  }
+
+  /** Describes what the aggregators see of the cohort's size, if anything. */
+  private static void writeCapacity(CompiledQuery query, ObjectNode summary) {
+    Plan.Selection selection = query.plan().selection();
+    if (selection != null) {
+      ObjectNode capacity = summary.putObject("capacity");
+      capacity.put("seen_by_aggregators", "a noisy upper bound of the cohort in each chunk");
+      capacity.set("epsilon", formatNumber(query.capacityBudget().epsilon()));
+      capacity.set("delta", formatNumber(query.capacityBudget().delta()));
+      capacity.put("mean_padding", selection.capacityNoise().offset());
+    }
   }
 
   private static void writeScope(CompiledQuery query, ObjectNode document) {

@@ -13,7 +13,7 @@ import java.util.List;
  * @param minInlineSlotCount the size of a merge that any epoch does itself, not in the background
  */
 public record MergePolicy(long maxSegmentSlotCount, long minInlineSlotCount) {
-  public static final MergePolicy DEFAULT = new MergePolicy(16 << 20, 1 << 18);
+  public static final MergePolicy DEFAULT = new MergePolicy(64 << 20, 1 << 18);
 
   private static final int GROWTH_FACTOR = 2;
   private static final double MAX_MASKED_FRACTION = 0.2;

@@ -1,5 +1,8 @@
 package org.ruvale.site.share;
 
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
+import java.nio.ByteOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.ruvale.protocol.site.ColumnSharing.CHUNK_ROWS;
 import static org.ruvale.protocol.site.MaskStreams.SEED_BYTES;
@@ -42,6 +45,9 @@ public final class ColumnShareSource {
   // Long enough for the other operator and the other workers to ask for the same chunk.
   private static final Duration CACHE_LIFETIME = Duration.ofSeconds(10);
 
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   private final HashFunction maskFunction;
   private final LongFunction<ByteString> getChainedDigestOfRow;
   private final Cache<ChunkKey, SharedChunk> chunks =
@@ -54,7 +60,7 @@ public final class ColumnShareSource {
 
   private record ChunkKey(HashCode columnDigest, int chunkIndex, int rowCount) {}
 
-  private record SharedChunk(ByteString chunkId, ByteString seed, ByteString maskedPlanes) {}
+  private record SharedChunk(ByteString chunkId, ByteString seed, ByteString maskedPlanes, long maskChecksum, long maskedChecksum) {}
 
   /**
    * Creates a source with an empty cache.
@@ -94,8 +100,8 @@ public final class ColumnShareSource {
                   .setPlaneCount(column.getWidth())
                   .setChunkId(shared.chunkId());
           return switch (role) {
-            case SEED -> message.setMaskSeed(shared.seed());
-            case MASKED -> message.setMaskedPlanes(shared.maskedPlanes());
+            case SEED -> message.setMaskSeed(shared.seed()).setChecksum(shared.maskChecksum());
+            case MASKED -> message.setMaskedPlanes(shared.maskedPlanes()).setChecksum(shared.maskedChecksum());
             case NONE -> message;
           };
         });
@@ -119,9 +125,17 @@ public final class ColumnShareSource {
             .hash()
             .asBytes();
     byte[] seed = Arrays.copyOf(output, SEED_BYTES);
+    byte[] masked = new MaskStreams(seed).applyStream(0, plaintext);
+    long maskChecksum = 0;
+    long maskedChecksum = 0;
+    for (int offset = 0; offset < masked.length; offset += Long.BYTES) {
+      long word = (long) WORDS.get(masked, offset);
+      maskChecksum += word ^ (long) WORDS.get(plaintext, offset);
+      maskedChecksum += word;
+    }
     return new SharedChunk(
         ByteString.copyFrom(output, SEED_BYTES, output.length - SEED_BYTES),
         UnsafeByteOperations.unsafeWrap(seed),
-        UnsafeByteOperations.unsafeWrap(new MaskStreams(seed).applyStream(0, plaintext)));
+        UnsafeByteOperations.unsafeWrap(masked), maskChecksum, maskedChecksum);
   }
 }

@@ -27,7 +27,7 @@ final class FaultSchedule {
           "control.surveyed",
           "gateway.admitted",
           "gateway.debited",
-          "gateway.evaluated",
+          "gateway.fetched",
           "gateway.reconstructed",
           "gateway.stored",
           "linker.linking",

@@ -1,0 +1,39 @@
+package org.ruvale.aggregator.session;
+
+import com.google.protobuf.ByteString;
+import org.ruvale.aggregator.link.SessionFailure;
+import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.control.LedgerJournal;
+import org.ruvale.protocol.node.Failpoints;
+import org.ruvale.protocol.wire.AggregatorFailure.Kind;
+import org.ruvale.protocol.wire.ControlQuery;
+
+/** Checks a query's debit, before a worker opens anything or computes an output share. */
+public record DebitVerifier(ControlClient control, LedgerJournal debits) {
+  /** Returns once a linearizable read has shown the debit of exactly {@code task}. */
+  void verifyDebit(Task task) {
+    ControlQuery debit;
+    try {
+      debit =
+          control.confirmDebit(
+              task.request().getQueryId(),
+              ByteString.copyFrom(task.query().plan().digest().asBytes()),
+              task.epoch().getNumber(),
+              task.query().epsilon(),
+              task.query().delta());
+    } catch (ControlException e) {
+      boolean refused =
+          e.hasCode(ControlException.NOT_DEBITED) || e.hasCode(ControlException.NOT_FOUND);
+      throw new SessionFailure(
+          refused ? Kind.NOT_DEBITED : Kind.TRANSIENT, e.getError().getMessage());
+    }
+    // The sites' policies were applied to this project.
+    if (!debit.getProject().equals(task.request().getProject())) {
+      throw new SessionFailure(Kind.NOT_DEBITED, "The debit belongs to another project");
+    }
+    debits.appendQuery(debit, ByteString.EMPTY);
+    Failpoints.hit("aggregator.debit-confirmed");
+    debits.awaitDurable();
+  }
+}

@@ -1,0 +1,21 @@
+package org.ruvale.circuit;
+
+import org.jspecify.annotations.Nullable;
+import org.ruvale.circuit.compact.Capacity;
+import org.ruvale.circuit.compact.Route;
+
+/**
+ * A selected chunk and how it is evaluated.
+ *
+ * @param capacity null if none was opened; the route is then dense
+ * @param groupSeed equal on the three parties, and unknown to researchers
+ */
+public record ChunkJob(Chunk chunk, Route route, @Nullable Capacity capacity, long groupSeed) {
+  public static ChunkJob createDense(Chunk chunk) {
+    return new ChunkJob(chunk, Route.DENSE, null, 0);
+  }
+
+  ChunkJob withChunk(Chunk compacted) {
+    return new ChunkJob(compacted, route, capacity, groupSeed);
+  }
+}

@@ -1,0 +1,94 @@
+package org.ruvale.circuit.compact;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.ruvale.circuit.compact.Route.ShuffleStage;
+import org.ruvale.mpc.compact.FirstMemberCompaction;
+import org.ruvale.mpc.compact.GroupSchedule;
+import org.ruvale.mpc.compact.ShuffleCompaction;
+
+/**
+ * Prices the routes of one chunk. It reads only public values, so the three parties agree.
+ *
+ * @param recordBits the bits of a person's records
+ * @param recordCircuitBits what a party sends for a person, from the records to the units
+ * @param unitBits the bits of a person's units
+ * @param tallyBits what a party sends for a person, from the units to the totals
+ */
+public record RoutePlanner(
+    int wordCount, long recordBits, long recordCircuitBits, long unitBits, double tallyBits) {
+  /**
+   * Local work, as the sent bits that take as much processor time: for each bit that a first-member
+   * compaction reads, and for each lane and each bit that a shuffle permutes.
+   */
+  private static final double EXTRACTION_COST_PER_BIT = 0.05;
+
+  private static final double SHUFFLE_COST_PER_LANE = 6;
+  private static final double SHUFFLE_COST_PER_BIT = 0.1;
+
+  /** A compaction adds rounds and copies, so it must save this part of the dense cost. */
+  private static final double MIN_SAVING = 0.1;
+
+  /** 32 MiB for each share. The units of a shuffle are in memory at once. */
+  private static final long MAX_SHUFFLED_BITS = 1 << 28;
+
+  /**
+   * What a route costs.
+   *
+   * @param evaluatedShare the lanes of the record circuit, as a part of the chunk's
+   */
+  public record Estimate(long sentBytes, double cost, double evaluatedShare) {}
+
+  /**
+   * Returns the cheapest route.
+   *
+   * @param schedules the first-member compactions that are allowed
+   */
+  public Route chooseRoute(Capacity capacity, List<GroupSchedule> schedules) {
+    List<Route> routes = new ArrayList<>();
+    for (ShuffleStage stage : ShuffleStage.values()) {
+      routes.add(new Route(null, stage));
+      schedules.forEach(schedule -> routes.add(new Route(schedule, stage)));
+    }
+    double maxCost = (1 - MIN_SAVING) * estimateRoute(Route.DENSE, null).cost();
+    return routes.stream()
+        .filter(route -> estimateRoute(route, capacity).cost() < maxCost)
+        .min(Comparator.comparingDouble(route -> estimateRoute(route, capacity).cost()))
+        .orElse(Route.DENSE);
+  }
+
+  /** Returns a route's cost. Only a route with a shuffle needs the {@code capacity}. */
+  public Estimate estimateRoute(Route route, @Nullable Capacity capacity) {
+    double sentBits = 0;
+    double localCost = 0;
+    long laneCount = (long) wordCount * Long.SIZE;
+    GroupSchedule schedule = route.schedule();
+    if (schedule != null) {
+      sentBits += (double) FirstMemberCompaction.estimateSentBits(laneCount, recordBits, schedule);
+      localCost += EXTRACTION_COST_PER_BIT * (double) (laneCount * recordBits);
+      laneCount = (long) schedule.countOutputWords() * Long.SIZE;
+    }
+    long recordLaneCount = laneCount;
+    if (route.shuffleStage() != ShuffleStage.NONE && capacity != null) {
+      boolean shufflesRecords = route.shuffleStage() == ShuffleStage.RECORDS;
+      long bits = shufflesRecords ? recordBits : unitBits;
+      sentBits +=
+          (double)
+              ShuffleCompaction.estimateSentBits(
+                  laneCount, bits, capacity.padding().width(), capacity.value());
+      localCost +=
+          laneCount * bits > MAX_SHUFFLED_BITS
+              ? Double.POSITIVE_INFINITY
+              : (double) laneCount * (SHUFFLE_COST_PER_LANE + SHUFFLE_COST_PER_BIT * (double) bits);
+      laneCount = (long) ShuffleCompaction.countOutputWords(capacity.value()) * Long.SIZE;
+      recordLaneCount = shufflesRecords ? laneCount : recordLaneCount;
+    }
+    sentBits += (double) (recordLaneCount * recordCircuitBits) + (double) laneCount * tallyBits;
+    return new Estimate(
+        (long) (sentBits / Byte.SIZE),
+        sentBits + localCost,
+        (double) recordLaneCount / Long.SIZE / wordCount);
+  }
+}

@@ -1,0 +1,2 @@
+/** Chooses how each chunk of persons is compacted, once its capacity is open. */
+package org.ruvale.circuit.compact;

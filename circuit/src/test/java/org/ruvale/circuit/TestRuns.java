@@ -1,0 +1,41 @@
+package org.ruvale.circuit;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import org.ruvale.circuit.QueryCircuit.SelectedChunk;
+import org.ruvale.circuit.compact.Capacity;
+import org.ruvale.mpc.noise.Padding;
+import org.ruvale.mpc.party.Party;
+
+/** One party's steps before {@link QueryCircuit#evaluateJobs}. */
+final class TestRuns {
+  private TestRuns() {}
+
+  static List<ChunkJob> planDenseJobs(Party party, QueryCircuit circuit, List<Chunk> chunks) {
+    return circuit.selectPersons(party, chunks, 0).stream()
+        .map(selected -> ChunkJob.createDense(selected.chunk()))
+        .toList();
+  }
+
+  /** Opens the capacity of each chunk that has one, and passes it to {@code createJob}. */
+  static List<ChunkJob> planJobs(
+      Party party,
+      QueryCircuit circuit,
+      List<Chunk> chunks,
+      BiFunction<Chunk, Capacity, ChunkJob> createJob) {
+    List<SelectedChunk> selected = circuit.selectPersons(party, chunks, 0);
+    byte[] operatorKey = {(byte) party.getIndex()};
+    List<Padding> paddings = circuit.samplePaddings(party, chunks.size(), operatorKey, new byte[1]);
+    List<Capacity> capacities = QueryCircuit.openCapacities(party, selected, paddings);
+    List<ChunkJob> jobs = new ArrayList<>();
+    for (int index = 0; index < chunks.size(); index++) {
+      Chunk chunk = selected.get(index).chunk();
+      jobs.add(
+          circuit.hasCapacity(chunk.wordCount())
+              ? createJob.apply(chunk, capacities.get(index))
+              : ChunkJob.createDense(chunk));
+    }
+    return jobs;
+  }
+}

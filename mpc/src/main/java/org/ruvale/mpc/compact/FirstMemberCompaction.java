@@ -1,0 +1,234 @@
+package org.ruvale.mpc.compact;
+
+import com.google.common.hash.Hashing;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import org.ruvale.mpc.circuit.Bit;
+import org.ruvale.mpc.circuit.Execution;
+import org.ruvale.mpc.circuit.PlanePool;
+import org.ruvale.mpc.circuit.RowTerms;
+import org.ruvale.mpc.circuit.Rows;
+import org.ruvale.mpc.circuit.SharedCircuit;
+import org.ruvale.mpc.party.Party;
+import org.ruvale.mpc.party.Peer;
+import org.ruvale.mpc.party.ShareChecksum;
+import org.ruvale.mpc.party.SharedPlane;
+
+/**
+ * Compacts a sparse table in rounds. Each round splits the lanes into groups and selects one
+ * remaining member of each, for two bits a lane. A field of the selected lane is then an XOR of
+ * ANDs, which sends one bit for each group, however many lanes the group has.
+ *
+ * <p>The members must be at uniformly random lanes, or else the schedule's overflow probability
+ * does not hold. The result is exact in any case, since an overflow is detected.
+ */
+public final class FirstMemberCompaction {
+  /** A tile of a row's two shares stays in the first-level cache for all rounds. */
+  private static final int TILE_WORDS = 1024;
+
+  /** A table and its schedule. The three parties must have the same {@code groupSeed}. */
+  public record Input(PlaneTable table, GroupSchedule schedule, long groupSeed) {}
+
+  private record Selector(Grouping grouping, long[] own, long[] sum) {}
+
+  private final PlaneTable table;
+  private final PlanePool pool;
+  private final int outputWordCount;
+  private final List<Grouping> groupings = new ArrayList<>();
+  private final List<Selector> selectors = new ArrayList<>();
+  private final SharedPlane remaining;
+  private final SharedPlane outputMembers;
+  private final List<PlaneTable.Field> outputFields = new ArrayList<>();
+  private int filledWordCount;
+
+  private FirstMemberCompaction(Input input, PlanePool pool) {
+    this.table = input.table();
+    this.pool = pool;
+    SplittableRandom random = new SplittableRandom(input.groupSeed());
+    for (int groupWordCount : input.schedule().wordCounts()) {
+      groupings.add(new Grouping(table.wordCount(), groupWordCount, random));
+    }
+    outputWordCount = input.schedule().countOutputWords();
+    outputMembers = SharedPlane.allocate(outputWordCount);
+    remaining = pool.allocatePlane(table.wordCount());
+    table.members().copyTo(0, remaining, 0, table.wordCount());
+  }
+
+  /** Returns about how many bits a party sends. */
+  public static long estimateSentBits(long laneCount, long bitsPerLane, GroupSchedule schedule) {
+    return 2 * laneCount * schedule.wordCounts().size()
+        + bitsPerLane * schedule.countOutputWords() * Long.SIZE;
+  }
+
+  /**
+   * Compacts the tables in common rounds. A lane of a result that is no member is all zeros.
+   *
+   * @param checksum receives the shares of all fields, while they are in the processor's cache
+   * @return nothing for a table of which a member remains after the last round
+   */
+  public static List<Optional<PlaneTable>> compactTables(
+      Party party, List<Input> inputs, ShareChecksum checksum) {
+    try (PlanePool pool = PlanePool.acquire()) {
+      List<FirstMemberCompaction> runs =
+          inputs.stream().map(input -> new FirstMemberCompaction(input, pool)).toList();
+      List<FirstMemberCompaction> selecting = new ArrayList<>(runs);
+      while (!selecting.isEmpty()) {
+        selectMembers(party, selecting);
+        selecting.removeIf(run -> run.selectors.size() == run.groupings.size());
+      }
+      runs.forEach(run -> run.sendFields(party, checksum));
+      party.flush();
+      return runs.stream().map(run -> run.receiveFields(party)).toList();
+    }
+  }
+
+  private static void selectMembers(Party party, List<FirstMemberCompaction> runs) {
+    List<SharedPlane> inputs = runs.stream().map(FirstMemberCompaction::groupRemaining).toList();
+    List<Execution> executions = new ArrayList<>();
+    for (FirstMemberCompaction run : runs) {
+      Grouping grouping = run.groupings.get(run.selectors.size());
+      Bit candidates = Bit.input(grouping.rowCount);
+      executions.add(
+          new SharedCircuit(party.getIndex(), List.of(candidates), buildSelection(candidates))
+              .prepareExecution(
+                  List.of(inputs.get(executions.size())), grouping.groupWordCount, run.pool));
+    }
+    Execution.runAll(party, executions);
+    for (int index = 0; index < runs.size(); index++) {
+      runs.get(index).addSelector(executions.get(index).viewOutputs());
+      executions.get(index).releaseOutputs();
+      runs.get(index).pool.release(inputs.get(index));
+    }
+  }
+
+  /** Returns a wire with one of the set rows of {@code candidates}, and whether any is set. */
+  private static List<Bit> buildSelection(Bit candidates) {
+    int rowCount = candidates.getRowCount();
+    if (rowCount == 1) {
+      return List.of(candidates, candidates);
+    }
+    int half = (rowCount + 1) / 2;
+    Bit lower = candidates.sliceRows(0, half);
+    List<Bit> pairs =
+        buildSelection(lower.or(Rows.sliceWithZeros(candidates, half, rowCount - half, half)));
+    Bit selectsLower = pairs.getFirst().and(lower);
+    RowTerms toUpperRows =
+        new RowTerms.Builder(rowCount).addRun(half, 0, 0, rowCount - half).build();
+    return List.of(
+        Rows.sliceWithZeros(selectsLower, 0, half, rowCount)
+            .xor(pairs.getFirst().xor(selectsLower).sumRows(toUpperRows)),
+        pairs.getLast());
+  }
+
+  private SharedPlane groupRemaining() {
+    Grouping grouping = groupings.get(selectors.size());
+    int length = grouping.rowCount * grouping.groupWordCount;
+    SharedPlane grouped = pool.allocatePlane(length);
+    grouped.clear(table.wordCount(), length);
+    grouping.rotateRows(remaining.own(), grouped.own(), 1);
+    grouping.rotateRows(remaining.previous(), grouped.previous(), 1);
+    return grouped;
+  }
+
+  private void addSelector(List<SharedPlane> selection) {
+    Grouping grouping = groupings.get(selectors.size());
+    long[] own = pool.allocate(table.wordCount());
+    long[] sum = pool.allocate(table.wordCount());
+    grouping.rotateRows(selection.getFirst().own(), own, -1);
+    grouping.rotateRows(selection.getFirst().previous(), sum, -1);
+    long[] remainingOwn = remaining.own();
+    long[] remainingPrevious = remaining.previous();
+    for (int word = 0; word < table.wordCount(); word++) {
+      remainingOwn[word] ^= own[word];
+      remainingPrevious[word] ^= sum[word];
+      sum[word] ^= own[word];
+    }
+    selectors.add(new Selector(grouping, own, sum));
+    selection.getLast().copyTo(0, outputMembers, filledWordCount, grouping.groupWordCount);
+    filledWordCount += grouping.groupWordCount;
+  }
+
+  /**
+   * Also sends a digest of the XOR of both shares of the remaining members. If none remains, that
+   * XOR is the next party's own share, so the digest tells it nothing else.
+   */
+  private void sendFields(Party party, ShareChecksum checksum) {
+    long[] stripes =
+        pool.allocate(groupings.stream().mapToInt(grouping -> grouping.stripeWordCount).sum());
+    for (PlaneTable.Field field : table.fields()) {
+      int length = field.rowCount() * outputWordCount;
+      SharedPlane output = SharedPlane.allocate(length);
+      for (int row = 0; row < field.rowCount(); row++) {
+        extractRow(field.plane(), row, checksum, stripes, output.own());
+      }
+      party.sendRerandomized(output.own(), output.own(), length);
+      outputFields.add(new PlaneTable.Field(output, field.rowCount()));
+    }
+    pool.release(stripes);
+    for (Selector selector : selectors) {
+      pool.release(selector.own());
+      pool.release(selector.sum());
+    }
+    long[] sum = remaining.previous();
+    for (int word = 0; word < table.wordCount(); word++) {
+      sum[word] ^= remaining.own()[word];
+    }
+    party.send(Peer.NEXT, MemorySegment.ofArray(digestWords(sum)));
+  }
+
+  private void extractRow(
+      SharedPlane plane, int row, ShareChecksum checksum, long[] stripes, long[] output) {
+    Arrays.fill(stripes, 0);
+    int rowOffset = row * table.wordCount();
+    for (int from = 0; from < table.wordCount(); from += TILE_WORDS) {
+      int to = Math.min(table.wordCount(), from + TILE_WORDS);
+      checksum.addWords(plane, rowOffset + from, rowOffset + to);
+      int stripeOffset = 0;
+      for (Selector selector : selectors) {
+        selector
+            .grouping()
+            .addProducts(
+                plane.own(),
+                plane.previous(),
+                rowOffset,
+                selector.own(),
+                selector.sum(),
+                from,
+                to,
+                stripes,
+                stripeOffset);
+        stripeOffset += selector.grouping().stripeWordCount;
+      }
+    }
+    int stripeOffset = 0;
+    int outputOffset = row * outputWordCount;
+    for (Grouping grouping : groupings) {
+      grouping.foldStripe(stripes, stripeOffset, output, outputOffset);
+      stripeOffset += grouping.stripeWordCount;
+      outputOffset += grouping.groupWordCount;
+    }
+  }
+
+  private Optional<PlaneTable> receiveFields(Party party) {
+    for (PlaneTable.Field field : outputFields) {
+      party.receive(Peer.PREVIOUS, field.plane().previous(), field.plane().previous().length);
+    }
+    byte[] expected = digestWords(remaining.own());
+    byte[] received = new byte[expected.length];
+    party.receive(Peer.PREVIOUS, MemorySegment.ofArray(received));
+    pool.release(remaining);
+    return Arrays.equals(expected, received)
+        ? Optional.of(new PlaneTable(outputWordCount, outputMembers, outputFields))
+        : Optional.empty();
+  }
+
+  private byte[] digestWords(long[] words) {
+    MemorySegment bytes = MemorySegment.ofArray(words).asSlice(0, 8L * table.wordCount());
+    return Hashing.sha256().hashBytes(bytes.toArray(ValueLayout.JAVA_BYTE)).asBytes();
+  }
+}
