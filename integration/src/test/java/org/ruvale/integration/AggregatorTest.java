@@ -1,9 +1,18 @@
 package org.ruvale.integration;
 
+import com.google.common.collect.Iterators;
+import io.grpc.CallOptions;
+import io.grpc.stub.ClientCalls;
+import java.util.Iterator;
+import org.ruvale.protocol.wire.AggregatorEvaluateResponse;
+import org.ruvale.cluster.NodeMonitor;
+import org.ruvale.protocol.node.Failpoints;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.util.concurrent.Futures;
 import io.grpc.Status;
 import java.io.IOException;
 import java.net.Socket;
@@ -33,8 +42,6 @@ import org.ruvale.protocol.rpc.RpcChannels;
 import org.ruvale.protocol.security.TlsIdentity;
 import org.ruvale.protocol.wire.AggregatorEvaluateRequest;
 import org.ruvale.protocol.wire.AggregatorFailure.Kind;
-import org.ruvale.protocol.wire.AggregatorReleaseRequest;
-import org.ruvale.protocol.wire.AggregatorReleaseResponse;
 import org.ruvale.protocol.wire.AggregatorServiceGrpc;
 import org.ruvale.protocol.wire.AggregatorShard;
 import org.ruvale.protocol.wire.ControlQuery;
@@ -48,6 +55,7 @@ class AggregatorTest {
   private static final Random SESSION_IDS = new Random(1);
   private static final AtomicInteger EXACT_QUERY_COUNT = new AtomicInteger();
 
+  @TempDir private static Path failpointDirectory;
   private static TestCluster cluster;
   private static GatewayClient client;
   private static RpcChannels gatewayChannels;
@@ -64,6 +72,11 @@ class AggregatorTest {
                 .setNodeCount(Role.CONTROL, 3)
                 .setNodeCount(Role.GATEWAY, 1)
                 .setNetworkSetting(Role.AGGREGATOR, "batch_slot_count", 2048));
+    for (NodeProcess worker : cluster.local.getNodes(Role.AGGREGATOR)) {
+      worker.kill();
+      worker.start(List.of(), List.of("-D" + Failpoints.DIRECTORY_PROPERTY + "=" + failpointDirectory));
+    }
+    cluster.local.start(cluster.local.getNodes(), Duration.ofMinutes(3), _ -> {});
     cluster.loadPopulation(20_000, 5);
     client = cluster.createProject(PROJECT);
     gatewayChannels = new RpcChannels(loadIdentity("gateway-1"));
@@ -78,7 +91,7 @@ class AggregatorTest {
   }
 
   @Test
-  void releasesNoShareWithoutTheMatchingDebit() {
+  void opensAndReleasesNothingWithoutTheMatchingDebit() throws Exception {
     List<List<NodeDescriptor>> shards = List.of(getTriple(0, 0, 0));
     List<AggregatorEvaluateRequest.Builder> requests =
         List.of(
@@ -86,12 +99,14 @@ class AggregatorTest {
             createRequest(shards).setQuery(readmission.replace("age >= 18", "age >= 19")),
             createRequest(shards).setQuery(readmission.replace("epsilon: 1.0", "epsilon: 1000")),
             createRequest(shards).setProject("other"));
+    double plannedChunkCount = sumWorkerMetric("ruvale_aggregator_chunks_total");
     for (AggregatorEvaluateRequest.Builder request : requests) {
-      for (AggregatorReleaseResponse response : runSession(attachTicket(request), shards)) {
+      for (AggregatorEvaluateResponse response : runSession(attachTicket(request), shards)) {
         assertThat(response.getFailure().getKind()).isEqualTo(Kind.NOT_DEBITED);
-        assertThat(response.getOutputShareList()).isEmpty();
+        assertThat(response.hasOutput()).isFalse();
       }
     }
+    assertThat(sumWorkerMetric("ruvale_aggregator_chunks_total")).isEqualTo(plannedChunkCount);
   }
 
   @Test
@@ -106,6 +121,24 @@ class AggregatorTest {
     }
     assertThat(computeOutput(List.of(getTriple(0, 1, 0)))).isEqualTo(expected);
     assertThat(computeOutput(List.of(getTriple(1, 0, 0), getTriple(0, 1, 1)))).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"expanded-chunk", "cached-share", "output-share"})
+  void aCorruptShareCausesARerunAndNeverANumber(String failpoint) throws Exception {
+    // Each failpoint has a wide column of its own, which no cache holds yet.
+    String query =
+        readmission.replace("value: age}", "value: \"LEAST(age, %d)\"}".formatted(failpoint.charAt(0) - 30));
+    Path armedFile = Files.createFile(failpointDirectory.resolve("aggregator." + failpoint));
+    double failureCount = countFailedAttempts();
+
+    JsonNode cells = runExactQuery(query);
+
+    assertThat(armedFile).doesNotExist();
+    assertThat(countFailedAttempts()).isGreaterThan(failureCount);
+    for (int run = 0; run < 3; run++) {
+      assertThat(runExactQuery(query)).isEqualTo(cells);
+    }
   }
 
   @Test
@@ -235,20 +268,36 @@ class AggregatorTest {
     return request;
   }
 
-  private static List<AggregatorReleaseResponse> runSession(
+  /** Claims at once that the debit is committed, and returns each worker's last response. */
+  private static List<AggregatorEvaluateResponse> runSession(
       AggregatorEvaluateRequest request, List<List<NodeDescriptor>> shards) {
-    var evaluations =
+    var calls =
         shards.stream()
             .flatMap(List::stream)
-            .map(worker -> createStub(worker).evaluate(request))
+            .map(worker -> startCall(gatewayChannels, worker, request))
             .toList();
-    evaluations.forEach(evaluation ->
-        assertThat(Futures.getUnchecked(evaluation).getFailure().getMessage()).isEmpty());
-    var release =
-        AggregatorReleaseRequest.newBuilder().setSessionId(request.getSessionId()).build();
-    return shards.getFirst().stream()
-        .map(worker -> Futures.getUnchecked(createStub(worker).release(release)))
-        .toList();
+    return calls.stream().map(Iterators::getLast).toList();
+  }
+
+  private static double countFailedAttempts() throws Exception {
+    return sumMetric(Role.GATEWAY, "ruvale_gateway_failed_attempts_total");
+  }
+
+  private static double sumWorkerMetric(String name) throws Exception {
+    return sumMetric(Role.AGGREGATOR, name);
+  }
+
+  private static double sumMetric(Role role, String prefix) throws Exception {
+    double sum = 0;
+    for (NodeProcess node : cluster.local.getNodes(role)) {
+      sum +=
+          NodeMonitor.fetchMetrics(node.getDescriptor())
+              .lines()
+              .filter(line -> line.startsWith(prefix))
+              .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
+              .sum();
+    }
+    return sum;
   }
 
   /** Adds the ticket of an admitted query, so that the sites serve the request. */
@@ -266,29 +315,30 @@ class AggregatorTest {
 
   /** Runs the released readmission query again, which its debit allows. */
   private static long[] computeOutput(List<List<NodeDescriptor>> shards) {
-    List<AggregatorReleaseResponse> responses = runSession(createRequest(shards).build(), shards);
-    long[] output = new long[responses.getFirst().getOutputShareCount()];
-    for (AggregatorReleaseResponse response : responses) {
+    List<AggregatorEvaluateResponse> responses = runSession(createRequest(shards).build(), shards);
+    long[] output = new long[responses.getFirst().getOutput().getOwnShareCount()];
+    for (AggregatorEvaluateResponse response : responses.subList(0, 3)) {
       assertThat(response.getFailure().getMessage()).isEmpty();
-      Arrays.setAll(output, i -> output[i] ^ response.getOutputShare(i));
+      Arrays.setAll(output, i -> output[i] ^ response.getOutput().getOwnShare(i));
     }
     return output;
   }
 
   private static void assertRefused(
       RpcChannels channels, AggregatorEvaluateRequest request, Status.Code code) {
-    var stub =
-        AggregatorServiceGrpc.newBlockingStub(channels.getChannel(getWorker(0, 0).getDescriptor()))
-            .withDeadlineAfter(30, TimeUnit.SECONDS);
-    assertThatThrownBy(() -> stub.evaluate(request))
+    assertThatThrownBy(() -> startCall(channels, getWorker(0, 0).getDescriptor(), request).next())
         .satisfies(error -> assertThat(Status.fromThrowable(error).getCode()).isEqualTo(code));
   }
 
-  private static AggregatorServiceGrpc.AggregatorServiceFutureStub createStub(
-      NodeDescriptor worker) {
-    return AggregatorServiceGrpc.newFutureStub(gatewayChannels.getChannel(worker))
-        .withWaitForReady()
-        .withDeadlineAfter(60, TimeUnit.SECONDS);
+  private static Iterator<AggregatorEvaluateResponse> startCall(
+      RpcChannels channels, NodeDescriptor worker, AggregatorEvaluateRequest request) {
+    return ClientCalls.blockingServerStreamingCall(
+        channels
+            .getChannel(worker)
+            .newCall(
+                AggregatorServiceGrpc.getEvaluateMethod(),
+                CallOptions.DEFAULT.withWaitForReady().withDeadlineAfter(60, TimeUnit.SECONDS)),
+        request);
   }
 
   private static List<NodeDescriptor> getTriple(int first, int second, int third) {

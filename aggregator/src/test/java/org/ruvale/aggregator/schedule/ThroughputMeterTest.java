@@ -61,13 +61,14 @@ class ThroughputMeterTest {
     assertThat(meter.getBytesPerSecond()).isCloseTo(100 * MEGABYTE, withinPercentage(1));
   }
 
-  private void runBatches(int batchCount, long megabytes, long millis) {
+  private long runBatches(int batchCount, long megabytes, long millis) {
     for (int i = 0; i < batchCount; i++) {
       meter.measureBatch(megabytes * MEGABYTE, () -> advanceClock(millis));
     }
+    return clock.get();
   }
 
-  private void advanceClock(long millis) {
-    clock.addAndGet(Duration.ofMillis(millis).toNanos());
+  private long advanceClock(long millis) {
+    return clock.addAndGet(Duration.ofMillis(millis).toNanos());
   }
 }

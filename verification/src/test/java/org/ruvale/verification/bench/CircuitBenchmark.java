@@ -1,5 +1,6 @@
 package org.ruvale.verification.bench;
 
+import com.google.common.collect.Lists;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -12,146 +13,238 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.ruvale.circuit.Chunk;
+import org.ruvale.circuit.ChunkJob;
 import org.ruvale.circuit.QueryCircuit;
+import org.ruvale.circuit.QueryCircuit.SelectedChunk;
+import org.ruvale.circuit.compact.Capacity;
+import org.ruvale.circuit.compact.Route;
+import org.ruvale.circuit.compact.Route.ShuffleStage;
 import org.ruvale.circuit.record.Derivation;
+import org.ruvale.mpc.compact.GroupSchedule;
+import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.mpc.party.Party;
-import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.query.QueryCompiler;
 import org.ruvale.query.QuerySettings;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.schema.DataDictionary;
+import org.ruvale.synthetic.Population;
 
 /**
  * Measures the circuits alone, without sites, permutation or TLS, on the bucket shapes of the
- * standard population. The circuits are oblivious, so the shares are random words.
+ * standard population. Wide columns are random, and each one-bit column is set in a given share of
+ * the records, which determines the cohort.
  *
- * <p>It measures every {@link QueryClass}, or those that the arguments name. Properties: {@code
- * persons}, {@code batchSlots}, {@code runs}, and {@code matrices} (false: without cached
- * derivations).
+ * <p>It measures one query of every class, or of those that the arguments name. Properties: {@code
+ * persons}, {@code recordShares} (a list), {@code epsilon}, {@code seed}, {@code runs}, {@code
+ * matrices} (true: with cached derivations), and {@code routes} (a list of {@code planned}, {@code
+ * dense}, {@code first_member}, {@code record_shuffle} and {@code unit_shuffle}).
  */
 public final class CircuitBenchmark {
   private static final int PERSON_COUNT = Integer.getInteger("persons", 18_000_000);
-  private static final int BATCH_SLOTS = Integer.getInteger("batchSlots", 1 << 20);
-  private static final int MAX_CHUNK_SLOTS = 1 << 19;
+  private static final int MAX_CHUNK_PERSONS = 1 << 20;
+  private static final int CHUNKS_PER_BATCH = 3;
   private static final double[] MIDDLE_WEIGHTS = {
     1, .548, .3003, .1646, .0902, .0494, .0271, .0148
   };
   private static final SplittableRandom RANDOM = new SplittableRandom(1);
 
+  /** {@code rounds} counts the deepest batch of each step, since batches run concurrently. */
+  private record Run(double megabytes, int rounds, double coreSeconds, String routes) {}
+
   private CircuitBenchmark() {}
 
   public static void main(String[] arguments) {
-    boolean hasMatrices = Boolean.parseBoolean(System.getProperty("matrices", "true"));
-    System.out.println(
-        "query MB_per_party messages_per_party batch_rounds release_rounds core_seconds");
-    QueryFactory queries = new QueryFactory(1);
+    System.out.println("query record_share route MB_per_party rounds core_seconds chunks");
+    listPlans()
+        .forEach((label, plan) -> {
+          if (arguments.length == 0 || List.of(arguments).contains(label)) {
+            for (String share : getList("recordShares", "0.002")) {
+              measureRoutes(label + " " + share, plan, createChunks(plan, Double.parseDouble(share)));
+            }
+          }
+        });
+  }
+
+  private static Map<String, Plan> listPlans() {
+    List<String> sites = Population.createSiteNames(17);
     QueryCompiler compiler =
         new QueryCompiler(
             new QuerySettings(
-                DataDictionary.DEFAULT, List.of("a"), BigDecimal.TWO, new BigDecimal("1e-9"), 10));
-    for (QueryClass queryClass : QueryClass.values()) {
-      String label = queryClass.name().toLowerCase(Locale.ROOT);
-      Plan plan = compiler.compile(queries.createQuery(queryClass, BigDecimal.ONE)).plan();
-      if (arguments.length > 0 && !List.of(arguments).contains(label)) {
-        continue;
-      }
-      List<List<Chunk>> batches = createBatches(plan, hasMatrices);
+                DataDictionary.DEFAULT, sites, BigDecimal.TWO, new BigDecimal("1e-9"), 10));
+    BigDecimal epsilon = new BigDecimal(System.getProperty("epsilon", "1"));
+    Map<String, String> texts = new TreeMap<>();
+    QueryFactory dense = new QueryFactory(1);
+    CohortQueryFactory varied = new CohortQueryFactory(Long.getLong("seed", 1), sites.size());
+    for (QueryClass kind : QueryClass.values()) {
+      texts.put(kind.name().toLowerCase(Locale.ROOT), dense.createQuery(kind, epsilon));
+    }
+    for (CohortQueryClass kind : CohortQueryClass.values()) {
+      texts.put(kind.name().toLowerCase(Locale.ROOT), varied.createQuery(kind, epsilon));
+    }
+    Map<String, Plan> plans = new TreeMap<>();
+    texts.forEach((label, text) -> plans.put(label, compiler.compile(text).plan()));
+    return plans;
+  }
+
+  private static List<String> getList(String property, String defaultValue) {
+    return List.of(System.getProperty(property, defaultValue).split(",", -1));
+  }
+
+  private static void measureRoutes(String label, Plan plan, List<Chunk> chunks) {
+    for (String route : getList("routes", "planned")) {
       List<Run> runs =
-          Stream.generate(() -> measureQuery(plan, batches))
-              .limit(Integer.getInteger("runs", 6))
+          Stream.generate(() -> measureQuery(plan, chunks, route))
+              .limit(Integer.getInteger("runs", 4))
               .toList();
-      Run run = runs.getLast();
       System.out.printf(
-          "%s %.1f %d %d %d %s%n",
+          "%s %s %.1f %d %s %s%n",
           label,
-          run.megabytes(),
-          run.messageCount(),
-          run.batchRounds(),
-          run.releaseRounds(),
-          runs.stream().map(each -> "%.2f".formatted(each.coreSeconds())).toList());
+          route,
+          runs.getLast().megabytes(),
+          runs.getLast().rounds(),
+          runs.stream().map(run -> "%.2f".formatted(run.coreSeconds())).toList(),
+          runs.getLast().routes());
     }
   }
 
-  /** {@code batchRounds} is the maximum over the batches, which a cluster runs concurrently. */
-  private record Run(
-      double megabytes, int messageCount, int batchRounds, int releaseRounds, double coreSeconds) {}
-
-  private record PartyRun(int batchRounds, int releaseRounds, long cpuNanos) {}
-
-  private static Run measureQuery(Plan plan, List<List<Chunk>> batches) {
+  private static Run measureQuery(Plan plan, List<Chunk> chunks, String route) {
     InMemoryNetwork network = new InMemoryNetwork();
-    List<PartyRun> parties = network.runParties(party -> runParty(network, party, plan, batches));
+    List<Run> runs = network.runParties(party -> runParty(network, party, plan, chunks, route));
     return new Run(
-        (network.getSentBytes(0) + network.getSentBytes(1) + network.getSentBytes(2)) / 3e6,
-        network.getMessageSizes(0, Peer.NEXT).size()
-            + network.getMessageSizes(0, Peer.PREVIOUS).size(),
-        parties.getFirst().batchRounds(),
-        parties.getFirst().releaseRounds(),
-        parties.stream().mapToLong(PartyRun::cpuNanos).sum() / 1e9);
+        runs.stream().mapToDouble(Run::megabytes).average().orElseThrow(),
+        runs.getFirst().rounds(),
+        runs.stream().mapToDouble(Run::coreSeconds).sum(),
+        runs.getFirst().routes());
   }
 
-  private static PartyRun runParty(
-      InMemoryNetwork network, Party party, Plan plan, List<List<Chunk>> batches) {
-    QueryCircuit circuit = new QueryCircuit(plan, party.getIndex());
-    int batchRounds = 0;
-    int firstRound = 0;
-    for (int batch = 0; batch < batches.size(); batch++) {
-      circuit.evaluate(party, batches.get(batch), batch);
-      batchRounds = Math.max(batchRounds, network.countRounds(party.getIndex()) - firstRound);
-      firstRound = network.countRounds(party.getIndex());
+  private static Run runParty(
+      InMemoryNetwork network, Party party, Plan plan, List<Chunk> chunks, String route) {
+    int index = party.getIndex();
+    QueryCircuit circuit = new QueryCircuit(plan, index);
+    byte[] key = {(byte) index};
+    List<SelectedChunk> selected = new ArrayList<>();
+    int selectionRounds = 0;
+    for (List<Chunk> batch : Lists.partition(chunks, CHUNKS_PER_BATCH)) {
+      int firstRound = network.countRounds(index);
+      selected.addAll(circuit.selectPersons(party, batch, selected.size() / CHUNKS_PER_BATCH));
+      selectionRounds = Math.max(selectionRounds, network.countRounds(index) - firstRound);
     }
-    circuit.release(party, new long[circuit.getPartialLength()], new byte[32], new byte[32]);
-    return new PartyRun(
-        batchRounds,
-        network.countRounds(party.getIndex()) - firstRound,
-        ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
-  }
-
-  private static List<List<Chunk>> createBatches(Plan plan, boolean hasMatrices) {
-    QueryCircuit circuit = new QueryCircuit(plan, 0);
-    List<List<Chunk>> batches = new ArrayList<>();
-    long slotsInBatch = BATCH_SLOTS;
-    for (Map.Entry<Integer, Double> bucket : countPersonsBySlotCount().entrySet()) {
-      int slotCount = bucket.getKey();
-      int maxWordCount =
-          Math.max(1, Math.min(BATCH_SLOTS, MAX_CHUNK_SLOTS) / Long.SIZE / slotCount);
-      for (int left = (int) Math.ceil(bucket.getValue() / Long.SIZE);
-          left > 0;
-          left -= maxWordCount) {
-        int wordCount = Math.min(left, maxWordCount);
-        slotsInBatch += (long) slotCount * wordCount * Long.SIZE;
-        if (slotsInBatch > BATCH_SLOTS) {
-          batches.add(new ArrayList<>());
-          slotsInBatch = (long) slotCount * wordCount * Long.SIZE;
-        }
-        batches.getLast().add(createChunk(plan, circuit, slotCount, wordCount, hasMatrices));
+    List<Capacity> capacities = List.of();
+    if (plan.selection() != null) {
+      List<Padding> paddings = circuit.samplePaddings(party, chunks.size(), key, new byte[1]);
+      capacities = QueryCircuit.openCapacities(party, selected, paddings);
+    }
+    Map<String, List<ChunkJob>> jobsByRoute = new TreeMap<>();
+    for (int i = 0; i < chunks.size(); i++) {
+      Chunk chunk = selected.get(i).chunk();
+      ChunkJob job =
+          circuit.hasCapacity(chunk.wordCount())
+              ? createJob(circuit, chunk, capacities.get(i), route)
+              : ChunkJob.createDense(chunk);
+      jobsByRoute.computeIfAbsent(job.route().getName(), _ -> new ArrayList<>()).add(job);
+    }
+    int batchRounds = 0;
+    int batchIndex = 0;
+    for (List<ChunkJob> jobs : jobsByRoute.values()) {
+      for (List<ChunkJob> batch : Lists.partition(jobs, CHUNKS_PER_BATCH)) {
+        int firstRound = network.countRounds(index);
+        circuit.evaluateJobs(party, batch, batchIndex++);
+        batchRounds = Math.max(batchRounds, network.countRounds(index) - firstRound);
       }
     }
-    return batches;
+    int firstRound = network.countRounds(index);
+    circuit.release(party, new long[circuit.getPartialLength()], key, new byte[1]);
+    Map<String, String> summary = new TreeMap<>();
+    jobsByRoute.forEach((name, jobs) -> {
+      long bytes = jobs.stream().mapToLong(job -> circuit.estimateJob(job).sentBytes()).sum();
+      summary.put(name, jobs.size() + " with " + bytes / 1_000_000 + " MB");
+    });
+    return new Run(
+        (double) network.getSentBytes(index) / 1e6,
+        selectionRounds + batchRounds + network.countRounds(index) - firstRound,
+        (double) ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1e9,
+        summary.toString());
+  }
+
+  private static ChunkJob createJob(
+      QueryCircuit circuit, Chunk chunk, Capacity capacity, String route) {
+    GroupSchedule schedule = GroupSchedule.listSchedules(capacity.value(), 1e-11).get(1);
+    return new ChunkJob(
+        chunk,
+        switch (route) {
+          case "dense" -> Route.DENSE;
+          case "first_member" ->
+              schedule.countOutputWords() < chunk.wordCount()
+                  ? new Route(schedule, ShuffleStage.NONE)
+                  : Route.DENSE;
+          case "record_shuffle" -> new Route(null, ShuffleStage.RECORDS);
+          case "unit_shuffle" -> new Route(null, ShuffleStage.UNITS);
+          default -> circuit.planJob(chunk, capacity, true, 1).route();
+        },
+        capacity,
+        1);
+  }
+
+  private static List<Chunk> createChunks(Plan plan, double recordShare) {
+    QueryCircuit circuit = new QueryCircuit(plan, 0);
+    List<Chunk> chunks = new ArrayList<>();
+    countPersonsBySlotCount()
+        .forEach((slotCount, personCount) -> {
+          int chunkCount =
+              (int) Math.ceil(personCount * Math.max(2, slotCount) / 2 / MAX_CHUNK_PERSONS);
+          int wordCount = (int) Math.ceil(personCount / chunkCount / Long.SIZE);
+          for (int index = 0; index < chunkCount; index++) {
+            chunks.add(createChunk(plan, circuit, slotCount, wordCount, recordShare));
+          }
+        });
+    return chunks;
   }
 
   private static Chunk createChunk(
-      Plan plan, QueryCircuit circuit, int slotCount, int wordCount, boolean hasMatrices) {
+      Plan plan, QueryCircuit circuit, int slotCount, int wordCount, double recordShare) {
     Map<String, List<SharedPlane>> derived = new HashMap<>();
     for (Derivation derivation : circuit.listDerivations()) {
-      if (hasMatrices && Derivation.supportsSlotCount(slotCount)) {
+      if (Boolean.getBoolean("matrices") && Derivation.supportsSlotCount(slotCount)) {
         derived.put(derivation.getKey(), createPlanes(1, slotCount * slotCount * wordCount));
       }
     }
+    Chunk.Shape shape = new Chunk.Shape(slotCount, slotCount > 8, derived.keySet());
     Map<Integer, List<SharedPlane>> columns = new HashMap<>();
-    for (int column : circuit.listRequiredColumns(slotCount, derived.keySet())) {
+    int length = slotCount * wordCount;
+    for (int column : circuit.listRequiredColumns(shape)) {
+      int width = plan.columns().get(column).getWidth();
       columns.put(
-          column, createPlanes(plan.columns().get(column).getWidth(), slotCount * wordCount));
+          column, width == 1 ? createFlags(length, recordShare) : createPlanes(width, length));
     }
-    long[] mask = RANDOM.longs((long) slotCount * wordCount).toArray();
-    return new Chunk(slotCount, wordCount, mask, mask, columns, derived);
+    long[] ones = new long[length];
+    Arrays.fill(ones, -1);
+    return new Chunk(
+        slotCount,
+        wordCount,
+        SharedPlane.wrapPublic(ones),
+        shape.hasEmptySlots(),
+        SharedPlane.wrapPublic(Arrays.copyOf(ones, wordCount)),
+        columns,
+        derived);
+  }
+
+  /** Three equal shares are a valid sharing. The copy makes the memory traffic realistic. */
+  private static SharedPlane sharePlane(long[] plane) {
+    return new SharedPlane(plane, plane.clone());
+  }
+
+  private static List<SharedPlane> createFlags(int length, double share) {
+    long[] plane = new long[length];
+    RANDOM
+        .ints((long) (share * length * Long.SIZE), 0, length * Long.SIZE)
+        .forEach(position -> plane[position / Long.SIZE] |= 1L << position);
+    return List.of(sharePlane(plane));
   }
 
   private static List<SharedPlane> createPlanes(int planeCount, int length) {
-    return Stream.generate(
-            () -> new SharedPlane(RANDOM.longs(length).toArray(), RANDOM.longs(length).toArray()))
+    return Stream.generate(() -> sharePlane(RANDOM.longs(length).toArray()))
         .limit(planeCount)
         .toList();
   }
