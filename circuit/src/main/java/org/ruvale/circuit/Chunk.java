@@ -87,7 +87,8 @@ public record Chunk(
   Chunk sliceWords(int from, int to) {
     UnaryOperator<SharedPlane> slicePlane =
         plane ->
-            new SharedPlane(sliceRows(plane.own(), from, to), sliceRows(plane.previous(), from, to));
+            new SharedPlane(
+                sliceRows(plane.own(), from, to), sliceRows(plane.previous(), from, to));
     return new Chunk(
         slotCount,
         to - from,

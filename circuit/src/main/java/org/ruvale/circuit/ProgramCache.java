@@ -1,16 +1,16 @@
 package org.ruvale.circuit;
 
-import java.util.Optional;
-import org.ruvale.circuit.record.SelectionProgram;
-import org.ruvale.query.expression.Expression;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.circuit.record.Derivation;
 import org.ruvale.circuit.record.RecordProgram;
+import org.ruvale.circuit.record.SelectionProgram;
 import org.ruvale.circuit.tally.TallyProgram;
 import org.ruvale.circuit.tally.UnitFields;
+import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Interval;
 import org.ruvale.query.expression.RecordExpression;
 import org.ruvale.query.plan.Plan;
@@ -21,7 +21,8 @@ import org.ruvale.query.plan.Tabulation;
  * as their code sets and periods, share them. A program holds no share and no key.
  */
 final class ProgramCache {
-  record Programs(Optional<SelectionProgram> selection, RecordProgram records, TallyProgram tally) {}
+  record Programs(
+      Optional<SelectionProgram> selection, RecordProgram records, TallyProgram tally) {}
 
   /** Everything that the programs read of a plan. */
   private record Structure(
@@ -57,6 +58,10 @@ final class ProgramCache {
         .asMap()
         .computeIfAbsent(
             structure,
-            _ -> new Programs(conditions.map(x -> new SelectionProgram(plan, x, partyIndex)), records, new TallyProgram(plan.tabulation(), fields, partyIndex)));
+            _ ->
+                new Programs(
+                    conditions.map(x -> new SelectionProgram(plan, x, partyIndex)),
+                    records,
+                    new TallyProgram(plan.tabulation(), fields, partyIndex)));
   }
 }

@@ -21,7 +21,15 @@ class CapacityAuditTest {
 
   /** Adds up the exact distributions of the capacities of n and n + 1 persons. */
   @ParameterizedTest
-  @CsvSource({"0.01, 1e-9", "0.1, 1e-9", "1, 1e-9", "1, 1e-15", "25, 1e-9", "1e6, 1e-3", "0.001, 1e-3"})
+  @CsvSource({
+    "0.01, 1e-9",
+    "0.1, 1e-9",
+    "1, 1e-9",
+    "1, 1e-15",
+    "25, 1e-9",
+    "1e6, 1e-3",
+    "0.001, 1e-3"
+  })
   void theExactPrivacyLossIsWithinTheBudget(double queryEpsilon, double queryDelta) {
     CapacityBudget budget = CapacityBudget.allocate(queryEpsilon, queryDelta);
     CapacityNoise noise = budget.createNoise();

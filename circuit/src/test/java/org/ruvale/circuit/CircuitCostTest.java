@@ -33,7 +33,9 @@ class CircuitCostTest {
     long bytes = network.getSentBytes(0) + network.getSentBytes(1) + network.getSentBytes(2);
     assertThat(8.0 * bytes / Party.COUNT / PERSON_COUNT)
         .isCloseTo(
-            (double) (circuit.estimateSelectionBitsPerPerson(2) + circuit.estimateDenseBitsPerPerson(new Chunk.Shape(2, true, Set.of()))),
+            (double)
+                (circuit.estimateSelectionBitsPerPerson(2)
+                    + circuit.estimateDenseBitsPerPerson(new Chunk.Shape(2, true, Set.of()))),
             withinPercentage(10));
   }
 

@@ -217,13 +217,16 @@ class CompactionTest {
           List<Chunk> chunks =
               buckets.stream().map(x -> x.createChunk(plan, party.getIndex(), 1)).toList();
           List<ChunkJob> jobs = TestRuns.planJobs(party, circuit, chunks, createJob);
-          BatchResult result = circuit.evaluateJobs(party, jobs, 0, buckets.size() > 1 ? 9_000 : 1 << 22);
+          BatchResult result =
+              circuit.evaluateJobs(party, jobs, 0, buckets.size() > 1 ? 9_000 : 1 << 22);
           return new Outcome(
               circuit.finishTotals(party, result.totals()), result.overflowCount(), jobs);
         });
     long[] totals = new long[shares.getFirst().totals().length];
     Arrays.setAll(totals, i -> shares.stream().mapToLong(share -> share.totals()[i]).sum());
-    assertThat(shares).extracting(Outcome::overflowCount).containsOnly(shares.get(0).overflowCount());
+    assertThat(shares)
+        .extracting(Outcome::overflowCount)
+        .containsOnly(shares.get(0).overflowCount());
     return new Outcome(totals, shares.getFirst().overflowCount(), shares.getFirst().jobs());
   }
 }

@@ -1,8 +1,5 @@
 package org.ruvale.circuit;
 
-import org.ruvale.circuit.compact.Route;
-import org.ruvale.circuit.compact.Route.ShuffleStage;
-import org.ruvale.mpc.compact.GroupSchedule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
@@ -15,6 +12,9 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.ruvale.circuit.compact.Route;
+import org.ruvale.circuit.compact.Route.ShuffleStage;
+import org.ruvale.mpc.compact.GroupSchedule;
 import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.mpc.party.Link;
 import org.ruvale.mpc.party.PairKeys;
@@ -74,7 +74,8 @@ class MaskingTest {
           circuit
               .listDerivations()
               .forEach(derivation -> derivation.derive(party, chunks.getLast()));
-          long[] partial = circuit.evaluateJobs(party, planJobs(party, circuit, chunks), 0).totals();
+          long[] partial =
+              circuit.evaluateJobs(party, planJobs(party, circuit, chunks), 0).totals();
           circuit.release(party, partial, new byte[] {(byte) index}, new byte[1]);
           return link.received().toByteArray();
         });
@@ -86,7 +87,10 @@ class MaskingTest {
     List<ChunkJob> jobs =
         new ArrayList<>(
             TestRuns.planJobs(
-                party, circuit, chunks, (x, capacity) -> new ChunkJob(x, Route.DENSE, capacity, 0)));
+                party,
+                circuit,
+                chunks,
+                (x, capacity) -> new ChunkJob(x, Route.DENSE, capacity, 0)));
     ChunkJob large = jobs.getFirst();
     GroupSchedule schedule = GroupSchedule.listSchedules(large.capacity().value(), 1e-11).getLast();
     for (ShuffleStage stage : ShuffleStage.values()) {

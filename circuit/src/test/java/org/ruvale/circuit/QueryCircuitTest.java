@@ -119,7 +119,9 @@ class QueryCircuitTest {
           chunks = usesMatrices ? addMatrices(party, circuit, chunks) : chunks;
           List<ChunkJob> jobs = TestRuns.planDenseJobs(party, circuit, chunks);
           long[] partial = circuit.evaluateJobs(party, jobs.subList(0, 1), 0).totals();
-          addInto(partial, circuit.evaluateJobs(party, jobs.subList(1, 3), 1, SMALL_PASS_WORDS).totals());
+          addInto(
+              partial,
+              circuit.evaluateJobs(party, jobs.subList(1, 3), 1, SMALL_PASS_WORDS).totals());
           addInto(partial, circuit.evaluateJobs(party, jobs.subList(3, jobs.size()), 2).totals());
           return circuit.finishTotals(party, partial);
         })
@@ -142,7 +144,11 @@ class QueryCircuitTest {
         }
       }
       Map<Integer, List<SharedPlane>> columns = new HashMap<>(chunk.columns());
-      columns.keySet().retainAll(circuit.listRequiredColumns(new Chunk.Shape(chunk.slotCount(), chunk.hasEmptySlots(), derived.keySet())));
+      columns
+          .keySet()
+          .retainAll(
+              circuit.listRequiredColumns(
+                  new Chunk.Shape(chunk.slotCount(), chunk.hasEmptySlots(), derived.keySet())));
       results.add(
           new Chunk(
               chunk.slotCount(),

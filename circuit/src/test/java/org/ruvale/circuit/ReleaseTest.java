@@ -111,8 +111,9 @@ class ReleaseTest {
               .runParties(party -> {
                 QueryCircuit circuit = new QueryCircuit(noiseOnly, party.getIndex());
                 byte[] key = {KEY_BYTES[party.getIndex()]};
-                return circuit.release(
-                    party, new long[circuit.getPartialLength()], key, new byte[1]).own();
+                return circuit
+                    .release(party, new long[circuit.getPartialLength()], key, new byte[1])
+                    .own();
               });
       outputs.add(shares.get(0)[1] ^ shares.get(1)[1] ^ shares.get(2)[1]);
     }
@@ -153,7 +154,8 @@ class ReleaseTest {
                         party,
                         List.of(first, second, third).get(party.getIndex()),
                         new byte[] {keyBytes[party.getIndex()]},
-                        new byte[] {(byte) epoch}).own());
+                        new byte[] {(byte) epoch})
+                    .own());
     assertThat(shares).allMatch(share -> LongStream.of(share).noneMatch(word -> word == 0));
     return IntStream.range(0, plan.getOutputLength())
         .mapToLong(word -> shares.get(0)[word] ^ shares.get(1)[word] ^ shares.get(2)[word])

@@ -1,6 +1,5 @@
 package org.ruvale.circuit;
 
-import org.ruvale.query.privacy.CapacityBudget;
 import static org.ruvale.query.expression.Expressions.FALSE;
 import static org.ruvale.query.expression.Expressions.TRUE;
 import static org.ruvale.query.expression.Expressions.add;
@@ -29,6 +28,7 @@ import org.ruvale.query.plan.Release;
 import org.ruvale.query.plan.Tabulation;
 import org.ruvale.query.plan.Tabulation.Factor;
 import org.ruvale.query.plan.Tabulation.Tally;
+import org.ruvale.query.privacy.CapacityBudget;
 
 /** Generates plans that use every construct of {@link Plan}, over one fixed set of columns. */
 final class TestPlans {

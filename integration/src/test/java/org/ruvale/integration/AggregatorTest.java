@@ -1,19 +1,12 @@
 package org.ruvale.integration;
 
-import com.google.common.collect.Iterators;
-import io.grpc.CallOptions;
-import io.grpc.stub.ClientCalls;
-import java.util.Iterator;
-import org.ruvale.protocol.wire.AggregatorEvaluateResponse;
-import org.ruvale.cluster.NodeMonitor;
-import org.ruvale.protocol.node.Failpoints;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterators;
+import io.grpc.CallOptions;
 import io.grpc.Status;
+import io.grpc.stub.ClientCalls;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -21,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.Executors;
@@ -30,17 +24,23 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.QueryOptions;
 import org.ruvale.client.RefusalException;
+import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.provision.NodeDirectory;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.rpc.RpcChannels;
 import org.ruvale.protocol.security.TlsIdentity;
 import org.ruvale.protocol.wire.AggregatorEvaluateRequest;
+import org.ruvale.protocol.wire.AggregatorEvaluateResponse;
 import org.ruvale.protocol.wire.AggregatorFailure.Kind;
 import org.ruvale.protocol.wire.AggregatorServiceGrpc;
 import org.ruvale.protocol.wire.AggregatorShard;
@@ -74,7 +74,8 @@ class AggregatorTest {
                 .setNetworkSetting(Role.AGGREGATOR, "batch_slot_count", 2048));
     for (NodeProcess worker : cluster.local.getNodes(Role.AGGREGATOR)) {
       worker.kill();
-      worker.start(List.of(), List.of("-D" + Failpoints.DIRECTORY_PROPERTY + "=" + failpointDirectory));
+      worker.start(
+          List.of(), List.of("-D" + Failpoints.DIRECTORY_PROPERTY + "=" + failpointDirectory));
     }
     cluster.local.start(cluster.local.getNodes(), Duration.ofMinutes(3), _ -> {});
     cluster.loadPopulation(20_000, 5);
@@ -128,7 +129,14 @@ class AggregatorTest {
   void aCorruptShareCausesARerunAndNeverANumber(String failpoint) throws Exception {
     // Each failpoint has a wide column of its own, which no cache holds yet.
     String query =
-        readmission.replace("value: age}", "value: \"LEAST(age, %d)\"}".formatted(failpoint.charAt(0) - 30));
+        """
+        variables:
+          highest: {aggregate: max, value: "LEAST(systolic_bp, %d)"}
+        cohort: highest > 140
+        measure: {type: count}
+        epsilon: 1.0
+        """
+            .formatted(100 + failpoint.charAt(0));
     Path armedFile = Files.createFile(failpointDirectory.resolve("aggregator." + failpoint));
     double failureCount = countFailedAttempts();
 

@@ -1,12 +1,12 @@
 package org.ruvale.query;
 
-import org.ruvale.query.privacy.CapacityBudget;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.OptionalLong;
 import org.ruvale.query.measure.Dimension;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.plan.Plan;
+import org.ruvale.query.privacy.CapacityBudget;
 import org.ruvale.query.privacy.Mechanism;
 
 /**

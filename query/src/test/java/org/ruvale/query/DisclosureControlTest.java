@@ -126,10 +126,12 @@ class DisclosureControlTest {
   @ParameterizedTest
   @ValueSource(doubles = {0.01, 0.1, 0.5, 1, 2, 5, 10, 25})
   void countThresholdIsTheSmallestThatMeetsDelta(double epsilon) {
-    Release release = compileMeasure("count", epsilon).plan().releases().getFirst();
+    CompiledQuery query = compileMeasure("count", epsilon);
+    Release release = query.plan().releases().getFirst();
     Release.Gate gate = release.gates().getFirst();
 
-    assertThat(computeTail(release, gate, gate.noisyThreshold() - 11)).isGreaterThan(0.999 * DELTA);
+    assertThat(computeTail(release, gate, gate.noisyThreshold() - 11))
+        .isGreaterThan(0.999 * (DELTA - query.capacityBudget().delta()));
   }
 
   @ParameterizedTest

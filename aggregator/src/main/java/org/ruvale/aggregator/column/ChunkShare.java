@@ -1,8 +1,8 @@
 package org.ruvale.aggregator.column;
 
-import org.ruvale.mpc.party.ShareChecksum;
 import com.google.protobuf.ByteString;
 import org.ruvale.aggregator.layout.PlaneView;
+import org.ruvale.mpc.party.ShareChecksum;
 import org.ruvale.protocol.site.ColumnSharing;
 
 /**

@@ -1,6 +1,5 @@
 package org.ruvale.aggregator.column;
 
-import org.ruvale.protocol.node.Failpoints;
 import io.grpc.Channel;
 import io.grpc.Status;
 import io.grpc.stub.ClientCallStreamObserver;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.site.AdmissionTickets;
 import org.ruvale.protocol.site.ColumnSharing;
 import org.ruvale.protocol.site.MaskStreams;
@@ -92,7 +92,9 @@ final class ShareCall implements ClientResponseObserver<SiteShareRequest, SiteSh
         Failpoints.corruptWord("aggregator.expanded-chunk", words);
         chunksByRange
             .get(chunk.getColumnIndex())
-            .add(new ChunkShare(chunk.getChunkId(), chunk.getRowCount(), words, chunk.getChecksum()));
+            .add(
+                new ChunkShare(
+                    chunk.getChunkId(), chunk.getRowCount(), words, chunk.getChecksum()));
       } else {
         reject("chunk " + chunk.getChunkIndex() + " is out of order or has a wrong size");
       }

@@ -1,6 +1,5 @@
 package org.ruvale.aggregator.layout;
 
-import java.util.stream.IntStream;
 import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.ruvale.protocol.layout.Layout;
 import org.ruvale.protocol.layout.MaskedSegment;
 import org.ruvale.protocol.layout.Segment;

@@ -23,7 +23,9 @@ final class StagingIndex {
   /** For each staging element, its row within its block. */
   private final char[] blockRows;
 
-  /** For each position, its staging element. Padding names one further element, which stays zero. */
+  /**
+   * For each position, its staging element. Padding names one further element, which stays zero.
+   */
   private final int[] stagingIndexes;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the prefetch.

@@ -1,8 +1,8 @@
 package org.ruvale.aggregator.schedule;
 
-import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Measures how many estimated bytes of circuit traffic a worker completes in each second in which

@@ -1,6 +1,5 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.protocol.node.Failpoints;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Replicator;
 import org.ruvale.mpc.party.Replicator.PairShare;
 import org.ruvale.mpc.party.SharedPlane;
+import org.ruvale.protocol.node.Failpoints;
 
 /**
  * Assembles the circuit's inputs from cached shares and from newly replicated ones. Batches can use

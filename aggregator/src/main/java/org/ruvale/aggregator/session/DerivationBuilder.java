@@ -46,7 +46,8 @@ record DerivationBuilder(
       inventory.publishEntry(
           inventory.getDerivationItem(derivationIndex),
           getSlice(chunk),
-          new Entry(generation, derivations.get(derivationIndex).derive(party, chunk.job().chunk())));
+          new Entry(
+              generation, derivations.get(derivationIndex).derive(party, chunk.job().chunk())));
     }
   }
 

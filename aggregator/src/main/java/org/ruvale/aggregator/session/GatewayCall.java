@@ -1,6 +1,5 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.protocol.node.Failpoints;
 import com.google.common.primitives.Longs;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
@@ -9,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.mpc.party.SharedPlane;
+import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.wire.AggregatorEvaluateResponse;
 import org.ruvale.protocol.wire.AggregatorFailure.Kind;
 import org.ruvale.protocol.wire.AggregatorOutput;

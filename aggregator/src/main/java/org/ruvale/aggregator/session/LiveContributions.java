@@ -1,17 +1,17 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.aggregator.column.ChunkShare;
-import org.ruvale.mpc.party.CorruptShareException;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.ruvale.aggregator.column.ChunkShare;
 import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.column.RowShareStore;
 import org.ruvale.aggregator.column.ShareRequest;
 import org.ruvale.aggregator.column.SiteContribution;
 import org.ruvale.aggregator.link.SessionFailure;
+import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.protocol.wire.AggregatorFailure.Kind;
 import org.ruvale.protocol.wire.ControlWatermark;

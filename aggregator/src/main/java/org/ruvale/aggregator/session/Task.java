@@ -1,9 +1,9 @@
 package org.ruvale.aggregator.session;
 
-import com.google.common.hash.HashCode;
-import com.google.common.hash.Hasher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
@@ -86,8 +86,6 @@ public record Task(
   }
 
   List<Slice> listSlices() {
-    return chunks.stream()
-        .flatMap(chunk -> chunk.slices().stream())
-        .toList();
+    return chunks.stream().flatMap(chunk -> chunk.slices().stream()).toList();
   }
 }

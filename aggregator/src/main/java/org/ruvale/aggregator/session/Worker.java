@@ -1,16 +1,16 @@
 package org.ruvale.aggregator.session;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.ruvale.aggregator.link.SessionFailure;
-import org.ruvale.mpc.party.CorruptShareException;
-import org.ruvale.protocol.wire.AggregatorFailure.Kind;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
 import org.ruvale.aggregator.column.SliceShareCache;
 import org.ruvale.aggregator.link.LinkNetwork;
+import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.schedule.Scheduler;
 import org.ruvale.aggregator.schedule.ThroughputMeter;
+import org.ruvale.mpc.party.CorruptShareException;
+import org.ruvale.protocol.wire.AggregatorFailure.Kind;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What the sessions of one worker have in common.

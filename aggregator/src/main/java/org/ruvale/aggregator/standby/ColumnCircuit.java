@@ -1,6 +1,5 @@
 package org.ruvale.aggregator.standby;
 
-import org.ruvale.mpc.party.ShareChecksum;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -22,6 +21,7 @@ import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.circuit.SharedCircuit;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
+import org.ruvale.mpc.party.ShareChecksum;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.protocol.site.StandbyLayout;
 import org.ruvale.protocol.site.StandbyLayout.Placement;
@@ -95,7 +95,12 @@ final class ColumnCircuit {
   }
 
   /** Evaluates the first {@code wordCount} words of rows of a chunk, and adds their checksum. */
-  Outputs evaluateChunk(Party party, ChunkFile file, int wordCount, List<SharedPlane> cachedMatches, ShareChecksum checksum)
+  Outputs evaluateChunk(
+      Party party,
+      ChunkFile file,
+      int wordCount,
+      List<SharedPlane> cachedMatches,
+      ShareChecksum checksum)
       throws IOException {
     try (PlanePool pool = PlanePool.acquire()) {
       List<SharedPlane> stored =

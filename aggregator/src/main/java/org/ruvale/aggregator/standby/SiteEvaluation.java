@@ -1,7 +1,5 @@
 package org.ruvale.aggregator.standby;
 
-import org.ruvale.mpc.party.ShareChecksum;
-import org.ruvale.mpc.party.CorruptShareException;
 import static org.ruvale.protocol.site.ColumnSharing.CHUNK_ROWS;
 
 import java.io.IOException;
@@ -19,8 +17,10 @@ import org.ruvale.aggregator.link.TripleLink;
 import org.ruvale.aggregator.session.TaskFutures;
 import org.ruvale.aggregator.session.TripleChannel;
 import org.ruvale.aggregator.standby.ColumnCircuit.Outputs;
+import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
+import org.ruvale.mpc.party.ShareChecksum;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.protocol.site.ColumnSharing;
 import org.ruvale.protocol.wire.AggregatorFailure.Kind;
@@ -112,7 +112,11 @@ final class SiteEvaluation {
             circuitByChunk
                 .get(index)
                 .evaluateChunk(
-                    party, agreement.chunks().get(index), getWordCount(index), cachedMatches, checksum);
+                    party,
+                    agreement.chunks().get(index),
+                    getWordCount(index),
+                    cachedMatches,
+                    checksum);
       } catch (IOException e) {
         LOGGER.warn("cannot read standby shares: {}", e.toString());
         throw new SessionFailure(Kind.TRANSIENT, "A worker cannot read its standby shares");

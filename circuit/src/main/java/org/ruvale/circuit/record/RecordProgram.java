@@ -93,10 +93,7 @@ public final class RecordProgram {
       PlanePool pool) {
     List<Execution> executions = new ArrayList<>();
     for (Chunk chunk : chunks) {
-      executions.add(
-          getCircuit(chunk.getShape())
-              .circuit()
-              .prepareExecution(chunk, pool));
+      executions.add(getCircuit(chunk.getShape()).circuit().prepareExecution(chunk, pool));
     }
     Execution.runAll(party, executions);
     int offset = 0;

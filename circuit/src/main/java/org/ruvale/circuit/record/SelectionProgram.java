@@ -1,7 +1,7 @@
 package org.ruvale.circuit.record;
 
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
@@ -65,9 +65,7 @@ public final class SelectionProgram {
     }
     try (PlanePool pool = PlanePool.acquire()) {
       long[][] counts = new ParityCounter(party, dealer, pool).countLanes(inputs, wordCount);
-      return Arrays.stream(counts)
-          .mapToLong(set -> set[ParitySet.SINGLE.getIndex(1)])
-          .toArray();
+      return Arrays.stream(counts).mapToLong(set -> set[ParitySet.SINGLE.getIndex(1)]).toArray();
     }
   }
 

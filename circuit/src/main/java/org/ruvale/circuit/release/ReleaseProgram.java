@@ -1,10 +1,9 @@
 package org.ruvale.circuit.release;
 
-import java.util.function.Function;
-import org.ruvale.mpc.party.Peer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
@@ -14,6 +13,7 @@ import org.ruvale.mpc.noise.DiscreteLaplace;
 import org.ruvale.mpc.party.BitMatrix;
 import org.ruvale.mpc.party.PairKeys;
 import org.ruvale.mpc.party.Party;
+import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.mpc.sum.RingConversion;
 import org.ruvale.query.plan.Plan;

@@ -1,13 +1,12 @@
 package org.ruvale.gateway.execution;
 
-import java.util.concurrent.CompletableFuture;
-import org.ruvale.protocol.wire.AggregatorOutput;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -16,6 +15,7 @@ import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.rpc.RpcChannels;
 import org.ruvale.protocol.wire.AggregatorEvaluateRequest;
 import org.ruvale.protocol.wire.AggregatorFailure;
+import org.ruvale.protocol.wire.AggregatorOutput;
 import org.ruvale.protocol.wire.AggregatorShard;
 
 /** One run of a query on fixed triples, under a fresh session id. */

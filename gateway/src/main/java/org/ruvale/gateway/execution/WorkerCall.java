@@ -10,7 +10,9 @@ import org.ruvale.protocol.wire.AggregatorEvaluateResponse;
 import org.ruvale.protocol.wire.AggregatorOutput;
 import org.ruvale.protocol.wire.AggregatorServiceGrpc;
 
-/** The gateway's end of one {@code Evaluate} call. Its futures fail with a {@code FailedException}. */
+/**
+ * The gateway's end of one {@code Evaluate} call. Its futures fail with a {@code FailedException}.
+ */
 final class WorkerCall implements StreamObserver<AggregatorEvaluateResponse> {
   final CompletableFuture<Void> fetched = new CompletableFuture<>();
   final CompletableFuture<AggregatorOutput> output = new CompletableFuture<>();

@@ -1,8 +1,8 @@
 package org.ruvale.gateway.execution;
 
-import java.time.Instant;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;

@@ -13,7 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replays recent queries on a triple with a restarted worker, until its code is compiled and its
- * caches hold the common columns. A replay repeats a debited query's noise, so it reveals nothing new.
+ * caches hold the common columns. A replay repeats a debited query's noise, so it reveals nothing
+ * new.
  */
 final class WorkerWarmer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerWarmer.class);

@@ -272,7 +272,8 @@ public final class ShuffleCompaction {
       long[] share =
           role == Role.MIDDLE
               ? null
-              : Longs.concat(keptRows.subList(firstRow, firstRow + rowCount).toArray(long[][]::new));
+              : Longs.concat(
+                  keptRows.subList(firstRow, firstRow + rowCount).toArray(long[][]::new));
       shares.add(new PairShare(input.middleParty(), rowCount * outputWordCount, share));
       firstRow += rowCount;
     }

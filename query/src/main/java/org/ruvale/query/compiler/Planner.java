@@ -57,7 +57,8 @@ record Planner(Optional<IndexDefinition> index, Variables definitions, Expressio
     List<Plan.Variable> variables = reductions.stream().map(x -> planVariable(x, columns)).toList();
     List<Expression> selection =
         conditions.stream()
-            .flatMap(x -> x.stream().map(columns::shareRecordValue).reduce(Expressions::or).stream())
+            .flatMap(
+                x -> x.stream().map(columns::shareRecordValue).reduce(Expressions::or).stream())
             .toList();
     Optional<Plan.Index> plannedIndex = index.map(x -> planIndex(x, columns));
     Map<Expression, Expression> lowered = new HashMap<>();

@@ -1,6 +1,5 @@
 package org.ruvale.query.compiler;
 
-import org.ruvale.query.privacy.CapacityBudget;
 import static org.ruvale.query.QueryLimits.MAX_GATES_PER_RECORD;
 import static org.ruvale.query.QueryLimits.MAX_GROUPS;
 import static org.ruvale.query.QueryLimits.MAX_SHARED_PLANES;
@@ -26,6 +25,7 @@ import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.PlanDigest;
 import org.ruvale.query.plan.Tabulation;
 import org.ruvale.query.plan.Tabulation.Factor;
+import org.ruvale.query.privacy.CapacityBudget;
 import org.ruvale.query.privacy.DisclosureControl;
 import org.ruvale.query.privacy.Mechanism;
 import org.ruvale.query.syntax.DocumentNode;
@@ -104,7 +104,8 @@ public final class QueryReader {
 
     var planner = new Planner(index, variables, records.resolveName("start_date").value());
     var tabulation = new Tabulation(filter, groups, mechanism.tallies());
-    Planner.Dataflow dataflow = Errors.locate(root, () -> planner.planDataflow(tabulation, selection));
+    Planner.Dataflow dataflow =
+        Errors.locate(root, () -> planner.planDataflow(tabulation, selection));
     String canonicalText = formatCanonical(codeLists, sites);
     Plan plan = assemblePlan(canonicalText, sites, dataflow, capacityBudget, mechanism);
     return new CompiledQuery(
@@ -121,7 +122,11 @@ public final class QueryReader {
   }
 
   private static Plan assemblePlan(
-      String canonicalText, List<String> sites, Planner.Dataflow dataflow, CapacityBudget capacityBudget, Mechanism mechanism) {
+      String canonicalText,
+      List<String> sites,
+      Planner.Dataflow dataflow,
+      CapacityBudget capacityBudget,
+      Mechanism mechanism) {
     Optional<Plan.Selection> selection =
         Optional.of(dataflow.selection())
             .filter(conditions -> !conditions.isEmpty())

@@ -65,7 +65,8 @@ final class Variables {
   boolean areOnlyFlags() {
     return !hasIndexVariable
         && reductions.stream()
-            .allMatch(x -> x.aggregate == Aggregate.EXISTS && x.window.isEmpty() && !x.excludeIndex);
+            .allMatch(
+                x -> x.aggregate == Aggregate.EXISTS && x.window.isEmpty() && !x.excludeIndex);
   }
 
   private SqlValue readVariable(DocumentNode node) {

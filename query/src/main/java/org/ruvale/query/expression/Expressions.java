@@ -1,11 +1,11 @@
 package org.ruvale.query.expression;
 
-import java.util.LinkedHashSet;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -53,7 +53,8 @@ public record Plan(
    * The persons on whom the rest of the plan runs. It changes the cost, and never the output.
    *
    * @param conditions over {@code SharedColumn} inputs. A person is selected if each holds for one
-   *     of their records. Every selected person has a unit, and no other person has one that counts.
+   *     of their records. Every selected person has a unit, and no other person has one that
+   *     counts.
    */
   public record Selection(List<Expression> conditions, CapacityNoise capacityNoise) {}
 

@@ -1,8 +1,5 @@
 package org.ruvale.site.share;
 
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
-import java.nio.ByteOrder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.ruvale.protocol.site.ColumnSharing.CHUNK_ROWS;
 import static org.ruvale.protocol.site.MaskStreams.SEED_BYTES;
@@ -17,6 +14,9 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -60,7 +60,12 @@ public final class ColumnShareSource {
 
   private record ChunkKey(HashCode columnDigest, int chunkIndex, int rowCount) {}
 
-  private record SharedChunk(ByteString chunkId, ByteString seed, ByteString maskedPlanes, long maskChecksum, long maskedChecksum) {}
+  private record SharedChunk(
+      ByteString chunkId,
+      ByteString seed,
+      ByteString maskedPlanes,
+      long maskChecksum,
+      long maskedChecksum) {}
 
   /**
    * Creates a source with an empty cache.
@@ -101,7 +106,8 @@ public final class ColumnShareSource {
                   .setChunkId(shared.chunkId());
           return switch (role) {
             case SEED -> message.setMaskSeed(shared.seed()).setChecksum(shared.maskChecksum());
-            case MASKED -> message.setMaskedPlanes(shared.maskedPlanes()).setChecksum(shared.maskedChecksum());
+            case MASKED ->
+                message.setMaskedPlanes(shared.maskedPlanes()).setChecksum(shared.maskedChecksum());
             case NONE -> message;
           };
         });
@@ -136,6 +142,8 @@ public final class ColumnShareSource {
     return new SharedChunk(
         ByteString.copyFrom(output, SEED_BYTES, output.length - SEED_BYTES),
         UnsafeByteOperations.unsafeWrap(seed),
-        UnsafeByteOperations.unsafeWrap(masked), maskChecksum, maskedChecksum);
+        UnsafeByteOperations.unsafeWrap(masked),
+        maskChecksum,
+        maskedChecksum);
   }
 }

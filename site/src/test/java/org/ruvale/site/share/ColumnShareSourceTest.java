@@ -10,6 +10,7 @@ import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -44,7 +45,12 @@ class ColumnShareSourceTest {
       SiteColumnChunk masked = shares.get(1).get(chunk);
       assertThat(seeded.getShareCase()).isEqualTo(SiteColumnChunk.ShareCase.MASK_SEED);
       assertThat(masked.getShareCase()).isEqualTo(SiteColumnChunk.ShareCase.MASKED_PLANES);
-      assertThat(shares.get(2).get(chunk)).isEqualTo(seeded.toBuilder().clearShare().build());
+      assertThat(shares.get(2).get(chunk))
+          .isEqualTo(seeded.toBuilder().clearShare().clearChecksum().build());
+      for (SiteColumnChunk share : List.of(seeded, masked)) {
+        assertThat(Arrays.stream(ColumnSharing.expandShare(share)).sum())
+            .isEqualTo(share.getChecksum());
+      }
       assertThat(masked.getChunkId())
           .isEqualTo(seeded.getChunkId())
           .isNotEqualTo(seeded.getMaskSeed());

@@ -61,7 +61,8 @@ public final class CircuitBenchmark {
         .forEach((label, plan) -> {
           if (arguments.length == 0 || List.of(arguments).contains(label)) {
             for (String share : getList("recordShares", "0.002")) {
-              measureRoutes(label + " " + share, plan, createChunks(plan, Double.parseDouble(share)));
+              measureRoutes(
+                  label + " " + share, plan, createChunks(plan, Double.parseDouble(share)));
             }
           }
         });
