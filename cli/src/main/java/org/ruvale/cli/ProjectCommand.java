@@ -1,22 +1,24 @@
 package org.ruvale.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Instant;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.client.GatewayClient;
 import org.ruvale.client.Profile;
 import org.ruvale.cluster.AdminClient;
 import org.ruvale.protocol.control.AuditEntries;
 import org.ruvale.protocol.control.Budget;
-import org.ruvale.protocol.wire.ControlProject;
-import org.ruvale.protocol.wire.ControlQuery;
+import org.ruvale.protocol.wire.ControlResponse;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 
 @Command(description = "Manage projects, their privacy budgets and their tokens.")
 final class ProjectCommand {
@@ -49,7 +51,8 @@ final class ProjectCommand {
       throws IOException {
     try (AdminClient admin = target.profile.connectAdmin()) {
       admin.createProject(target.name, epsilon, delta);
-      output.printDocument(describeProject(admin.getProjects().getProject(target.name)));
+      output.printDocument(
+          AuditEntries.describeProject(admin.getProjects().getProject(target.name)));
     }
   }
 
@@ -66,13 +69,14 @@ final class ProjectCommand {
       @Option(
               names = "--delta",
               paramLabel = "X",
-              description = "The new total delta (default: unchanged).")
+              description = "The new total delta (default: raised in proportion, up to 1e-3).")
           @Nullable BigDecimal delta)
       throws IOException {
     try (AdminClient admin = target.profile.connectAdmin()) {
       Budget current = Budget.fromMessage(admin.getProjects().getProject(target.name).getTotal());
-      Budget total = new Budget(epsilon, delta == null ? current.delta() : delta);
-      output.printDocument(describeProject(admin.getProjects().raiseBudget(target.name, total)));
+      Budget total = delta == null ? current.scaleTo(epsilon) : new Budget(epsilon, delta);
+      output.printDocument(
+          AuditEntries.describeProject(admin.getProjects().raiseBudget(target.name, total)));
     }
   }
 
@@ -81,8 +85,58 @@ final class ProjectCommand {
       description = "Mark a project's whole budget as spent, as after a restore of control.")
   void exhaustBudget(@Mixin Target target, @Mixin OutputOption output) throws IOException {
     try (AdminClient admin = target.profile.connectAdmin()) {
-      output.printDocument(describeProject(admin.getProjects().exhaustBudget(target.name)));
+      output.printDocument(
+          AuditEntries.describeProject(admin.getProjects().exhaustBudget(target.name)));
     }
+  }
+
+  @Command(
+      name = "pin",
+      description = "Make an epoch the default of a project's queries, and keep it.")
+  void pinEpoch(
+      @Mixin Target target,
+      @Mixin OutputOption output,
+      @Option(names = "--epoch", required = true, paramLabel = "N", description = "The epoch.")
+          long epoch,
+      @Option(
+              names = "--days",
+              required = true,
+              paramLabel = "D",
+              description = "How long the epoch stays queryable, up to the network's max_pin_days.")
+          int days)
+      throws IOException {
+    checkArgument(epoch > 0, "--epoch is %s; epochs start at 1", epoch);
+    try (AdminClient admin = target.profile.connectAdmin()) {
+      output.printDocument(
+          AuditEntries.describeProject(admin.getProjects().pinEpoch(target.name, epoch, days)));
+    }
+  }
+
+  @Command(name = "unpin", description = "Release a project's pinned epoch.")
+  void unpinEpoch(@Mixin Target target, @Mixin OutputOption output) throws IOException {
+    try (AdminClient admin = target.profile.connectAdmin()) {
+      output.printDocument(
+          AuditEntries.describeProject(admin.getProjects().pinEpoch(target.name, 0, 0)));
+    }
+  }
+
+  @Command(name = "cancel", description = "End an open query. A debit is not refunded.")
+  void cancelQuery(
+      @Mixin Target target,
+      @Parameters(index = "1", paramLabel = "QUERY_ID", description = "From the project's history.")
+          String queryId,
+      @Mixin OutputOption output)
+      throws IOException, InterruptedException {
+    JsonNode entry;
+    // An administrator needs no running gateway.
+    if (AdminClient.hasCertificate(target.profile.readProfile())) {
+      try (AdminClient admin = target.profile.connectAdmin()) {
+        entry = AuditEntries.describeQuery(admin.getProjects().cancelQuery(target.name, queryId));
+      }
+    } else {
+      entry = target.profile.connectGateway(target.name).cancelQuery(queryId);
+    }
+    output.printDocument(entry.asObject().retain("query_id", "name", "status", "debited", "epoch"));
   }
 
   @Command(name = "token", description = "Print a new bearer token for a researcher.")
@@ -124,16 +178,30 @@ final class ProjectCommand {
       return;
     }
     try (AdminClient admin = new AdminClient(profile)) {
-      output.printDocument(describeProject(admin.getProjects().getProject(target.name)));
+      output.printDocument(
+          AuditEntries.describeProject(admin.getProjects().getProject(target.name)));
     }
   }
 
-  @Command(name = "history", description = "Show a project's most recent queries.")
-  void showHistory(@Mixin Target target, @Mixin OutputOption output)
+  @Command(name = "history", description = "Show a project's queries, newest first.")
+  void showHistory(
+      @Mixin Target target,
+      @Mixin OutputOption output,
+      @Option(
+              names = "--before",
+              paramLabel = "N",
+              description = "The previous page's next_before.")
+          @Nullable Long before)
       throws IOException, InterruptedException {
-    var history = target.profile.connectGateway(target.name).fetchHistory();
+    GatewayClient gateway = target.profile.connectGateway(target.name);
+    JsonNode history = before == null ? gateway.fetchHistory() : gateway.fetchHistory(before);
     if (!output.json) {
-      history.path("queries").forEach(query -> query.asObject().remove(List.of("query", "sites")));
+      history
+          .path("queries")
+          .forEach(query ->
+              query
+                  .asObject()
+                  .remove(List.of("query", "sites", "title", "detail", "earlier_refusals")));
     }
     output.printDocument(history);
   }
@@ -161,12 +229,14 @@ final class ProjectCommand {
       description = "Print who asked what, at which epoch and cost: JSON lines, newest first.")
   void printAuditLog(@Mixin Target target) throws IOException {
     try (AdminClient admin = target.profile.connectAdmin()) {
-      List<ControlQuery> page = admin.getProjects().listQueries(target.name, 0, AUDIT_PAGE_SIZE);
-      while (!page.isEmpty()) {
-        page.forEach(query -> System.out.println(AuditEntries.describeQuery(query)));
-        long beforeIndex = page.getLast().getAdmissionIndex();
-        page = admin.getProjects().listQueries(target.name, beforeIndex, AUDIT_PAGE_SIZE);
-      }
+      long beforeIndex = 0;
+      do {
+        ControlResponse page =
+            admin.getProjects().listQueries(target.name, beforeIndex, AUDIT_PAGE_SIZE);
+        page.getQueriesList()
+            .forEach(query -> System.out.println(AuditEntries.describeQuery(query)));
+        beforeIndex = page.getNextBeforeIndex();
+      } while (beforeIndex > 0);
     }
   }
 
@@ -177,20 +247,8 @@ final class ProjectCommand {
           Map.of(
               "projects",
               admin.getProjects().listProjects().stream()
-                  .map(ProjectCommand::describeProject)
+                  .map(AuditEntries::describeProject)
                   .toList()));
     }
-  }
-
-  private static Map<String, Object> describeProject(ControlProject project) {
-    Budget total = Budget.fromMessage(project.getTotal());
-    Budget spent = Budget.fromMessage(project.getSpent());
-    Map<String, Object> fields = new LinkedHashMap<>();
-    fields.put("name", project.getName());
-    fields.put("epsilon_total", total.epsilon());
-    fields.put("epsilon_spent", spent.epsilon());
-    fields.put("delta_total", total.delta());
-    fields.put("delta_spent", spent.delta());
-    return fields;
   }
 }

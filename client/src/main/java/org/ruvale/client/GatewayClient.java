@@ -118,15 +118,30 @@ public final class GatewayClient {
     return fetchDocument(projectPath + "/queries");
   }
 
+  /** Returns the page after the one whose {@code next_before} is {@code before}. */
+  public JsonNode fetchHistory(long before) throws IOException, InterruptedException {
+    return fetchDocument(projectPath + "/queries?before=" + before);
+  }
+
+  /** Ends the query if it is open, and returns its history entry. */
+  public JsonNode cancelQuery(String queryId) throws IOException, InterruptedException {
+    return sendRequest(
+        projectPath + "/queries/" + URLEncoder.encode(queryId, UTF_8), createRequest().DELETE());
+  }
+
   public long fetchLatestEpoch() throws IOException, InterruptedException {
     return fetchDocument("/v1/epochs").path("latest").asLong(0);
   }
 
   /** Returns the document at {@code path}, such as {@code /v1/schema} or {@code /v1/status}. */
   public JsonNode fetchDocument(String path) throws IOException, InterruptedException {
+    return sendRequest(path, createRequest());
+  }
+
+  private JsonNode sendRequest(String path, HttpRequest.Builder request)
+      throws IOException, InterruptedException {
     return JsonMapper.shared()
-        .readTree(
-            transport.send(path, createRequest(), Instant.now().plus(RESPONSE_TIMEOUT)).body());
+        .readTree(transport.send(path, request, Instant.now().plus(RESPONSE_TIMEOUT)).body());
   }
 
   private HttpRequest.Builder createRequest() {

@@ -30,7 +30,7 @@ public final class AdminClient implements AutoCloseable {
   public AdminClient(Profile profile) {
     this.profile = profile;
     Path directory = profile.directory();
-    if (Files.notExists(directory.resolve(NodeDirectory.CERTIFICATE_FILE))) {
+    if (!hasCertificate(profile)) {
       throw new ConfigException(
           "this command needs an administrator's profile; "
               + directory
@@ -46,6 +46,10 @@ public final class AdminClient implements AutoCloseable {
                 directory.resolve(NodeDirectory.PRIVATE_KEY_FILE),
                 () -> description));
     control = ControlClient.create(() -> description, channels, null);
+  }
+
+  public static boolean hasCertificate(Profile profile) {
+    return Files.exists(profile.directory().resolve(NodeDirectory.CERTIFICATE_FILE));
   }
 
   public NetworkConfig getNetwork() {

@@ -112,6 +112,9 @@ public final class ControlNode implements RoleServer {
           .setEpochRetentionMillis(TimeUnit.SECONDS.toMillis(settings.epochRetentionSeconds()))
           .setMaxRetainedEpochs(settings.maxRetainedEpochs());
     }
+    if (request.hasPinEpoch()) {
+      entry.setMaxPinDays(getSettings().maxPinDays());
+    }
     return entry.build();
   }
 

@@ -16,6 +16,7 @@ import org.ruvale.control.state.ControlState;
 import org.ruvale.control.state.Permissions;
 import org.ruvale.control.state.Visibility;
 import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.control.Credentials;
 import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.rpc.AccessPolicy;
 import org.ruvale.protocol.rpc.Caller;
@@ -67,8 +68,9 @@ final class ControlRpcService extends ControlServiceGrpc.ControlServiceImplBase 
   }
 
   @Override
-  public void execute(ControlRequest request, StreamObserver<ControlResponse> observer) {
+  public void execute(ControlRequest received, StreamObserver<ControlResponse> observer) {
     Principal caller = Caller.get();
+    ControlRequest request = Credentials.hashSecrets(received);
     checkRequest(caller, request);
     ignoreCancellation(observer);
     Visibility visibility = new Visibility(caller);

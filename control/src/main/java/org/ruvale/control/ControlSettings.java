@@ -12,6 +12,8 @@ import org.ruvale.protocol.config.ConfigException;
  * @param logSegmentBytes the size of a log file, which is the unit of compaction
  * @param epochRetentionSeconds how long an epoch can be queried after its successor is published
  * @param maxRetainedEpochs the most epochs that can be queried, whatever their age
+ * @param maxPinDays how long a project can pin an epoch, which keeps records that were withdrawn
+ *     since
  */
 public record ControlSettings(
     long electionTimeoutMillis,
@@ -19,9 +21,10 @@ public record ControlSettings(
     long snapshotEntryCount,
     long logSegmentBytes,
     long epochRetentionSeconds,
-    long maxRetainedEpochs) {
+    long maxRetainedEpochs,
+    int maxPinDays) {
   public static final ControlSettings DEFAULT =
-      new ControlSettings(300, 5000, 10_000, 8 << 20, 86_400, 256);
+      new ControlSettings(300, 5000, 10_000, 8 << 20, 86_400, 256, 90);
 
   public ControlSettings {
     if (electionTimeoutMillis < 50
@@ -29,6 +32,7 @@ public record ControlSettings(
         || snapshotEntryCount < 1
         || logSegmentBytes < 1024
         || epochRetentionSeconds < 0
+        || maxPinDays < 0
         || maxRetainedEpochs < 1) {
       throw new ConfigException(
           "control settings need election_timeout_millis >= 50, log_segment_bytes >= 1024,"

@@ -34,7 +34,7 @@ public final class GatewayNode implements RoleServer {
     LedgerClient ledger = new LedgerClient(control);
     ReadinessProbe probe = new ReadinessProbe(context);
     QueryRunner runner = new QueryRunner(context, ledger, executor);
-    adopter = new QueryAdopter(context, ledger, runner, probe);
+    adopter = new QueryAdopter(context, ledger, runner);
     QueryService queries = new QueryService(context, ledger, runner, adopter);
     status = new NetworkStatus(context, control, ledger, probe);
     server =

@@ -92,11 +92,11 @@ class ControlClusterTest {
             "shuffler",
             "acquire_lease publish_epoch",
             "admin",
-            "create_project raise_budget exhaust_budget add_token revoke_tokens get_project",
+            "create_project raise_budget exhaust_budget add_token revoke_tokens get_project pin_epoch",
             "gateway",
-            "authenticate admit_query debit_query refund_query store_result",
+            "authenticate admit_query preview_query adopt_query debit_query refund_query store_result",
             "gateway admin",
-            "list_open_queries",
+            "cancel_query list_open_queries",
             "",
             "expire")
         .forEach(

@@ -1,8 +1,10 @@
 package org.ruvale.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
 
+import com.google.protobuf.ByteString;
 import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
 import java.math.BigDecimal;
@@ -22,7 +24,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,7 +39,11 @@ import org.ruvale.gateway.execution.ExecutionRequest;
 import org.ruvale.gateway.execution.QueryExecutor;
 import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.control.Credentials;
+import org.ruvale.protocol.control.ProjectClient;
 import org.ruvale.protocol.node.Node;
+import org.ruvale.protocol.wire.ControlBatch;
+import org.ruvale.protocol.wire.ControlCredential;
 import org.ruvale.protocol.wire.ControlEpoch;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -101,6 +109,17 @@ class GatewayApiTest {
     cluster = new ControlTestCluster(directory.resolve("cluster"));
     shuffler = cluster.connectAs("shuffler-1");
     http = HttpsClients.create(cluster.local.getProfile());
+    for (String site : TestCluster.SITES) {
+      cluster
+          .connectAs(site + "-1")
+          .commitBatch(
+              ControlBatch.newBuilder()
+                  .setSite(site)
+                  .setIdempotencyKey("first")
+                  .setDigest(ByteString.copyFromUtf8(site))
+                  .setRowCount(1)
+                  .build());
+    }
     publishEpoch();
     startGateway(0);
     startGateway(1);
@@ -249,6 +268,68 @@ class GatewayApiTest {
   }
 
   @Test
+  void cancellationEndsTheWaitAtAnotherGateway() throws Exception {
+    EXECUTORS[0].afterDebit = new CompletableFuture<Void>()::join;
+    String location = submitQuery(0, createQuery(1, "1"), "", 1).getHeader("Location");
+
+    assertThat(sendRequest(createRequest(1, location, 0).DELETE()).getCode())
+        .isEqualTo("200 query_cancelled");
+
+    assertThat(getPath(0, location, 20).getCode()).isEqualTo("410 query_cancelled");
+    EXECUTORS[0].afterDebit = () -> {};
+    assertThat(submitQuery(0, createQuery(1, "1"), "", 20).getCode()).isEqualTo("200 released");
+    assertBudget("1", "0");
+  }
+
+  @Test
+  void defectAfterDebitEndsTheQuery() throws Exception {
+    EXECUTORS[0].afterDebit =
+        () -> {
+          throw new IllegalStateException("A defect that every rerun would repeat");
+        };
+
+    assertThat(submitQuery(0, createQuery(1, "1"), "", 20).getCode())
+        .isEqualTo("500 internal_error");
+
+    assertThat(
+            getPath(1, getProjectPath() + "/queries", 0).json().at("/queries/0/status").asString())
+        .isEqualTo("failed");
+  }
+
+  @Test
+  void dryRunAndHistoryTellFreeFromRefusedAndSpent() throws Exception {
+    String query = createQuery(1, "0.75");
+    assertThat(previewQuery(query)).isEqualTo("stored=false free=false within_budget=true");
+    submitQuery(0, query, "", 20);
+    assertThat(previewQuery(query)).isEqualTo("stored=true free=true within_budget=true");
+    String second = createQuery(2, "0.75");
+    assertThat(previewQuery(second)).isEqualTo("stored=false free=false within_budget=false");
+    assertThat(submitQuery(0, second, "", 20).getCode()).isEqualTo("403 budget_exceeded");
+    assertThat(submitQuery(0, query + "unknown_field:", "", 0).getCode())
+        .isEqualTo("400 invalid_query");
+
+    JsonNode page = getPath(1, getProjectPath() + "/queries?limit=2", 0).json();
+    assertThat(page.has("next_before")).isFalse();
+    assertThat(page.path("queries"))
+        .map(entry -> formatFields(entry, "name", "status", "epsilon_spent"))
+        .containsExactly(
+            "name=count where n >= 2 status=refused epsilon_spent=0",
+            "name=count where n >= 1 status=released epsilon_spent=0.75");
+  }
+
+  @Test
+  void nothingThatControlStoresOrReceivesIsABearerToken() throws Exception {
+    ControlCredential credential = Credentials.fromToken(project, token);
+    ProjectClient gateway = new ProjectClient(cluster.connectAs("gateway-1"));
+    assertThat(gateway.authenticateCredential(credential).getName()).isEqualTo(project);
+
+    assertThatThrownBy(() -> gateway.authenticateCredential(Credentials.hashSecret(credential)))
+        .hasMessageContaining("unknown");
+    token = credential.getSecret();
+    assertThat(getPath(0, getProjectPath(), 0).getCode()).isEqualTo("401 unauthenticated");
+  }
+
+  @Test
   void badRequestsAndDryRunsCostNothing() throws Exception {
     String query = createQuery(1, "1");
     assertThat(submitQuery(0, query, "?dry_run=true", 0).response().statusCode()).isEqualTo(200);
@@ -301,9 +382,9 @@ class GatewayApiTest {
   private static long publishEpoch() {
     long number = shuffler.readState().latestEpoch().getNumber() + 1;
     long leaseToken = shuffler.acquireLease(Duration.ofSeconds(1)).getToken();
-    return shuffler
-        .publishEpoch(leaseToken, ControlEpoch.newBuilder().setNumber(number).build(), List.of())
-        .getNumber();
+    ControlEpoch.Builder epoch = ControlEpoch.newBuilder().setNumber(number);
+    TestCluster.SITES.forEach(site -> epoch.addWatermarksBuilder().setSite(site).setBatchCount(1));
+    return shuffler.publishEpoch(leaseToken, epoch.build(), List.of()).getNumber();
   }
 
   private static void failSite() {
@@ -314,6 +395,17 @@ class GatewayApiTest {
   private static String createQuery(int minRecordCount, String epsilon) {
     return "variables: {n: {aggregate: count}}\ncohort: n >= %d\nmeasure: {type: count}\nepsilon: %s\n"
         .formatted(minRecordCount, epsilon);
+  }
+
+  private String previewQuery(String query) throws Exception {
+    return formatFields(
+        submitQuery(1, query, "?dry_run=true", 0).json(), "stored", "free", "within_budget");
+  }
+
+  private static String formatFields(JsonNode document, String... names) {
+    return Stream.of(names)
+        .map(name -> name + "=" + document.path(name).asString())
+        .collect(Collectors.joining(" "));
   }
 
   private void assertBudget(String spent, String reserved) throws Exception {

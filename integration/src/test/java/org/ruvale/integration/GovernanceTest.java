@@ -98,6 +98,8 @@ class GovernanceTest {
     JsonNode budget = runSuccessfully("project show growing --json").parseOutput();
     assertThat(budget.path("epsilon_total").asDecimal()).isEqualByComparingTo("1.1");
     assertThat(budget.path("epsilon_spent").asDecimal()).isEqualByComparingTo("1.1");
+    assertThat(budget.path("delta_total").asDecimal()).isEqualByComparingTo("1.1e-6");
+    assertThat(runSuccessfully("project audit growing").output()).contains("budget_exceeded");
   }
 
   @Test

@@ -22,7 +22,10 @@ public final class QueryCompiler {
    * @throws InvalidQueryException if the query is invalid or exceeds one of {@link QueryLimits}
    */
   public CompiledQuery compile(String document) {
-    return new QueryReader(settings, DocumentReader.readDocument(document)).compileQuery();
+    CompiledQuery query =
+        new QueryReader(settings, DocumentReader.readDocument(document)).compileQuery();
+    ResultSize.checkSize(query);
+    return query;
   }
 
   /** Returns the JSON Schema of query documents, for editors and clients. */

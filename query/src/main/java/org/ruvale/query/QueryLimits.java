@@ -13,6 +13,12 @@ public final class QueryLimits {
   public static final int MAX_PROBABILITIES = 100;
   public static final int MAX_COEFFICIENTS = 32;
 
+  /** Characters of a text label of a group or a regression term. */
+  public static final int MAX_LABEL_LENGTH = 256;
+
+  /** The estimated size of a result as a table. */
+  public static final int MAX_RESULT_BYTES = 16 << 20;
+
   /** Noisy statistics in all groups together. */
   public static final int MAX_STATISTICS = 32_768;
 

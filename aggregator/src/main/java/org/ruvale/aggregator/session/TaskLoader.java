@@ -1,10 +1,14 @@
 package org.ruvale.aggregator.session;
 
+import com.google.common.base.Throwables;
+import java.nio.file.NoSuchFileException;
+import java.util.concurrent.CompletionException;
 import org.ruvale.aggregator.layout.EpochLayout;
 import org.ruvale.aggregator.layout.LayoutCache;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.link.SessionLinks;
 import org.ruvale.protocol.config.NetworkConfig;
+import org.ruvale.protocol.control.AdmittedPlans;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.node.NodeContext;
@@ -14,13 +18,12 @@ import org.ruvale.protocol.wire.AggregatorFailure.Kind;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.InvalidQueryException;
-import org.ruvale.query.QueryCompiler;
 
 /** Turns a gateway's request into a task. It trusts the gateway for nothing but the query text. */
 public record TaskLoader(NodeContext context, ControlClient control, LayoutCache layouts) {
   Task loadTask(AggregatorEvaluateRequest request, int shardIndex, SessionLinks links) {
     NetworkConfig network = context.network();
-    CompiledQuery query = compileQuery(request.getQuery(), network);
+    CompiledQuery query = compileQuery(request, network);
     // Cached shares can answer without the site, so its policy must be applied here too.
     for (String site : query.plan().sites()) {
       var policy = SitePolicies.getPolicy(control.getState(), site);
@@ -30,7 +33,7 @@ public record TaskLoader(NodeContext context, ControlClient control, LayoutCache
       }
     }
     ControlEpoch epoch = readEpoch(request.getEpoch());
-    EpochLayout layout = links.awaitResult(layouts.getLayout(epoch));
+    EpochLayout layout = loadLayout(epoch, links);
     if (layout.personCount() > query.plan().maxPersonCount()) {
       throw new SessionFailure(
           Kind.INVALID_QUERY,
@@ -40,11 +43,29 @@ public record TaskLoader(NodeContext context, ControlClient control, LayoutCache
     return Task.create(request, shardIndex, query, epoch, layout, network);
   }
 
-  private static CompiledQuery compileQuery(String text, NetworkConfig network) {
+  private static CompiledQuery compileQuery(
+      AggregatorEvaluateRequest request, NetworkConfig network) {
     try {
-      return new QueryCompiler(network.getQuerySettings()).compile(text);
+      return AdmittedPlans.compileQuery(network, request.getQuery(), request.getAdmittedPlan())
+          .orElseThrow(() ->
+              new SessionFailure(
+                  Kind.TRANSIENT, "A worker's release or network description gives another plan"));
     } catch (InvalidQueryException e) {
       throw new SessionFailure(Kind.INVALID_QUERY, "A worker rejects the query: " + e.getMessage());
+    }
+  }
+
+  /** Shufflers that have lost their files relink into a new epoch; earlier ones stay lost. */
+  private EpochLayout loadLayout(ControlEpoch epoch, SessionLinks links) {
+    try {
+      return links.awaitResult(layouts.getLayout(epoch));
+    } catch (CompletionException e) {
+      if (Throwables.getRootCause(e) instanceof NoSuchFileException
+          && control.getState().latestEpoch().getNumber() > epoch.getNumber()) {
+        throw new SessionFailure(
+            Kind.EPOCH_EXPIRED, "No shuffler has the layout of epoch " + epoch.getNumber());
+      }
+      throw e;
     }
   }
 

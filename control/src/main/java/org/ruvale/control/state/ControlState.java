@@ -18,7 +18,7 @@ import org.ruvale.protocol.wire.ControlUpdate;
 
 /** The replicated state: applies each log entry once and deterministically, and answers reads. */
 public final class ControlState implements AutoCloseable {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
 
   /** A retry within this many later commands gets the first response. */
   private static final int REMEMBERED_COMMAND_COUNT = 1 << 16;
@@ -59,8 +59,12 @@ public final class ControlState implements AutoCloseable {
           .equals(Optional.of(UInt64Value.of(logIndex)))) {
         throw new IOException("The checkpoint " + checkpoint + " is not at index " + logIndex);
       }
-      checkFormat(
-          transaction.findMessage(FORMAT_KEY, UInt64Value.parser()).orElseThrow().getValue());
+      long version =
+          transaction.findMessage(FORMAT_KEY, UInt64Value.parser()).orElseThrow().getValue();
+      checkFormat(version);
+      if (version == 1) {
+        QueryTable.indexStoredQueries(this::beginTransaction);
+      }
     }
     ControlPosition position =
         transaction
@@ -195,9 +199,9 @@ public final class ControlState implements AutoCloseable {
   }
 
   private static void checkFormat(long version) {
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new UnsupportedOperationException(
-          "The control state has format version " + version + ", expected " + FORMAT_VERSION);
+          "The control state has format version " + version + ", expected 1 to " + FORMAT_VERSION);
     }
   }
 

@@ -1,26 +1,24 @@
 package org.ruvale.control.state;
 
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_DEBITED;
+import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_ENDED;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_REFUSED;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
-import com.google.protobuf.StringValue;
 import java.time.Duration;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.ruvale.protocol.control.Budget;
-import org.ruvale.protocol.control.ControlDigests;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.QueryStates;
-import org.ruvale.protocol.wire.ControlAdmitQuery;
+import org.ruvale.protocol.wire.ControlAdoptQuery;
 import org.ruvale.protocol.wire.ControlAttempt;
+import org.ruvale.protocol.wire.ControlCancelQuery;
 import org.ruvale.protocol.wire.ControlError;
-import org.ruvale.protocol.wire.ControlListQueries;
 import org.ruvale.protocol.wire.ControlLogEntry;
 import org.ruvale.protocol.wire.ControlProject;
 import org.ruvale.protocol.wire.ControlQuery;
@@ -28,74 +26,43 @@ import org.ruvale.protocol.wire.ControlRefundQuery;
 import org.ruvale.protocol.wire.ControlStoreResult;
 
 /**
- * Queries and their cost. A query is reserved, then either refused (refunded) or debited, and then
- * released. It is debited at most once, and its first stored result is final.
+ * A query's states after its {@link Admission}. A reserved query is refused (refunded) or debited.
+ * A debited one is released or ends without a result. It is debited at most once, and its first
+ * stored result is final.
  */
-record Ledger(Transaction transaction) {
-  private static final int MAX_TEXT_BYTES = 1 << 20;
-  private static final int MAX_DIGEST_BYTES = 64;
-  private static final int MAX_PAGE_SIZE = 100;
-  private static final long MAX_TIMEOUT_MILLIS = Duration.ofHours(1).toMillis();
-
+record Ledger(Transaction transaction, QueryTable queries) {
   /** Lets a gateway refund a query with its real cause before the reservation expires. */
   private static final long EXPIRY_DELAY_MILLIS = Duration.ofSeconds(10).toMillis();
 
-  /** Returns the same query if it is open or released; otherwise reserves its cost. */
-  ControlQuery admitQuery(ControlAdmitQuery request, ControlLogEntry entry, long logIndex) {
-    ControlQuery submitted = request.getQuery();
-    Budget cost = Checks.parseBudget(submitted.getCost());
-    Checks.checkRequest(cost.epsilon().signum() > 0, "A query's epsilon must be positive");
-    Checks.checkSize("query text", submitted.getTextBytes().size(), MAX_TEXT_BYTES);
-    Checks.checkSize("plan_digest", submitted.getPlanDigest().size(), MAX_DIGEST_BYTES);
-    Checks.checkRequest(
-        request.getTimeoutMillis() > 0 && request.getTimeoutMillis() <= MAX_TIMEOUT_MILLIS,
-        "timeout_millis is %d; it must be from 1 to %d",
-        request.getTimeoutMillis(),
-        MAX_TIMEOUT_MILLIS);
-    Projects projects = new Projects(transaction);
-    ControlProject project = projects.authenticateCredential(request.getCredential());
-    long epoch = selectEpoch(project.getName(), submitted);
-    String id = ControlDigests.computeQueryId(project.getName(), submitted.getPlanDigest(), epoch);
-    Optional<ControlQuery> earlier = findQuery(id);
-    if (earlier.isPresent() && earlier.get().getState() != CONTROL_QUERY_REFUSED) {
-      return earlier.get();
+  /** Bounds how long a debited query pins its epoch. It outlasts a site's weekend outage. */
+  private static final Duration DEBIT_TIMEOUT = Duration.ofDays(3);
+
+  Ledger(Transaction transaction) {
+    this(transaction, new QueryTable(transaction));
+  }
+
+  /** Makes {@code gateway} the open query's gateway, unless another has adopted it meanwhile. */
+  ControlQuery adoptQuery(ControlAdoptQuery request, String gateway, long timeMillis) {
+    ControlQuery query = queries.getQuery(request.getAttempt().getQueryId());
+    if (!isOpenAttempt(request.getAttempt(), query)
+        || query.getAdoptionCount() != request.getAdoptionCount()) {
+      return query;
     }
-    new Epochs(transaction).checkAdmissible(epoch);
-    new Registers(transaction).checkSitePolicies(project.getName(), submitted.getSitesList());
-    projects.reserveBudget(project.getName(), cost);
-    ControlQuery query =
-        submitted.toBuilder()
-            .setId(id)
-            .setEpoch(epoch)
-            .setCost(cost.toMessage())
-            .setProject(project.getName())
-            .setMember(project.getTokens(0).getMember())
-            .setState(CONTROL_QUERY_RESERVED)
-            .setAttempt(earlier.map(ControlQuery::getAttempt).orElse(0L) + 1)
-            .setGateway(entry.getCallerName())
-            .setSubmittedAtMillis(entry.getTimeMillis())
-            .setDeadlineMillis(entry.getTimeMillis() + request.getTimeoutMillis())
-            .setAdmissionIndex(earlier.map(ControlQuery::getAdmissionIndex).orElse(logIndex))
-            .clearFinishedAtMillis()
-            .clearRefusal()
-            .build();
-    transaction.putMessage("open-query/" + id, StringValue.of(id));
-    transaction.putMessage(formatPlanKey(query), StringValue.of(id));
-    transaction.putMessage(
-        formatHistoryPrefix(project.getName())
-            + Transaction.formatDescending(query.getAdmissionIndex()),
-        StringValue.of(id));
-    return putQuery(query.toBuilder());
+    return queries.putQuery(
+        query.toBuilder()
+            .setGateway(gateway)
+            .setAdoptionCount(query.getAdoptionCount() + 1)
+            .setAdoptedAtMillis(timeMillis));
   }
 
   /** Debits the attempt's reservation. A query that is debited already is returned unchanged. */
   ControlQuery debitQuery(ControlAttempt attempt) {
-    ControlQuery query = getQuery(attempt.getQueryId());
+    ControlQuery query = queries.getQuery(attempt.getQueryId());
     if (QueryStates.isDebited(query)) {
       return query;
     }
     Checks.checkState(
-        holdsReservation(attempt, query),
+        isOpenAttempt(attempt, query),
         ControlException.CONFLICT,
         "Attempt %d of query %s no longer holds its reservation",
         attempt.getAttempt(),
@@ -103,58 +70,76 @@ record Ledger(Transaction transaction) {
     new Registers(transaction).checkSitePolicies(query.getProject(), query.getSitesList());
     Budget cost = Budget.fromMessage(query.getCost());
     new Projects(transaction).settleReservation(query.getProject(), cost, cost);
-    return putQuery(query.toBuilder().setState(CONTROL_QUERY_DEBITED));
+    return queries.putQuery(query.toBuilder().setState(CONTROL_QUERY_DEBITED));
   }
 
-  /** Refunds the query if the attempt still holds its reservation. Returns it either way. */
+  /** Refunds the attempt's reservation, or ends its debit after a permanent failure. */
   ControlQuery refundQuery(ControlRefundQuery request, long timeMillis) {
-    ControlQuery query = getQuery(request.getAttempt().getQueryId());
-    return holdsReservation(request.getAttempt(), query)
-        ? refuseQuery(query, request.getRefusal(), timeMillis)
+    ControlQuery query = queries.getQuery(request.getAttempt().getQueryId());
+    return isOpenAttempt(request.getAttempt(), query)
+            && (request.getPermanent() || query.getState() == CONTROL_QUERY_RESERVED)
+        ? closeQuery(query, request.getRefusal(), timeMillis)
         : query;
   }
 
+  ControlQuery cancelQuery(ControlCancelQuery request, long timeMillis) {
+    ControlQuery query = queries.getQuery(request.getQueryId());
+    Checks.checkState(
+        query.getProject().equals(request.getProject()),
+        ControlException.NOT_FOUND,
+        "No such query");
+    return QueryStates.isOpen(query)
+        ? closeQuery(
+            query,
+            createError(ControlException.QUERY_CANCELLED, "The query was cancelled"),
+            timeMillis)
+        : query;
+  }
+
+  /** Also accepts the result of a query that another gateway has ended, unless it was cancelled. */
   ControlQuery storeResult(ControlStoreResult request, long timeMillis) {
-    ControlQuery query = getQuery(request.getQueryId());
-    if (query.getState() == CONTROL_QUERY_RELEASED) {
+    ControlQuery query = queries.getQuery(request.getQueryId());
+    if (query.getState() == CONTROL_QUERY_RELEASED
+        || query.getRefusal().getCode().equals(ControlException.QUERY_CANCELLED)) {
       return query;
     }
     Checks.checkState(
-        query.getState() == CONTROL_QUERY_DEBITED,
+        QueryStates.isDebited(query),
         ControlException.NOT_DEBITED,
         "Query %s is not debited",
         query.getId());
     Checks.checkRequest(!request.getResult().isEmpty(), "The result is empty");
     transaction.putMessage("result/" + query.getId(), BytesValue.of(request.getResult()));
-    transaction.deleteMessage("open-query/" + query.getId());
-    return putQuery(
-        query.toBuilder().setState(CONTROL_QUERY_RELEASED).setFinishedAtMillis(timeMillis));
+    return queries.putQuery(
+        query.toBuilder()
+            .setState(CONTROL_QUERY_RELEASED)
+            .clearRefusal()
+            .setFinishedAtMillis(timeMillis));
   }
 
-  /** Refunds expired reservations, expires unpinned epochs, and reports whether it did either. */
+  /** Expires open queries, pins and then unpinned epochs, and reports whether any has expired. */
   boolean expireEntries(ControlLogEntry entry) {
-    boolean refunded = false;
+    boolean expired = false;
     Set<Long> pinnedEpochs = new HashSet<>();
-    for (ControlQuery query : listOpenQueries()) {
-      if (query.getState() == CONTROL_QUERY_RESERVED
-          && entry.getTimeMillis() >= query.getDeadlineMillis() + EXPIRY_DELAY_MILLIS) {
-        ControlError refusal =
-            ControlError.newBuilder()
-                .setCode(ControlException.RESERVATION_EXPIRED)
-                .setMessage("No gateway finished the query before its deadline")
-                .build();
-        refuseQuery(query, refusal, entry.getTimeMillis());
-        refunded = true;
+    for (ControlQuery query : queries.listOpenQueries()) {
+      Optional<ControlError> expiry = findExpiry(query, entry);
+      if (expiry.isPresent()) {
+        closeQuery(query, expiry.get(), entry.getTimeMillis());
+        expired = true;
       } else {
         pinnedEpochs.add(query.getEpoch());
       }
     }
-    return new Epochs(transaction).expireEpochs(entry, pinnedEpochs) || refunded;
-  }
-
-  ControlQuery getQuery(String id) {
-    return findQuery(id)
-        .orElseThrow(() -> new ControlException(ControlException.NOT_FOUND, "No such query"));
+    EpochPins pins = new EpochPins(transaction);
+    for (ControlProject project : pins.listPinningProjects()) {
+      if (entry.getTimeMillis() >= project.getPin().getExpiresAtMillis()) {
+        pins.removePin(project);
+        expired = true;
+      } else {
+        pinnedEpochs.add(project.getPin().getEpoch());
+      }
+    }
+    return new Epochs(transaction).expireEpochs(entry, pinnedEpochs) || expired;
   }
 
   /** Returns the stored result, or no bytes. */
@@ -165,78 +150,42 @@ record Ledger(Transaction transaction) {
         .orElse(ByteString.EMPTY);
   }
 
-  List<ControlQuery> listOpenQueries() {
-    return resolveQueries(transaction.scanMessages("open-query/", StringValue.parser()));
-  }
-
-  List<ControlQuery> listQueries(ControlListQueries request) {
-    return resolveQueries(
-        transaction.scanMessages(
-            formatHistoryPrefix(request.getProject()),
-            Transaction.formatDescending(request.getBeforeIndex() - 1),
-            Math.clamp(request.getLimit(), 1, MAX_PAGE_SIZE),
-            StringValue.parser()));
-  }
-
-  /**
-   * Without an explicit epoch, prefers the newest released submission, then the newest open one.
-   */
-  private long selectEpoch(String project, ControlQuery submitted) {
-    if (submitted.getEpoch() != 0) {
-      return submitted.getEpoch();
+  private ControlQuery closeQuery(ControlQuery query, ControlError refusal, long timeMillis) {
+    boolean debited = QueryStates.isDebited(query);
+    if (!debited) {
+      new Projects(transaction)
+          .settleReservation(query.getProject(), Budget.fromMessage(query.getCost()), Budget.ZERO);
     }
-    List<ControlQuery> earlier =
-        resolveQueries(
-            transaction.scanMessages(
-                formatPlanPrefix(project, submitted.getPlanDigest()), StringValue.parser()));
-    return earlier.stream()
-        .filter(query -> query.getState() == CONTROL_QUERY_RELEASED)
-        .findFirst()
-        .or(() -> earlier.stream().findFirst())
-        .map(ControlQuery::getEpoch)
-        .orElseGet(new Epochs(transaction)::getLatestNumber);
-  }
-
-  private ControlQuery refuseQuery(ControlQuery query, ControlError refusal, long timeMillis) {
-    new Projects(transaction)
-        .settleReservation(query.getProject(), Budget.fromMessage(query.getCost()), Budget.ZERO);
-    transaction.deleteMessage("open-query/" + query.getId());
-    transaction.deleteMessage(formatPlanKey(query));
-    return putQuery(
+    return queries.putQuery(
         query.toBuilder()
-            .setState(CONTROL_QUERY_REFUSED)
+            .setState(debited ? CONTROL_QUERY_ENDED : CONTROL_QUERY_REFUSED)
             .setRefusal(refusal)
             .setFinishedAtMillis(timeMillis));
   }
 
-  private List<ControlQuery> resolveQueries(List<StringValue> ids) {
-    return ids.stream().map(id -> getQuery(id.getValue())).toList();
+  private static Optional<ControlError> findExpiry(ControlQuery query, ControlLogEntry entry) {
+    if (query.getState() == CONTROL_QUERY_RESERVED
+        && entry.getTimeMillis() >= query.getDeadlineMillis() + EXPIRY_DELAY_MILLIS) {
+      return Optional.of(
+          createError(
+              ControlException.RESERVATION_EXPIRED,
+              "No gateway finished the query before its deadline"));
+    }
+    if (entry.getFormatVersion() > 1
+        && entry.getTimeMillis() >= query.getSubmittedAtMillis() + DEBIT_TIMEOUT.toMillis()) {
+      return Optional.of(
+          createError(
+              ControlException.QUERY_ABANDONED,
+              "No gateway finished the query within " + DEBIT_TIMEOUT.toDays() + " days"));
+    }
+    return Optional.empty();
   }
 
-  private Optional<ControlQuery> findQuery(String id) {
-    return transaction.findMessage("query/" + id, ControlQuery.parser());
+  private static ControlError createError(String code, String message) {
+    return ControlError.newBuilder().setCode(code).setMessage(message).build();
   }
 
-  private ControlQuery putQuery(ControlQuery.Builder builder) {
-    ControlQuery query = builder.build();
-    transaction.putMessage("query/" + query.getId(), query);
-    return query;
-  }
-
-  private static boolean holdsReservation(ControlAttempt attempt, ControlQuery query) {
-    return query.getState() == CONTROL_QUERY_RESERVED && query.getAttempt() == attempt.getAttempt();
-  }
-
-  private static String formatHistoryPrefix(String project) {
-    return "query-history/" + project + "/";
-  }
-
-  private static String formatPlanPrefix(String project, ByteString planDigest) {
-    return "query-plan/" + project + "/" + Transaction.formatDigest(planDigest) + "/";
-  }
-
-  private static String formatPlanKey(ControlQuery query) {
-    return formatPlanPrefix(query.getProject(), query.getPlanDigest())
-        + Transaction.formatDescending(query.getEpoch());
+  private static boolean isOpenAttempt(ControlAttempt attempt, ControlQuery query) {
+    return QueryStates.isOpen(query) && query.getAttempt() == attempt.getAttempt();
   }
 }

@@ -6,6 +6,7 @@ import org.ruvale.protocol.wire.ControlFindBatch;
 import org.ruvale.protocol.wire.ControlListBatches;
 import org.ruvale.protocol.wire.ControlLogEntry;
 import org.ruvale.protocol.wire.ControlPublishEpoch;
+import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.protocol.wire.ControlRequest;
 import org.ruvale.protocol.wire.ControlResponse;
 import org.ruvale.protocol.wire.ControlUpdate;
@@ -52,11 +53,16 @@ record Operations(Transaction transaction) {
           response.addProjects(projects.exhaustBudget(request.getExhaustBudget()));
       case ADD_TOKEN -> response.addProjects(projects.addToken(request.getAddToken(), time));
       case REVOKE_TOKENS -> response.addProjects(projects.revokeTokens(request.getRevokeTokens()));
+      case PIN_EPOCH ->
+          response.addProjects(new EpochPins(transaction).pinEpoch(request.getPinEpoch(), entry));
       case ADMIT_QUERY ->
-          response.addQueries(ledger.admitQuery(request.getAdmitQuery(), entry, logIndex));
-      case DEBIT_QUERY -> response.addQueries(ledger.debitQuery(request.getDebitQuery()));
-      case REFUND_QUERY -> response.addQueries(ledger.refundQuery(request.getRefundQuery(), time));
-      case STORE_RESULT -> response.addQueries(ledger.storeResult(request.getStoreResult(), time));
+          respondWith(
+              new Admission(transaction, entry, logIndex).admitQuery(request.getAdmitQuery()));
+      case ADOPT_QUERY -> respondWith(ledger.adoptQuery(request.getAdoptQuery(), caller, time));
+      case DEBIT_QUERY -> respondWith(ledger.debitQuery(request.getDebitQuery()));
+      case REFUND_QUERY -> respondWith(ledger.refundQuery(request.getRefundQuery(), time));
+      case CANCEL_QUERY -> respondWith(ledger.cancelQuery(request.getCancelQuery(), time));
+      case STORE_RESULT -> respondWith(ledger.storeResult(request.getStoreResult(), time));
       case EXPIRE -> {
         ledger.expireEntries(entry);
         yield response;
@@ -68,7 +74,7 @@ record Operations(Transaction transaction) {
   ControlResponse.Builder executeRead(ControlRequest request) {
     BatchLog batches = new BatchLog(transaction);
     Projects projects = new Projects(transaction);
-    Ledger ledger = new Ledger(transaction);
+    QueryTable queries = new QueryTable(transaction);
     ControlResponse.Builder response = ControlResponse.newBuilder();
     return switch (request.getOperationCase()) {
       case GET_POSITION, GET_STATE -> response;
@@ -89,23 +95,28 @@ record Operations(Transaction transaction) {
       case LIST_PROJECTS -> response.addAllProjects(projects.listProjects());
       case AUTHENTICATE ->
           response.addProjects(projects.authenticateCredential(request.getAuthenticate()));
-      case GET_QUERY -> response.addQueries(ledger.getQuery(request.getGetQuery()));
-      case LIST_QUERIES -> response.addAllQueries(ledger.listQueries(request.getListQueries()));
+      case GET_QUERY -> response.addQueries(queries.getQuery(request.getGetQuery()));
+      case LIST_QUERIES -> queries.listHistory(request.getListQueries());
+      case PREVIEW_QUERY ->
+          respondWith(
+              new Admission(transaction, ControlLogEntry.getDefaultInstance(), 0)
+                  .admitQuery(request.getPreviewQuery()));
       case LIST_OPEN_QUERIES ->
           response.addAllQueries(
-              ledger.listOpenQueries().stream()
-                  .map(query -> query.toBuilder().clearText().build())
-                  .toList());
+              queries.listOpenQueries().stream().map(Operations::omitText).toList());
       default -> throw new IllegalStateException("Unknown read " + request.getOperationCase());
     };
   }
 
-  /** Adds the result to a response about one released query; remembered responses omit it. */
+  /** Adds the text and result to a response about one released query; remembered ones omit them. */
   void attachResult(ControlRequest request, ControlResponse.Builder response) {
     if (!request.hasListQueries()
         && response.getQueriesCount() == 1
         && response.getQueries(0).getState() == CONTROL_QUERY_RELEASED) {
-      response.setResult(new Ledger(transaction).getResult(response.getQueries(0).getId()));
+      String id = response.getQueries(0).getId();
+      response
+          .setQueries(0, new QueryTable(transaction).getQuery(id))
+          .setResult(new Ledger(transaction).getResult(id));
     }
   }
 
@@ -116,5 +127,14 @@ record Operations(Transaction transaction) {
             .addAllHeads(new BatchLog(transaction).listHeads())
             .addAllRegisters(new Registers(transaction).listRegisters(""))
             .setLease(new LinkageLease(transaction).getLease());
+  }
+
+  private static ControlResponse.Builder respondWith(ControlQuery query) {
+    return ControlResponse.newBuilder().addQueries(omitText(query));
+  }
+
+  /** A text can be large, and control remembers the responses to recent commands. */
+  private static ControlQuery omitText(ControlQuery query) {
+    return query.toBuilder().clearText().build();
   }
 }

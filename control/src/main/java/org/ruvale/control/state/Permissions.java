@@ -46,13 +46,25 @@ public final class Permissions {
       case WRITE_REGISTERS ->
           mayWriteRegisters(caller, request.getWriteRegisters().getWritesList());
       case GET_REGISTER -> mayReadRegister(caller, request.getGetRegister());
-      case CREATE_PROJECT, RAISE_BUDGET, EXHAUST_BUDGET, ADD_TOKEN, REVOKE_TOKENS, GET_PROJECT ->
+      case CREATE_PROJECT,
+          RAISE_BUDGET,
+          EXHAUST_BUDGET,
+          ADD_TOKEN,
+          REVOKE_TOKENS,
+          PIN_EPOCH,
+          GET_PROJECT ->
           role == Role.ADMIN;
-      case AUTHENTICATE, ADMIT_QUERY, DEBIT_QUERY, REFUND_QUERY, STORE_RESULT ->
+      case AUTHENTICATE,
+          ADMIT_QUERY,
+          PREVIEW_QUERY,
+          ADOPT_QUERY,
+          DEBIT_QUERY,
+          REFUND_QUERY,
+          STORE_RESULT ->
           role == Role.GATEWAY;
       case LIST_PROJECTS -> role == Role.ADMIN || role == Role.SITE;
       case LIST_QUERIES -> role == Role.GATEWAY || role == Role.ADMIN || role == Role.SITE;
-      case LIST_OPEN_QUERIES -> role == Role.GATEWAY || role == Role.ADMIN;
+      case CANCEL_QUERY, LIST_OPEN_QUERIES -> role == Role.GATEWAY || role == Role.ADMIN;
       case GET_QUERY -> role != Role.SHUFFLER;
       case EXPIRE, OPERATION_NOT_SET -> false;
     };

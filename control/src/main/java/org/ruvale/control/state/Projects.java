@@ -193,7 +193,7 @@ record Projects(Transaction transaction) {
     return transaction.findMessage("project/" + name, ControlProject.parser());
   }
 
-  private ControlProject putProject(ControlProject.Builder builder) {
+  ControlProject putProject(ControlProject.Builder builder) {
     ControlProject project = builder.build();
     transaction.putMessage("project/" + project.getName(), project);
     return project;

@@ -51,7 +51,7 @@ final class RaftTestGroup implements AutoCloseable {
   private record Running(RaftMember member, ControlState state) {}
 
   final List<RaftPeer> peers = new CopyOnWriteArrayList<>();
-  ControlSettings settings = new ControlSettings(200, 300, 10_000, 1 << 20, 60, 10);
+  ControlSettings settings = new ControlSettings(200, 300, 10_000, 1 << 20, 60, 10, 90);
 
   /** Makes every member trust its own disk, which is how Ratis behaves by itself. */
   boolean trustsDisks;

@@ -58,7 +58,7 @@ class RecoveryTest {
 
   @Test
   void twoRolledBackMembersWaitForTheOnlyRemainingCopy() throws Exception {
-    group.settings = new ControlSettings(200, 60_000, 10_000, 1 << 20, 60, 10);
+    group.settings = new ControlSettings(200, 60_000, 10_000, 1 << 20, 60, 10, 90);
     acknowledgeOnMajorityAndRollBackOne();
     group.copyDisk("backup", "b");
     group.startMembers("a", "b", "d", "e");
@@ -125,7 +125,7 @@ class RecoveryTest {
 
   @Test
   void emptyAndCorruptMembersInstallSnapshotOfCompactedLog() throws Exception {
-    group.settings = new ControlSettings(200, 300, 20, 2048, 60, 10);
+    group.settings = new ControlSettings(200, 300, 20, 2048, 60, 10, 90);
     startWithFirstKey();
     commitKeys(100);
     group.readKeysAfter("second", "a");
@@ -159,7 +159,7 @@ class RecoveryTest {
   @ParameterizedTest
   @ValueSource(strings = {"log_", "raft-meta", ".sst", "MANIFEST"})
   void membersWithTruncatedFilesRecoverEveryAcknowledgedEntry(String namePart) throws Exception {
-    group.settings = new ControlSettings(200, 300, 20, 2048, 60, 10);
+    group.settings = new ControlSettings(200, 300, 20, 2048, 60, 10, 90);
     startWithFirstKey();
     commitKeys(30);
     group.readKeysAfter("second", "a");

@@ -21,16 +21,20 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.protocol.control.Budget;
+import org.ruvale.protocol.control.ControlDigests;
 import org.ruvale.protocol.control.ControlException;
-import org.ruvale.protocol.control.ProjectClient;
+import org.ruvale.protocol.control.Credentials;
 import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.site.SitePolicies;
 import org.ruvale.protocol.wire.ControlAddToken;
 import org.ruvale.protocol.wire.ControlAdmitQuery;
+import org.ruvale.protocol.wire.ControlAdoptQuery;
 import org.ruvale.protocol.wire.ControlAttempt;
 import org.ruvale.protocol.wire.ControlBudget;
+import org.ruvale.protocol.wire.ControlCancelQuery;
 import org.ruvale.protocol.wire.ControlCredential;
 import org.ruvale.protocol.wire.ControlListQueries;
+import org.ruvale.protocol.wire.ControlPinEpoch;
 import org.ruvale.protocol.wire.ControlProject;
 import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.protocol.wire.ControlRefundQuery;
@@ -41,7 +45,8 @@ import org.ruvale.protocol.wire.ControlStoreResult;
 import org.ruvale.protocol.wire.SitePolicy;
 
 class LedgerTest {
-  private static final ControlCredential CREDENTIAL = ProjectClient.createCredential("p", "secret");
+  private static final ControlCredential CREDENTIAL =
+      Credentials.hashSecret(Credentials.fromToken("p", "secret"));
 
   private StateTestDriver driver;
 
@@ -52,7 +57,8 @@ class LedgerTest {
     driver.executeRequest(
         createRequest()
             .setAddToken(ControlAddToken.newBuilder().setCredential(CREDENTIAL).setMember("ada")));
-    driver.publishEmptyEpoch();
+    driver.commitBatch("a", 0, "first");
+    driver.publishNextEpoch();
   }
 
   @AfterEach
@@ -96,7 +102,7 @@ class LedgerTest {
     storeResult(first, "first");
     assertThat(storeResult(first, "other").getResult().toStringUtf8()).isEqualTo("first");
 
-    driver.publishEmptyEpoch();
+    driver.publishNextEpoch();
     ControlQuery refreshed = admitQuery("plan", 2, "0.25");
     assertThat(admitQuery("plan", 0, "0.25").getId()).isEqualTo(first.getId());
     debitQuery(refreshed);
@@ -124,8 +130,8 @@ class LedgerTest {
   void openQueryPinsEpochThatAdmissionRefuses() {
     ControlQuery query = admitQuery("plan", 1, "0.1");
     debitQuery(query);
-    driver.publishEmptyEpoch();
-    driver.publishEmptyEpoch();
+    driver.publishNextEpoch();
+    driver.publishNextEpoch();
     driver.timeMillis += Duration.ofHours(2).toMillis();
     driver.expireEntries();
     assertThat(driver.getNetwork().retainedEpochs()).containsExactly(1L, 3L);
@@ -136,6 +142,167 @@ class LedgerTest {
     driver.expireEntries();
     assertThat(driver.getNetwork().retainedEpochs()).containsExactly(3L);
     assertThat(admitQuery("plan", 1, "0.1").getState()).isEqualTo(CONTROL_QUERY_RELEASED);
+  }
+
+  @Test
+  void repeatedDebitSpendsOnceInEveryLaterState() {
+    ControlQuery query = admitQuery("plan", 0, "0.25");
+    admitQuery("other", 0, "0.5");
+    debitQuery(query);
+    debitQuery(query);
+    cancelQuery(query);
+    debitQuery(query);
+    debitQuery(admitQuery("plan", 0, "0.25"));
+    storeResult(query, "result");
+    debitQuery(query);
+
+    assertThat(getProject().getSpent().getEpsilon()).isEqualTo("0.25");
+    assertThat(getProject().getReserved().getEpsilon()).isEqualTo("0.5");
+  }
+
+  @Test
+  void debitStaysBoundToItsFirstPlan() {
+    ControlQuery first = admitQuery("plan", 0, "0.25");
+    debitQuery(first);
+    cancelQuery(first);
+    ControlAdmitQuery.Builder recompiled = createAdmission("plan", 0, "0.25");
+    recompiled.getQueryBuilder().setPlanDigest(ByteString.copyFromUtf8("another plan"));
+
+    ControlQuery reopened = admitQuery(recompiled);
+
+    assertThat(reopened.getState()).isEqualTo(CONTROL_QUERY_DEBITED);
+    assertThat(reopened.getPlanDigest()).isEqualTo(first.getPlanDigest());
+    assertThat(getProject().getSpent().getEpsilon()).isEqualTo("0.25");
+  }
+
+  @Test
+  void findsTheNewestResultOfAFormatVersion1Log() {
+    driver.formatVersion = 1;
+    ControlQuery last = ControlQuery.getDefaultInstance();
+    for (String plan : List.of("two sites", "three sites")) {
+      ControlAdmitQuery.Builder admission = createAdmission("text", 0, "0.25");
+      admission.getQueryBuilder().setPlanDigest(ByteString.copyFromUtf8(plan));
+      last = admitQuery(admission);
+      debitQuery(last);
+      storeResult(last, plan);
+    }
+    driver.formatVersion = ControlState.FORMAT_VERSION;
+    driver.publishNextEpoch();
+
+    assertThat(admitQuery("text", 0, "0.25").getId()).isEqualTo(last.getId());
+    assertThat(getProject().getSpent().getEpsilon()).isEqualTo("0.5");
+  }
+
+  @Test
+  void version1IdentityFindsOnlyEntriesOfVersion1() {
+    driver.formatVersion = 1;
+    ControlQuery stored = admitQuery("I60X", 0, "0.1");
+    driver.formatVersion = ControlState.FORMAT_VERSION;
+    ControlQuery literal = admitQuery("L01X", 0, "0.1");
+
+    assertThat(
+            admitQuery(
+                    createAdmission("I60.x", 0, "0.1")
+                        .setVersion1IdentityDigest(ControlDigests.hashQueryText("I60X")))
+                .getId())
+        .isEqualTo(stored.getId());
+    assertThat(
+            admitQuery(
+                    createAdmission("L01.x", 0, "0.1")
+                        .setVersion1IdentityDigest(ControlDigests.hashQueryText("L01X")))
+                .getId())
+        .isNotEqualTo(literal.getId());
+  }
+
+  @Test
+  void cancellationRefundsOnlyAReservationAndRejectsALateResult() {
+    ControlQuery reserved = admitQuery("reserved", 0, "0.5");
+    ControlQuery debited = admitQuery("debited", 0, "0.25");
+    debitQuery(debited);
+
+    cancelQuery(reserved);
+    cancelQuery(debited);
+
+    assertRefused(ControlException.CONFLICT, () -> debitQuery(reserved));
+    assertThat(storeResult(debited, "late").getResult()).isEmpty();
+    assertThat(getProject().getSpent().getEpsilon()).isEqualTo("0.25");
+    assertThat(getProject().getReserved().getEpsilon()).isEqualTo("0");
+    var foreign = ControlCancelQuery.newBuilder().setProject("q").setQueryId(debited.getId());
+    assertRefused(
+        ControlException.NOT_FOUND,
+        () -> driver.executeRequest(createRequest().setCancelQuery(foreign)));
+  }
+
+  @Test
+  void debitedQueryPinsItsEpochForAtMostThreeDays() {
+    debitQuery(admitQuery("plan", 0, "0.25"));
+    driver.publishNextEpoch();
+    driver.timeMillis += Duration.ofHours(71).toMillis();
+    driver.expireEntries();
+    assertThat(driver.getNetwork().retainedEpochs()).containsExactly(1L, 2L);
+
+    driver.timeMillis += Duration.ofHours(1).toMillis();
+    driver.expireEntries();
+
+    assertThat(driver.getNetwork().retainedEpochs()).containsExactly(2L);
+    assertRefused(ControlException.EPOCH_EXPIRED, () -> admitQuery("plan", 0, "0.25"));
+    assertThat(getProject().getSpent().getEpsilon()).isEqualTo("0.25");
+  }
+
+  @Test
+  void onlyOneOfTwoGatewaysAdoptsAQuery() {
+    var adopt = ControlAdoptQuery.newBuilder().setAttempt(toAttempt(admitQuery("plan", 0, "1")));
+    for (String gateway : List.of("first", "second")) {
+      assertThat(
+              driver
+                  .executeRequest(gateway, createRequest().setAdoptQuery(adopt))
+                  .getQueries(0)
+                  .getGateway())
+          .isEqualTo("first");
+    }
+  }
+
+  @Test
+  void renewalsCannotKeepAPinnedEpochBeyondTheLimit() {
+    pinEpoch(1, 6);
+    driver.publishNextEpoch();
+    driver.timeMillis += Duration.ofDays(5).toMillis();
+    driver.expireEntries();
+    assertThat(admitQuery("plan", 0, "0.1").getEpoch()).isEqualTo(1);
+    assertRefused(ControlException.INVALID_REQUEST, () -> pinEpoch(1, 6));
+    pinEpoch(1, 5);
+
+    driver.timeMillis += Duration.ofDays(5).toMillis();
+    driver.expireEntries();
+
+    assertThat(driver.getNetwork().retainedEpochs()).containsExactly(2L);
+    assertThat(admitQuery("plan", 0, "0.1").getEpoch()).isEqualTo(2);
+    assertRefused(ControlException.EPOCH_EXPIRED, () -> pinEpoch(1, 1));
+  }
+
+  @Test
+  void historyKeepsRecentRefusalsAndEveryDebit() {
+    ControlQuery debited = admitQuery("debited", 0, "1");
+    debitQuery(debited);
+    for (int plan = 0; plan < 3000; plan++) {
+      String text = plan + " ".repeat(plan % 100 == 0 ? 200_000 : 0);
+      assertRefused(ControlException.BUDGET_EXCEEDED, () -> admitQuery(text, 0, "1"));
+    }
+
+    List<ControlQuery> history = listHistory();
+
+    assertThat(history.getFirst().getText()).isEqualTo("2999");
+    assertThat(history.getLast().getId()).isEqualTo(debited.getId());
+    assertThat(history).hasSizeBetween(500, 1026);
+    assertThat(history.size() + getProject().getDiscardedRefusalCount()).isEqualTo(3001);
+  }
+
+  @Test
+  void gatewayThatLacksASiteOfTheEpochIsRefused() {
+    driver.commitBatch("b", 0, "first");
+    driver.publishNextEpoch();
+
+    assertRefused("unavailable", () -> admitQuery("plan", 0, "0.1"));
   }
 
   @Test
@@ -195,7 +362,8 @@ class LedgerTest {
         switch (random.nextInt(12)) {
           case 0 -> debitQuery(attempt);
           case 1 -> storeResult(attempt, "result");
-          case 2, 3, 4 -> refundQuery(attempt);
+          case 2 -> cancelQuery(attempt);
+          case 3, 4 -> refundQuery(attempt);
           case 5 -> {
             driver.timeMillis += random.nextInt(60_000);
             driver.expireEntries();
@@ -215,8 +383,7 @@ class LedgerTest {
   }
 
   private Budget sumCosts(Predicate<ControlQuery> filter) {
-    var list = ControlListQueries.newBuilder().setProject("p").setLimit(100);
-    return driver.executeRequest(createRequest().setListQueries(list)).getQueriesList().stream()
+    return listHistory().stream()
         .filter(filter)
         .map(query -> Budget.fromMessage(query.getCost()))
         .reduce(Budget.ZERO, Budget::add);
@@ -226,15 +393,51 @@ class LedgerTest {
     return driver.executeRequest(createRequest().setGetProject("p")).getProjects(0);
   }
 
+  private List<ControlQuery> listHistory() {
+    List<ControlQuery> history = new ArrayList<>();
+    var list = ControlListQueries.newBuilder().setProject("p").setLimit(100);
+    do {
+      ControlResponse page = driver.executeRequest(createRequest().setListQueries(list));
+      history.addAll(page.getQueriesList());
+      list.setBeforeIndex(page.getNextBeforeIndex());
+    } while (list.getBeforeIndex() > 0);
+    return history;
+  }
+
+  private void pinEpoch(long epoch, int days) {
+    var pin = ControlPinEpoch.newBuilder().setProject("p").setEpoch(epoch).setDays(days);
+    driver.executeRequest(createRequest().setPinEpoch(pin));
+  }
+
+  private void cancelQuery(ControlQuery query) {
+    var cancel = ControlCancelQuery.newBuilder().setProject("p").setQueryId(query.getId());
+    driver.executeRequest(createRequest().setCancelQuery(cancel));
+  }
+
   private ControlQuery admitQuery(String plan, long epoch, String epsilon) {
+    return admitQuery(createAdmission(plan, epoch, epsilon));
+  }
+
+  private static ControlAdmitQuery.Builder createAdmission(
+      String plan, long epoch, String epsilon) {
     var admit = ControlAdmitQuery.newBuilder().setCredential(CREDENTIAL).setTimeoutMillis(60_000);
     admit
         .getQueryBuilder()
-        .setPlanDigest(ByteString.copyFromUtf8(plan))
+        .setPlanDigest(ControlDigests.hashQueryText(plan))
+        .setText(plan)
         .setEpoch(epoch)
         .addSites("a")
         .setCost(ControlBudget.newBuilder().setEpsilon(epsilon).setDelta("1e-9"));
-    return driver.executeRequest(createRequest().setAdmitQuery(admit)).getQueries(0);
+    return admit;
+  }
+
+  /** Throws the refusal of an entry that is not admitted. */
+  private ControlQuery admitQuery(ControlAdmitQuery.Builder admit) {
+    ControlQuery query = driver.executeRequest(createRequest().setAdmitQuery(admit)).getQueries(0);
+    if (query.hasRefusal()) {
+      throw new ControlException(query.getRefusal());
+    }
+    return query;
   }
 
   private void debitQuery(ControlQuery query) {

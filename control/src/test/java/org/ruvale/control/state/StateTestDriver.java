@@ -3,6 +3,7 @@ package org.ruvale.control.state;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,6 +32,7 @@ final class StateTestDriver implements AutoCloseable {
   long proposer = 1;
   long logIndex;
   String periodEpsilonCap = "";
+  int formatVersion = ControlState.FORMAT_VERSION;
 
   StateTestDriver(Path directory) throws IOException {
     state = new ControlState(directory.resolve("working"), () -> {});
@@ -56,7 +58,7 @@ final class StateTestDriver implements AutoCloseable {
     ControlRequest request = builder.build();
     ControlLogEntry entry =
         ControlLogEntry.newBuilder()
-            .setFormatVersion(ControlState.FORMAT_VERSION)
+            .setFormatVersion(formatVersion)
             .setRequest(request)
             .setCallerName(caller)
             .setProposer(proposer)
@@ -65,6 +67,7 @@ final class StateTestDriver implements AutoCloseable {
             .setPeriodMillis(Duration.ofDays(1).toMillis())
             .setEpochRetentionMillis(Duration.ofHours(1).toMillis())
             .setMaxRetainedEpochs(3)
+            .setMaxPinDays(10)
             .build();
     ControlResponse response =
         Permissions.isCommand(request)
@@ -98,6 +101,14 @@ final class StateTestDriver implements AutoCloseable {
         .forEach((site, count) -> epoch.addWatermarksBuilder().setSite(site).setBatchCount(count));
     var publish = ControlPublishEpoch.newBuilder().setLeaseToken(lease.getToken()).setEpoch(epoch);
     return executeRequest(lease.getHolder(), createRequest().setPublishEpoch(publish)).getEpochs(0);
+  }
+
+  /** Publishes an epoch with all committed batches. */
+  void publishNextEpoch() {
+    publishEpoch(
+        acquireLease("shuffler-1"),
+        getNetwork().latestEpoch().getNumber() + 1,
+        Maps.transformValues(getNetwork().heads(), head -> (int) head.getBatchCount()));
   }
 
   void publishEmptyEpoch() {

@@ -1,19 +1,23 @@
 package org.ruvale.gateway.admission;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.time.Duration;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.Optional;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.site.AdmissionTickets;
+import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.wire.ControlAdmitQuery;
+import org.ruvale.protocol.wire.ControlAdoptQuery;
 import org.ruvale.protocol.wire.ControlAttempt;
-import org.ruvale.protocol.wire.ControlCredential;
 import org.ruvale.protocol.wire.ControlEmpty;
 import org.ruvale.protocol.wire.ControlError;
 import org.ruvale.protocol.wire.ControlQuery;
@@ -21,20 +25,37 @@ import org.ruvale.protocol.wire.ControlRefundQuery;
 import org.ruvale.protocol.wire.ControlRequest;
 import org.ruvale.protocol.wire.ControlResponse;
 import org.ruvale.protocol.wire.ControlStoreResult;
-import org.ruvale.query.CompiledQuery;
 
 /** The gateway's operations on control's ledger. Those that return a response concern one query. */
 public record LedgerClient(ControlClient control) {
-  ControlResponse admitQuery(
-      ControlCredential credential, ControlQuery query, CompiledQuery compiled, Duration timeout) {
+  /** Below control's limit on a log entry, and far above any result within the query limits. */
+  private static final int MAX_STORED_BYTES = 14 << 20;
+
+  ControlResponse admitQuery(ControlAdmitQuery.Builder request) {
+    return control.executeRequest(ControlRequest.newBuilder().setAdmitQuery(request));
+  }
+
+  /** Returns the entry that admission would return. It is a read, and a new entry has attempt 0. */
+  ControlQuery previewQuery(ControlAdmitQuery.Builder request) {
+    return control
+        .executeRequest(ControlRequest.newBuilder().setPreviewQuery(request))
+        .getQueries(0);
+  }
+
+  /** Looks up a request's identity. The preview needs a cost, which no debited entry depends on. */
+  Optional<ControlQuery> findDebitedQuery(ControlAdmitQuery.Builder lookup) {
+    lookup.getQueryBuilder().setCost(new Budget(BigDecimal.ONE, BigDecimal.ZERO).toMessage());
+    return Optional.of(previewQuery(lookup)).filter(QueryStates::isDebited);
+  }
+
+  /** Takes over {@code query} unless another gateway has since it was read. */
+  ControlResponse adoptQuery(ControlQuery query) {
     return control.executeRequest(
         ControlRequest.newBuilder()
-            .setAdmitQuery(
-                ControlAdmitQuery.newBuilder()
-                    .setCredential(credential)
-                    .setQuery(query)
-                    .addAllColumnDigests(AdmissionTickets.listColumns(compiled))
-                    .setTimeoutMillis(timeout.toMillis())));
+            .setAdoptQuery(
+                ControlAdoptQuery.newBuilder()
+                    .setAttempt(toAttempt(query))
+                    .setAdoptionCount(query.getAdoptionCount())));
   }
 
   ControlResponse readQuery(String queryId) {
@@ -45,12 +66,15 @@ public record LedgerClient(ControlClient control) {
     control.executeRequest(ControlRequest.newBuilder().setDebitQuery(toAttempt(query)));
   }
 
-  /** Refunds the query unless it has been debited or submitted again meanwhile. */
-  ControlResponse refundQuery(ControlQuery query, ControlError refusal) {
+  /** Refunds the attempt if it is not debited; a debited one ends if the failure is permanent. */
+  ControlResponse refundQuery(ControlQuery query, ControlError refusal, boolean permanent) {
     return control.executeRequest(
         ControlRequest.newBuilder()
             .setRefundQuery(
-                ControlRefundQuery.newBuilder().setAttempt(toAttempt(query)).setRefusal(refusal)));
+                ControlRefundQuery.newBuilder()
+                    .setAttempt(toAttempt(query))
+                    .setRefusal(refusal)
+                    .setPermanent(permanent)));
   }
 
   /** Stores {@code result} unless another gateway has; the response has the one that counts. */
@@ -61,6 +85,10 @@ public record LedgerClient(ControlClient control) {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    checkState(
+        compressed.size() <= MAX_STORED_BYTES,
+        "The result has %s compressed bytes",
+        compressed.size());
     return control.executeRequest(
         ControlRequest.newBuilder()
             .setStoreResult(

@@ -1,53 +1,61 @@
 package org.ruvale.gateway.admission;
 
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.base.Stopwatch;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.node.NodeContext;
+import org.ruvale.protocol.wire.ControlAttempt;
 import org.ruvale.protocol.wire.ControlQuery;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finishes the open queries of dead, paused or restarted gateways, whether or not a client waits.
+ * Keeps this gateway's runs in step with the ledger, whether or not a client waits: it finishes the
+ * open queries of failed or restarted gateways, and stops the runs of queries that have ended.
  */
 public final class QueryAdopter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(QueryAdopter.class);
-  private static final Duration PROBE_INTERVAL = Duration.ofMillis(200);
-  private static final Duration SCAN_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
+  private static final Duration SCAN_INTERVAL = Duration.ofSeconds(2);
+
+  /** The delay between adoptions doubles from 2 s to about an hour. */
+  private static final int MAX_BACKOFF_EXPONENT = 12;
 
   private final NodeContext context;
   private final LedgerClient ledger;
   private final QueryRunner runner;
-  private final ReadinessProbe probe;
+  private final GatewayMonitor monitor;
   private final ScheduledExecutorService scheduler =
-      Executors.newSingleThreadScheduledExecutor(
-          Thread.ofPlatform().daemon().name("query-adoption").factory());
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().daemon().name("query-adoption").factory());
+  private final Stopwatch sinceScan = Stopwatch.createStarted();
   private List<String> scannedGateways = List.of();
-  private long scannedAtNanos;
 
-  public QueryAdopter(
-      NodeContext context, LedgerClient ledger, QueryRunner runner, ReadinessProbe probe) {
+  public QueryAdopter(NodeContext context, LedgerClient ledger, QueryRunner runner) {
     this.context = context;
     this.ledger = ledger;
     this.runner = runner;
-    this.probe = probe;
+    monitor = new GatewayMonitor(context);
   }
 
   public void start() {
-    var _ =
-        scheduler.scheduleWithFixedDelay(
-            this::adoptQueries, 0, PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    for (Runnable task : List.<Runnable>of(monitor::startProbes, this::scanLedger)) {
+      var _ =
+          scheduler.scheduleWithFixedDelay(
+              () -> runLogged(task), 0, PROBE_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+    }
   }
 
-  /** Returns whether another gateway that is ready admitted {@code query}. */
+  /** Returns whether another gateway has {@code query} and answers as quickly as usual. */
   boolean isRunElsewhere(ControlQuery query) {
     return !query.getGateway().equals(context.self().name())
-        && listReadyGateways().contains(query.getGateway());
+        && monitor.listResponsiveGateways().contains(query.getGateway());
   }
 
   @Override
@@ -55,30 +63,38 @@ public final class QueryAdopter implements AutoCloseable {
     scheduler.shutdownNow();
   }
 
-  /** Each gateway resumes its own queries; the first ready one also adopts the others'. */
-  private void adoptQueries() {
-    try {
-      List<String> ready = listReadyGateways();
-      if (ready.equals(scannedGateways)
-          && System.nanoTime() - scannedAtNanos < SCAN_INTERVAL.toNanos()) {
-        return;
+  /** Each gateway resumes its own queries; the first live one also adopts those of failed ones. */
+  private void scanLedger() {
+    List<String> live = monitor.listLiveGateways();
+    if (live.equals(scannedGateways) && sinceScan.elapsed().compareTo(SCAN_INTERVAL) < 0) {
+      return;
+    }
+    scannedGateways = live;
+    sinceScan.reset().start();
+    Set<ControlAttempt> running = runner.listRunningAttempts();
+    List<ControlQuery> openQueries = ledger.listOpenQueries();
+    Set<ControlAttempt> open = openQueries.stream().map(LedgerClient::toAttempt).collect(toSet());
+    running.stream().filter(attempt -> !open.contains(attempt)).forEach(runner::stopRun);
+    for (ControlQuery query : openQueries) {
+      String owner = live.contains(query.getGateway()) ? query.getGateway() : live.getFirst();
+      if (owner.equals(context.self().name()) && isAdoptionDue(query)) {
+        var _ = runner.runAdopted(query);
       }
-      scannedGateways = ready;
-      scannedAtNanos = System.nanoTime();
-      for (ControlQuery query : ledger.listOpenQueries()) {
-        String owner = ready.contains(query.getGateway()) ? query.getGateway() : ready.getFirst();
-        if (owner.equals(context.self().name())) {
-          var _ = runner.runAdopted(query);
-        }
-      }
-    } catch (RuntimeException e) {
-      LOG.warn("Cannot list the open queries: {}", e.getMessage());
     }
   }
 
-  private List<String> listReadyGateways() {
-    return probe.listReadyNodes(context.network().getNodes(Role.GATEWAY)).stream()
-        .map(NodeDescriptor::name)
-        .toList();
+  /** The count is in the ledger, so a query that crashes its gateway is also retried less often. */
+  private boolean isAdoptionDue(ControlQuery query) {
+    Duration delay =
+        Duration.ofSeconds(1L << Math.min(query.getAdoptionCount(), MAX_BACKOFF_EXPONENT));
+    return context.clock().millis() >= query.getAdoptedAtMillis() + delay.toMillis();
+  }
+
+  private static void runLogged(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException e) {
+      LOG.warn("Cannot check the open queries and their gateways: {}", e.getMessage());
+    }
   }
 }

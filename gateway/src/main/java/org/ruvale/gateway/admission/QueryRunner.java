@@ -15,10 +15,12 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.ruvale.gateway.execution.ExecutionRefusedException;
 import org.ruvale.gateway.execution.ExecutionRequest;
 import org.ruvale.gateway.execution.QueryExecutor;
+import org.ruvale.protocol.control.AdmittedPlans;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.node.Failpoints;
@@ -29,14 +31,13 @@ import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.protocol.wire.ControlResponse;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.InvalidQueryException;
-import org.ruvale.query.result.ResultBuilder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs admitted queries to a stored result or a refund, each attempt at most once at a time on this
- * gateway. Several gateways may run one attempt: the ledger debits it once, and they compute the
- * same result.
+ * Runs admitted queries to a final state, each attempt at most once at a time on this gateway.
+ * Several gateways may run one attempt: the ledger debits it once, and they compute the same
+ * result.
  */
 public final class QueryRunner {
   private static final Logger LOG = LoggerFactory.getLogger(QueryRunner.class);
@@ -52,11 +53,16 @@ public final class QueryRunner {
   private static final Set<String> INTERRUPTION_CODES =
       Set.of("unavailable", ControlException.UNAVAILABLE, ControlException.HISTORY_LOST);
 
+  /** Failures that a rerun of a debited query can overcome. Any other ends the query. */
+  private static final Set<String> TRANSIENT_CODES =
+      Set.of("site_unavailable", "aggregator_unavailable", "overloaded");
+
   private final NodeContext context;
   private final LedgerClient ledger;
   private final QueryExecutor executor;
   private final Map<ControlAttempt, CompletableFuture<ControlResponse>> runs =
       new ConcurrentHashMap<>();
+  private final Map<ControlAttempt, Future<?>> executions = new ConcurrentHashMap<>();
   private final Multiset<String> runsByProject = ConcurrentHashMultiset.create();
 
   public QueryRunner(NodeContext context, LedgerClient ledger, QueryExecutor executor) {
@@ -70,6 +76,15 @@ public final class QueryRunner {
     return Optional.ofNullable(runs.get(LedgerClient.toAttempt(query)));
   }
 
+  Set<ControlAttempt> listRunningAttempts() {
+    return Set.copyOf(executions.keySet());
+  }
+
+  /** Stops the evaluation of an attempt that is no longer open. */
+  void stopRun(ControlAttempt attempt) {
+    Optional.ofNullable(executions.get(attempt)).ifPresent(execution -> execution.cancel(false));
+  }
+
   /** Starts or joins the run of a query that this gateway has just admitted. */
   CompletableFuture<ControlResponse> runAdmitted(ControlQuery query, CompiledQuery compiled) {
     return startRun(query, () -> finishQuery(query, () -> compiled, getTimeout(query)));
@@ -80,12 +95,23 @@ public final class QueryRunner {
     return startRun(
         listed,
         () -> {
-          ControlResponse current = ledger.readQuery(listed.getId());
+          ControlResponse current = ledger.adoptQuery(listed);
+          if (current.getQueries(0).getGateway().equals(context.self().name())) {
+            // Only a read has the text.
+            current = ledger.readQuery(listed.getId());
+          }
           ControlQuery query = current.getQueries(0);
-          if (!QueryStates.isOpen(query) || query.getAttempt() != listed.getAttempt()) {
+          if (!QueryStates.isOpen(query)
+              || query.getAttempt() != listed.getAttempt()
+              || !query.getGateway().equals(context.self().name())) {
             return current;
           }
-          LOG.info("Adopting query {} of {}", query.getId(), query.getGateway());
+          LOG.info("Adopting query {} of {}", query.getId(), listed.getGateway());
+          boolean own = listed.getGateway().equals(context.self().name());
+          context
+              .metrics()
+              .counter("ruvale.gateway.adoptions", "from", own ? "self" : "peer")
+              .increment();
           Duration remaining =
               Duration.ofMillis(query.getDeadlineMillis() - context.clock().millis());
           return finishQuery(
@@ -128,11 +154,21 @@ public final class QueryRunner {
     } catch (RuntimeException e) {
       ControlError refusal = describeFailure(query, e);
       outcome = refusal.getCode();
+      if (e instanceof CancellationException) {
+        ControlResponse current = ledger.readQuery(query.getId());
+        if (!QueryStates.isOpen(current.getQueries(0))
+            || current.getQueries(0).getAttempt() != query.getAttempt()) {
+          outcome = "stopped";
+          return current;
+        }
+      }
       if (INTERRUPTION_CODES.contains(outcome)) {
         throw new ControlException(refusal);
       }
-      ControlResponse response = ledger.refundQuery(query, refusal);
-      if (response.getQueries(0).getState() == CONTROL_QUERY_DEBITED) {
+      ControlResponse response =
+          ledger.refundQuery(query, refusal, !TRANSIENT_CODES.contains(outcome));
+      if (response.getQueries(0).getState() == CONTROL_QUERY_DEBITED
+          && response.getQueries(0).getAttempt() == query.getAttempt()) {
         throw new UnfinishedQueryException(query.getId(), refusal);
       }
       return response;
@@ -157,7 +193,8 @@ public final class QueryRunner {
         new ExecutionRequest(
             query.getProject(),
             query.getId(),
-            query.getText(),
+            compiled.canonicalText(),
+            AdmittedPlans.fromQuery(query),
             query.getEpoch(),
             1 + compiled.estimatedGatesPerRecord(),
             context.clock().instant().plus(debited ? DEBITED_TIMEOUT : timeout),
@@ -169,24 +206,37 @@ public final class QueryRunner {
               ledger.debitQuery(query);
               Failpoints.hit("gateway.debited");
             };
-    long[] output = executor.execute(request, committer).join();
+    long[] output = awaitOutput(query, executor.execute(request, committer));
     Failpoints.hit("gateway.reconstructed");
     ControlResponse response =
-        ledger.storeResult(
-            query, ResultBuilder.buildResult(compiled, query.getId(), query.getEpoch(), output));
+        ledger.storeResult(query, ResultDocuments.buildResult(compiled, query, output));
     Failpoints.hit("gateway.stored");
     return response;
   }
 
-  private CompiledQuery recompileQuery(ControlQuery query) {
-    CompiledQuery compiled = QueryService.compileQuery(context.network(), query.getText());
-    if (!QueryService.getPlanDigest(compiled).equals(query.getPlanDigest())) {
-      throw new ExecutionRefusedException(
-          ExecutionRefusedException.Reason.INVALID_QUERY,
-          null,
-          "The network's configuration has changed since the query was admitted");
+  private long[] awaitOutput(ControlQuery query, CompletableFuture<long[]> execution) {
+    executions.put(LedgerClient.toAttempt(query), execution);
+    try {
+      return execution.join();
+    } finally {
+      executions.remove(LedgerClient.toAttempt(query));
     }
-    return compiled;
+  }
+
+  private CompiledQuery recompileQuery(ControlQuery query) {
+    String code =
+        QueryStates.isDebited(query)
+            ? ControlException.PLAN_CHANGED
+            : ControlException.RESERVATION_EXPIRED;
+    String message =
+        "The release or the network's limits have changed since the query was admitted";
+    try {
+      return AdmittedPlans.compileQuery(
+              context.network(), query.getText(), AdmittedPlans.fromQuery(query))
+          .orElseThrow(() -> new ControlException(code, message));
+    } catch (InvalidQueryException e) {
+      throw new ControlException(code, message + ": " + e.getMessage());
+    }
   }
 
   private static Duration getTimeout(ControlQuery query) {
@@ -205,8 +255,6 @@ public final class QueryRunner {
             .setMessage(String.valueOf(e.getMessage()));
         e.getSite().ifPresent(error::addSites);
       }
-      case InvalidQueryException e ->
-          error.setCode("invalid_query").setMessage(String.valueOf(e.getMessage()));
       case CancellationException _ ->
           error.setCode("unavailable").setMessage("The gateway is stopping");
       case null, default -> {

@@ -4,24 +4,25 @@ import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
 
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
-import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.control.Budget;
+import org.ruvale.protocol.control.AdmittedPlans;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.wire.ControlCredential;
 import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.protocol.wire.ControlResponse;
 import org.ruvale.query.CompiledQuery;
+import org.ruvale.query.InvalidQueryException;
 import org.ruvale.query.QueryCompiler;
+import org.ruvale.query.QuerySettings;
+import org.ruvale.query.syntax.CanonicalQuery;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Submits queries and waits for them. Methods block, and are meant for virtual threads. Each
@@ -32,43 +33,39 @@ public record QueryService(
   private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(250);
 
-  public static CompiledQuery compileQuery(NetworkConfig network, String text) {
-    return new QueryCompiler(network.getQuerySettings()).compile(text);
-  }
-
-  static ByteString getPlanDigest(CompiledQuery compiled) {
-    return ByteString.copyFrom(compiled.plan().digest().asBytes());
-  }
-
-  /**
-   * Admits a query, or finds it in the ledger, and waits for it.
-   *
-   * @param epoch 0 for the epoch of the same query's stored result, or else the newest
-   * @param timeout the time after which a query that is not debited is refused
-   */
-  public ControlResponse submitQuery(
-      ControlCredential credential,
-      CompiledQuery compiled,
-      long epoch,
-      Duration timeout,
-      Duration wait) {
+  /** Admits a query, or finds it in the ledger, and waits for it. */
+  public ControlResponse submitQuery(Submission submission, Duration wait) {
     long waitEndNanos = System.nanoTime() + wait.toNanos();
-    ControlQuery submission =
-        ControlQuery.newBuilder()
-            .setPlanDigest(getPlanDigest(compiled))
-            .setText(compiled.canonicalText())
-            .setEpoch(epoch)
-            .setCost(new Budget(compiled.epsilon(), compiled.delta()).toMessage())
-            .addAllSites(compiled.plan().sites())
-            .build();
-    ControlResponse response = ledger.admitQuery(credential, submission, compiled, timeout);
+    QuerySettings settings = context.network().getQuerySettings();
+    CompiledQuery compiled;
+    try {
+      compiled = new QueryCompiler(settings).compile(submission.document());
+    } catch (InvalidQueryException e) {
+      ControlQuery debited = findDebitedQuery(submission, settings).orElseThrow(() -> e);
+      return awaitOutcome(ledger.readQuery(debited.getId()), waitEndNanos);
+    }
+    ControlResponse response = ledger.admitQuery(submission.createAdmission(settings, compiled));
     Failpoints.hit("gateway.admitted");
     ControlQuery query = response.getQueries(0);
     if (query.getState() == CONTROL_QUERY_RESERVED
-        && query.getGateway().equals(context.self().name())) {
+        && query.getGateway().equals(context.self().name())
+        && query.getPlanDigest().equals(AdmittedPlans.getDigest(compiled))) {
       response = awaitRun(runner.runAdmitted(query, compiled), waitEndNanos).orElse(response);
     }
     return awaitOutcome(response, waitEndNanos);
+  }
+
+  /** Returns the report of a dry run, which changes nothing in the ledger. */
+  public ObjectNode previewQuery(Submission submission) {
+    QuerySettings settings = context.network().getQuerySettings();
+    try {
+      CompiledQuery compiled = new QueryCompiler(settings).compile(submission.document());
+      return ResultDocuments.buildDryRun(
+          compiled, ledger.previewQuery(submission.createAdmission(settings, compiled)));
+    } catch (InvalidQueryException e) {
+      return ResultDocuments.describePreview(
+          findDebitedQuery(submission, settings).orElseThrow(() -> e));
+    }
   }
 
   /** Waits for a query of {@code project}; another project's query does not exist for it. */
@@ -78,6 +75,29 @@ public record QueryService(
       throw new ControlException(ControlException.NOT_FOUND, "No such query");
     }
     return awaitOutcome(response, System.nanoTime() + wait.toNanos());
+  }
+
+  /** Finds an invalid query that was debited under an earlier release or other limits. */
+  private Optional<ControlQuery> findDebitedQuery(Submission submission, QuerySettings settings) {
+    CanonicalQuery canonical;
+    try {
+      canonical = CanonicalQuery.read(submission.document(), settings);
+    } catch (InvalidQueryException e) {
+      return Optional.empty();
+    }
+    // If the canonical form is valid, the error is in a part that it omits, such as an empty field.
+    return ledger
+        .findDebitedQuery(submission.createLookup(canonical))
+        .filter(_ -> !isValid(canonical.text(), settings));
+  }
+
+  private static boolean isValid(String document, QuerySettings settings) {
+    try {
+      new QueryCompiler(settings).compile(document);
+      return true;
+    } catch (InvalidQueryException e) {
+      return false;
+    }
   }
 
   private ControlResponse awaitOutcome(ControlResponse first, long waitEndNanos) {

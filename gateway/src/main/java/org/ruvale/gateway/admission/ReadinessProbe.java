@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.wire.NodeServiceGrpc;
 import org.ruvale.protocol.wire.NodeStatusRequest;
@@ -17,9 +16,6 @@ import org.ruvale.protocol.wire.NodeStatusRequest;
 public final class ReadinessProbe {
   private static final Duration REFRESH_INTERVAL = Duration.ofMillis(150);
   private static final Duration MAX_AGE = Duration.ofSeconds(1);
-
-  /** Short, because wrongly suspecting a gateway only evaluates its queries twice. */
-  private static final Duration GATEWAY_TIMEOUT = Duration.ofMillis(500);
 
   private static final Duration TIMEOUT = Duration.ofMillis(1500);
 
@@ -47,11 +43,10 @@ public final class ReadinessProbe {
 
   private boolean probeNode(NodeDescriptor node) {
     try {
-      return node.equals(context.self())
-          || NodeServiceGrpc.newBlockingStub(context.channels().getChannel(node))
-              .withDeadlineAfter(node.role() == Role.GATEWAY ? GATEWAY_TIMEOUT : TIMEOUT)
-              .getStatus(NodeStatusRequest.getDefaultInstance())
-              .getReady();
+      return NodeServiceGrpc.newBlockingStub(context.channels().getChannel(node))
+          .withDeadlineAfter(TIMEOUT)
+          .getStatus(NodeStatusRequest.getDefaultInstance())
+          .getReady();
     } catch (StatusRuntimeException e) {
       return false;
     }

@@ -85,6 +85,7 @@ final class Attempt {
             .setProject(query.project())
             .setQueryId(query.queryId())
             .setQuery(query.canonicalQuery())
+            .setAdmittedPlan(query.admittedPlan())
             .setEpoch(query.epoch())
             .addAllShards(shards)
             .setSessionId(sessionId)

@@ -2,6 +2,7 @@ package org.ruvale.gateway.execution;
 
 import java.time.Instant;
 import org.ruvale.protocol.wire.AdmissionTicket;
+import org.ruvale.protocol.wire.AggregatorAdmittedPlan;
 
 /**
  * An admitted query.
@@ -16,6 +17,7 @@ public record ExecutionRequest(
     String project,
     String queryId,
     String canonicalQuery,
+    AggregatorAdmittedPlan admittedPlan,
     long epoch,
     long weight,
     Instant deadline,

@@ -1,14 +1,12 @@
 package org.ruvale.gateway.http;
 
 import com.google.common.base.Ascii;
-import java.time.Instant;
 import java.util.List;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.control.AuditEntries;
-import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.wire.ControlEpoch;
-import org.ruvale.protocol.wire.ControlProject;
 import org.ruvale.protocol.wire.ControlQuery;
+import org.ruvale.protocol.wire.ControlResponse;
 import org.ruvale.query.schema.DataDictionary;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -27,18 +25,6 @@ final class Documents {
     return JsonMapper.shared().writeValueAsBytes(document);
   }
 
-  static ObjectNode describeProject(ControlProject project) {
-    Budget total = Budget.fromMessage(project.getTotal());
-    Budget spent = Budget.fromMessage(project.getSpent());
-    Budget reserved = Budget.fromMessage(project.getReserved());
-    ObjectNode document = createObject().put("name", project.getName());
-    putBudget(document, "_total", total);
-    putBudget(document, "_spent", spent);
-    putBudget(document, "_reserved", reserved);
-    putBudget(document, "_remaining", total.subtract(spent).subtract(reserved));
-    return document;
-  }
-
   static ObjectNode describeProgress(ControlQuery query, List<String> unavailableSites) {
     return createObject()
         .put("query_id", query.getId())
@@ -47,12 +33,12 @@ final class Documents {
         .putPOJO("unavailable_sites", unavailableSites);
   }
 
-  static ObjectNode describeHistory(List<ControlQuery> queries, int pageSize) {
+  static ObjectNode describeHistory(ControlResponse page) {
     ObjectNode document = createObject();
     ArrayNode entries = document.putArray("queries");
-    queries.forEach(query -> entries.add(AuditEntries.describeQuery(query)));
-    if (queries.size() == pageSize) {
-      document.put("next_before", queries.getLast().getAdmissionIndex());
+    page.getQueriesList().forEach(query -> entries.add(AuditEntries.describeQuery(query)));
+    if (page.getNextBeforeIndex() > 0) {
+      document.put("next_before", page.getNextBeforeIndex());
     }
     return document;
   }
@@ -65,7 +51,7 @@ final class Documents {
       entries
           .addObject()
           .put("epoch", epoch.getNumber())
-          .put("published_at", formatTime(epoch.getPublishedAtMillis()));
+          .put("published_at", AuditEntries.formatTime(epoch.getPublishedAtMillis()));
     }
     return document;
   }
@@ -102,13 +88,5 @@ final class Documents {
       document.put("min", column.min()).put("max", column.max());
     }
     return document;
-  }
-
-  private static void putBudget(ObjectNode document, String suffix, Budget budget) {
-    document.put("epsilon" + suffix, budget.epsilon()).put("delta" + suffix, budget.delta());
-  }
-
-  private static String formatTime(long epochMillis) {
-    return Instant.ofEpochMilli(epochMillis).toString();
   }
 }

@@ -11,21 +11,23 @@ import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import org.ruvale.gateway.admission.LedgerClient;
 import org.ruvale.gateway.admission.QueryService;
+import org.ruvale.gateway.admission.Submission;
+import org.ruvale.protocol.control.AuditEntries;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ProjectClient;
 import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.wire.ControlCredential;
+import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.ControlProject;
 import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.protocol.wire.ControlResponse;
-import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.QueryCompiler;
-import org.ruvale.query.result.ResultBuilder;
 import tools.jackson.databind.JsonNode;
 
 /** The routes of the HTTPS API. Each request runs on a virtual thread, so waiting is free. */
@@ -63,11 +65,11 @@ public final class GatewayApi {
             http.header("Cache-Control", "no-store").header("X-Content-Type-Options", "nosniff"));
     config.routes.post(PROJECT_PATH + "/queries", this::submitQuery);
     config.routes.get(PROJECT_PATH + "/queries/{id}", this::getQuery);
+    config.routes.delete(PROJECT_PATH + "/queries/{id}", serveDocument(this::cancelQuery));
     config.routes.get(PROJECT_PATH + "/queries", serveDocument((http, _) -> getHistory(http)));
     config.routes.get(
-        PROJECT_PATH, serveDocument((_, project) -> Documents.describeProject(project)));
-    config.routes.get(
-        "/v1/epochs", serveDocument((_, _) -> Documents.describeEpochs(control.listEpochs())));
+        PROJECT_PATH, serveDocument((_, project) -> AuditEntries.describeProject(project)));
+    config.routes.get("/v1/epochs", serveDocument((_, project) -> listEpochs(project)));
     config.routes.get(
         "/v1/schema", serveDocument((_, _) -> Documents.describeSchema(context.network())));
     config.routes.get("/v1/status", serveDocument((_, _) -> status.describeStatus()));
@@ -94,19 +96,32 @@ public final class GatewayApi {
     projects.authenticateCredential(credential);
     Requests.checkParameters(http, List.of("epoch", "timeout", "dry_run", "format"));
     ResultFormat format = ResultFormat.readFrom(http);
-    CompiledQuery compiled = QueryService.compileQuery(context.network(), text);
-    long epoch = Requests.readNumber(http, "epoch", compiled.epoch().orElse(0), Long.MAX_VALUE);
-    Duration timeout =
-        Duration.ofSeconds(
-            Requests.readNumber(http, "timeout", DEFAULT_TIMEOUT_SECONDS, MAX_TIMEOUT_SECONDS));
+    Submission submission =
+        new Submission(
+            credential,
+            text,
+            Requests.readNumber(http, "epoch", 0, Long.MAX_VALUE),
+            Duration.ofSeconds(
+                Requests.readNumber(
+                    http, "timeout", DEFAULT_TIMEOUT_SECONDS, MAX_TIMEOUT_SECONDS)));
     if (Requests.readFlag(http, "dry_run")) {
-      sendJson(http, ResultBuilder.buildDryRun(compiled));
+      sendJson(http, Documents.toBytes(queries.previewQuery(submission)));
     } else {
-      sendQuery(
-          http,
-          format,
-          queries.submitQuery(credential, compiled, epoch, timeout, Requests.readWait(http)));
+      sendQuery(http, format, queries.submitQuery(submission, Requests.readWait(http)));
     }
+  }
+
+  private JsonNode cancelQuery(Context http, ControlProject project) {
+    return AuditEntries.describeQuery(
+        projects.cancelQuery(project.getName(), http.pathParam("id")));
+  }
+
+  private JsonNode listEpochs(ControlProject project) {
+    List<ControlEpoch> epochs = new ArrayList<>(control.listEpochs());
+    if (project.hasPin() && project.getPin().getEpoch() < epochs.getFirst().getNumber()) {
+      epochs.addFirst(control.getEpoch(project.getPin().getEpoch()));
+    }
+    return Documents.describeEpochs(epochs);
   }
 
   private void getQuery(Context http) throws IOException {
@@ -122,7 +137,7 @@ public final class GatewayApi {
     int limit = (int) Requests.readNumber(http, "limit", DEFAULT_PAGE_SIZE, MAX_PAGE_SIZE);
     long before = Requests.readNumber(http, "before", 0, Long.MAX_VALUE);
     return Documents.describeHistory(
-        projects.listQueries(http.pathParam("project"), before, limit), limit);
+        projects.listQueries(http.pathParam("project"), before, limit));
   }
 
   private void sendQuery(Context http, ResultFormat format, ControlResponse response)
@@ -140,7 +155,7 @@ public final class GatewayApi {
           .header("Location", "/v1/projects/" + query.getProject() + "/queries/" + query.getId());
       sendJson(http, Documents.toBytes(Documents.describeProgress(query, sites)));
     } else if (query.hasRefusal()) {
-      Problem.fromError(query.getRefusal()).addQuery(query.getId(), false).sendTo(http);
+      Problem.fromQuery(query).sendTo(http);
     } else {
       format.sendResult(http, LedgerClient.decodeResult(response), query.getText());
     }

@@ -5,7 +5,9 @@ import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import org.ruvale.gateway.admission.UnfinishedQueryException;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.wire.ControlError;
+import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.query.InvalidQueryException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +29,19 @@ record Problem(ObjectNode document) {
     return problem;
   }
 
+  /** Describes a query that is refused, or has ended without a result. */
+  static Problem fromQuery(ControlQuery query) {
+    ControlError error = query.getRefusal();
+    if (!QueryStates.isDebited(query)) {
+      return fromError(error).addQuery(query.getId(), false);
+    }
+    String detail =
+        ("%s. The query stays debited at epoch %d, and sending it again costs nothing. To pay for a"
+                + " new answer, name a newer epoch or change the query")
+            .formatted(error.getMessage(), query.getEpoch());
+    return fromError(error.toBuilder().setMessage(detail).build()).addQuery(query.getId(), true);
+  }
+
   static Problem fromException(Exception exception) {
     String detail = String.valueOf(exception.getMessage());
     return switch (exception) {
@@ -42,7 +57,7 @@ record Problem(ObjectNode document) {
     };
   }
 
-  Problem addQuery(String queryId, boolean debited) {
+  private Problem addQuery(String queryId, boolean debited) {
     document.put("query_id", queryId).put("debited", debited);
     return this;
   }
@@ -76,7 +91,12 @@ record Problem(ObjectNode document) {
       case ControlException.BUDGET_EXCEEDED, ControlException.SITE_DECLINED -> 403;
       case ControlException.NOT_FOUND -> 404;
       case ControlException.EPOCH_UNAVAILABLE -> 409;
-      case ControlException.EPOCH_EXPIRED -> 410;
+      case ControlException.EPOCH_EXPIRED,
+          ControlException.QUERY_CANCELLED,
+          ControlException.QUERY_ABANDONED,
+          ControlException.PLAN_CHANGED ->
+          410;
+      case ControlException.SITE_WITHOUT_DATA -> 422;
       case "overloaded" -> 429;
       case "site_unavailable",
           "aggregator_unavailable",

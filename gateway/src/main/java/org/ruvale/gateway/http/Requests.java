@@ -17,7 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.ruvale.protocol.control.ProjectClient;
+import org.ruvale.protocol.control.Credentials;
 import org.ruvale.protocol.wire.ControlCredential;
 
 /** Reads and validates the parts of an HTTP request. */
@@ -37,8 +37,7 @@ final class Requests {
     if (!bearer.matches()) {
       throw new UnauthorizedResponse("Send a project's token as `Authorization: Bearer TOKEN`");
     }
-    return ProjectClient.createCredential(
-        http.pathParamMap().getOrDefault("project", ""), bearer.group(1));
+    return Credentials.fromToken(http.pathParamMap().getOrDefault("project", ""), bearer.group(1));
   }
 
   static Duration readWait(Context http) {

@@ -1,12 +1,17 @@
 package org.ruvale.protocol.control;
 
 import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import org.ruvale.protocol.wire.ControlBudget;
 
 /** An exact, non-negative amount of epsilon and delta, without trailing zeros. */
 public record Budget(BigDecimal epsilon, BigDecimal delta) {
   /** Bounds the digits before and after the decimal point, and so the cost of arithmetic. */
   private static final int MAX_DIGITS = 60;
+
+  private static final BigDecimal MAX_SCALED_DELTA = new BigDecimal("1e-3");
+  private static final MathContext SCALED_PRECISION = new MathContext(6, RoundingMode.DOWN);
 
   public static final Budget ZERO = new Budget(BigDecimal.ZERO, BigDecimal.ZERO);
 
@@ -32,6 +37,15 @@ public record Budget(BigDecimal epsilon, BigDecimal delta) {
 
   public Budget subtract(Budget other) {
     return new Budget(epsilon.subtract(other.epsilon), delta.subtract(other.delta));
+  }
+
+  /** Returns {@code newEpsilon} with a delta in proportion, which grows to at most 1e-3. */
+  public Budget scaleTo(BigDecimal newEpsilon) {
+    BigDecimal scaled =
+        epsilon.signum() == 0
+            ? delta
+            : delta.multiply(newEpsilon).divide(epsilon, SCALED_PRECISION);
+    return new Budget(newEpsilon, scaled.min(MAX_SCALED_DELTA).max(delta));
   }
 
   /** Returns whether epsilon or delta is greater than that of {@code limit}. */

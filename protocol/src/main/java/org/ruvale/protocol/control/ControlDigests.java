@@ -33,13 +33,22 @@ public final class ControlDigests {
     return finishDigest(hasher);
   }
 
-  public static ByteString hashToken(String bearerToken) {
-    return finishDigest(startDigest("bearer-token", ByteString.copyFromUtf8(bearerToken)));
+  static ByteString hashTokenSecret(String secret) {
+    return finishDigest(startDigest("bearer-token", ByteString.copyFromUtf8(secret)));
+  }
+
+  static ByteString deriveTokenSecret(String bearerToken) {
+    return finishDigest(startDigest("token-secret", ByteString.copyFromUtf8(bearerToken)));
+  }
+
+  /** Returns the identity of a query from its canonical form. */
+  public static ByteString hashQueryText(String canonicalText) {
+    return finishDigest(startDigest("query-text", ByteString.copyFromUtf8(canonicalText)));
   }
 
   /** Returns the 32 hexadecimal digits that identify a query. */
-  public static String computeQueryId(String project, ByteString planDigest, long epoch) {
-    return startDigest("query", ByteString.copyFromUtf8(project), planDigest)
+  public static String computeQueryId(String project, ByteString identityDigest, long epoch) {
+    return startDigest("query", ByteString.copyFromUtf8(project), identityDigest)
         .putLong(epoch)
         .hash()
         .toString()

@@ -28,6 +28,10 @@ public final class ControlException extends RuntimeException {
   public static final String EPOCH_UNAVAILABLE = "epoch_unavailable";
   public static final String SITE_DECLINED = "site_declined";
   public static final String RESERVATION_EXPIRED = "reservation_expired";
+  public static final String SITE_WITHOUT_DATA = "site_without_data";
+  public static final String QUERY_CANCELLED = "query_cancelled";
+  public static final String QUERY_ABANDONED = "query_abandoned";
+  public static final String PLAN_CHANGED = "plan_changed";
 
   private static final long serialVersionUID = 1;
 

@@ -1,16 +1,17 @@
 package org.ruvale.protocol.control;
 
-import java.security.SecureRandom;
-import java.util.Base64;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.ruvale.protocol.wire.ControlAddToken;
+import org.ruvale.protocol.wire.ControlCancelQuery;
 import org.ruvale.protocol.wire.ControlCredential;
 import org.ruvale.protocol.wire.ControlEmpty;
 import org.ruvale.protocol.wire.ControlListQueries;
+import org.ruvale.protocol.wire.ControlPinEpoch;
 import org.ruvale.protocol.wire.ControlProject;
 import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.protocol.wire.ControlRequest;
+import org.ruvale.protocol.wire.ControlResponse;
 import org.ruvale.protocol.wire.ControlRevokeTokens;
 import org.ruvale.protocol.wire.ControlSetBudget;
 
@@ -18,15 +19,6 @@ import org.ruvale.protocol.wire.ControlSetBudget;
 public record ProjectClient(ControlClient control) {
   /** The names of projects and members. */
   public static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,127}");
-
-  private static final SecureRandom RANDOM = new SecureRandom();
-
-  public static ControlCredential createCredential(String project, String bearerToken) {
-    return ControlCredential.newBuilder()
-        .setProject(project)
-        .setTokenHash(ControlDigests.hashToken(bearerToken))
-        .build();
-  }
 
   /** Fails with {@code CONFLICT} if the project exists, or with {@code GRANT_CAP_EXCEEDED}. */
   public ControlProject createProject(String project, Budget total) {
@@ -45,12 +37,10 @@ public record ProjectClient(ControlClient control) {
 
   /** Returns a new bearer token for {@code member}. Control receives only its hash. */
   public String createToken(String project, String member) {
-    byte[] secret = new byte[32];
-    RANDOM.nextBytes(secret);
-    String token = "ruvale_" + Base64.getUrlEncoder().withoutPadding().encodeToString(secret);
+    String token = Credentials.generateToken();
     var add =
         ControlAddToken.newBuilder()
-            .setCredential(createCredential(project, token))
+            .setCredential(Credentials.hashSecret(Credentials.fromToken(project, token)))
             .setMember(member);
     executeRequest(ControlRequest.newBuilder().setAddToken(add));
     return token;
@@ -76,19 +66,31 @@ public record ProjectClient(ControlClient control) {
     return control.executeRequest(request).getProjectsList();
   }
 
+  /** Makes {@code epoch} the project's default for {@code days}; epoch 0 removes the pin. */
+  public ControlProject pinEpoch(String project, long epoch, int days) {
+    var pin = ControlPinEpoch.newBuilder().setProject(project).setEpoch(epoch).setDays(days);
+    return executeRequest(ControlRequest.newBuilder().setPinEpoch(pin));
+  }
+
+  /** Ends the query if it is open, and returns its ledger entry either way. */
+  public ControlQuery cancelQuery(String project, String queryId) {
+    var cancel = ControlCancelQuery.newBuilder().setProject(project).setQueryId(queryId);
+    control.executeRequest(ControlRequest.newBuilder().setCancelQuery(cancel));
+    return control.getQuery(queryId);
+  }
+
   /**
    * Returns up to {@code limit} (at most 100) entries of a project's audit log, newest first.
    *
-   * @param beforeIndex 0, or the {@code admission_index} of the last entry of the previous page
+   * @param beforeIndex 0, or the {@code next_before_index} of the previous page
    */
-  public List<ControlQuery> listQueries(String project, long beforeIndex, int limit) {
+  public ControlResponse listQueries(String project, long beforeIndex, int limit) {
     var list =
         ControlListQueries.newBuilder()
             .setProject(project)
             .setBeforeIndex(beforeIndex)
             .setLimit(limit);
-    var request = ControlRequest.newBuilder().setListQueries(list);
-    return control.executeRequest(request).getQueriesList();
+    return control.executeRequest(ControlRequest.newBuilder().setListQueries(list));
   }
 
   private static ControlSetBudget.Builder setBudget(String project, Budget total) {

@@ -1,6 +1,7 @@
 package org.ruvale.protocol.control;
 
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_DEBITED;
+import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_ENDED;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
 
@@ -16,6 +17,8 @@ public final class QueryStates {
   }
 
   public static boolean isDebited(ControlQuery query) {
-    return query.getState() == CONTROL_QUERY_DEBITED || query.getState() == CONTROL_QUERY_RELEASED;
+    return query.getState() == CONTROL_QUERY_DEBITED
+        || query.getState() == CONTROL_QUERY_RELEASED
+        || query.getState() == CONTROL_QUERY_ENDED;
   }
 }

@@ -3,10 +3,12 @@ package org.ruvale.protocol.layout;
 import com.google.protobuf.ByteString;
 import io.grpc.Channel;
 import io.grpc.Context;
+import io.grpc.Status;
 import io.grpc.StatusException;
 import io.grpc.stub.BlockingClientCall;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -34,6 +36,7 @@ public final class ShufflerFileClient implements LayoutFileSource {
     this.shufflerChannels = shufflerChannels;
   }
 
+  /** Throws {@link NoSuchFileException} if every shuffler answers that it lacks the file. */
   @Override
   public byte[] readFile(ByteString digest) throws IOException {
     List<? extends Channel> channels = shufflerChannels.get();
@@ -41,6 +44,7 @@ public final class ShufflerFileClient implements LayoutFileSource {
         new IOException(
             "No shuffler served file " + HexFormat.of().formatHex(digest.toByteArray()));
     int firstIndex = preferredIndex;
+    int notFoundCount = 0;
     for (Duration idleTimeout : IDLE_TIMEOUTS) {
       for (int attempt = 0; attempt < channels.size(); attempt++) {
         int index = (firstIndex + attempt) % channels.size();
@@ -53,13 +57,16 @@ public final class ShufflerFileClient implements LayoutFileSource {
           failure.addSuppressed(new IOException("Digest mismatch from shuffler " + index));
         } catch (StatusException | TimeoutException e) {
           failure.addSuppressed(e);
+          notFoundCount += Status.fromThrowable(e).getCode() == Status.Code.NOT_FOUND ? 1 : 0;
         } catch (InterruptedException e) {
           Thread.currentThread().interrupt();
           throw new InterruptedIOException("Interrupted while fetching a layout file");
         }
       }
     }
-    throw failure;
+    throw notFoundCount == IDLE_TIMEOUTS.size() * channels.size()
+        ? new NoSuchFileException(failure.getMessage())
+        : failure;
   }
 
   private static byte[] fetchFile(Channel channel, ByteString digest, Duration idleTimeout)

@@ -1,6 +1,7 @@
 package org.ruvale.query.compiler;
 
 import static org.ruvale.query.QueryLimits.MAX_COEFFICIENTS;
+import static org.ruvale.query.QueryLimits.MAX_LABEL_LENGTH;
 import static org.ruvale.query.expression.Expressions.FALSE;
 import static org.ruvale.query.expression.Expressions.TRUE;
 import static org.ruvale.query.expression.Expressions.and;
@@ -101,6 +102,9 @@ record Categorical(Expression level, Expression present, List<JsonNode> labels, 
       return new Categorical(value.value(), value.present(), labels, true);
     }
     if (value.type() == SqlType.TEXT) {
+      if (value.levels().stream().anyMatch(level -> level.length() > MAX_LABEL_LENGTH)) {
+        throw node.createError("a label has at most " + MAX_LABEL_LENGTH + " characters");
+      }
       List<JsonNode> labels = value.levels().stream().<JsonNode>map(JSON::stringNode).toList();
       return new Categorical(value.value(), value.present(), labels, false);
     }

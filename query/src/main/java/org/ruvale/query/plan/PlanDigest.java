@@ -15,11 +15,14 @@ import org.ruvale.query.expression.Expression;
  * noise, so it covers every component of every record: a new field cannot be left out by mistake.
  */
 public final class PlanDigest {
+  /** Changes whenever a release gives any part of a plan another meaning, at sites or workers. */
+  private static final String VERSION = "ruvale plan v2";
+
   private PlanDigest() {}
 
   public static HashCode computeDigest(List<?> parts) {
     Hasher hasher = Hashing.sha256().newHasher();
-    putValue(hasher, List.of("ruvale plan v1", parts));
+    putValue(hasher, List.of(VERSION, parts));
     return hasher.hash();
   }
 

@@ -65,6 +65,14 @@ public final class DocumentNode {
     return token == JsonToken.START_OBJECT;
   }
 
+  boolean isList() {
+    return token == JsonToken.START_ARRAY;
+  }
+
+  boolean isNull() {
+    return token == JsonToken.VALUE_NULL;
+  }
+
   /** Checks that this is a mapping with no field outside {@code names}. */
   public DocumentNode checkFields(String... names) {
     List<String> allowed = List.of(names);

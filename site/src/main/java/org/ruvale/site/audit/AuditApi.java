@@ -48,14 +48,17 @@ public record AuditApi(AuditLog auditLog, ProjectClient projects, InstantSource 
         parseFirstDate(request).atStartOfDay(ZoneOffset.UTC).toInstant().toEpochMilli();
     StringBuilder lines = new StringBuilder();
     for (ControlProject project : projects.listProjects()) {
-      List<ControlQuery> page = projects.listQueries(project.getName(), 0, PAGE_SIZE);
+      List<ControlQuery> page =
+          projects.listQueries(project.getName(), 0, PAGE_SIZE).getQueriesList();
       while (page.stream().anyMatch(query -> query.getSubmittedAtMillis() >= sinceMillis)) {
         page.stream()
             .filter(
                 query -> !query.getId().isEmpty() && query.getSubmittedAtMillis() >= sinceMillis)
             .forEach(query -> lines.append(describeQuery(query)).append('\n'));
         page =
-            projects.listQueries(project.getName(), page.getLast().getAdmissionIndex(), PAGE_SIZE);
+            projects
+                .listQueries(project.getName(), page.getLast().getAdmissionIndex(), PAGE_SIZE)
+                .getQueriesList();
       }
     }
     request.contentType(CONTENT_TYPE).result(lines.toString().getBytes(UTF_8));

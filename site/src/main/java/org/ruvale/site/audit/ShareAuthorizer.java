@@ -6,6 +6,7 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.micrometer.core.instrument.Counter;
 import java.util.Optional;
+import org.ruvale.protocol.control.AdmittedPlans;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.QueryStates;
@@ -16,9 +17,7 @@ import org.ruvale.protocol.site.SitePolicies;
 import org.ruvale.protocol.wire.AdmissionClaims;
 import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.protocol.wire.SiteShareRequest;
-import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.InvalidQueryException;
-import org.ruvale.query.QueryCompiler;
 
 /**
  * Allows a request for shares only if control has admitted its query with these columns and the
@@ -86,11 +85,11 @@ public final class ShareAuthorizer {
       if (!QueryStates.isOpen(query) && !QueryStates.isDebited(query)) {
         return Optional.empty();
       }
-      CompiledQuery compiled =
-          new QueryCompiler(context.network().getQuerySettings()).compile(query.getText());
-      return Optional.of(
-          AdmissionTickets.createClaims(
-              query, AdmissionTickets.listColumns(compiled), context.clock().instant()));
+      return AdmittedPlans.compileQuery(
+              context.network(), query.getText(), AdmittedPlans.fromQuery(query))
+          .map(compiled ->
+              AdmissionTickets.createClaims(
+                  query, AdmissionTickets.listColumns(compiled), context.clock().instant()));
     } catch (ControlException e) {
       if (e.hasCode(ControlException.NOT_FOUND)) {
         return Optional.empty();

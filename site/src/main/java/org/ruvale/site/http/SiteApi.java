@@ -3,7 +3,7 @@ package org.ruvale.site.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static org.ruvale.site.ingest.IngestRefusedException.Reason.INVALID_REQUEST;
-import static org.ruvale.site.ingest.IngestRefusedException.Reason.UNAUTHORIZED;
+import static org.ruvale.site.ingest.IngestRefusedException.Reason.UNAUTHENTICATED;
 import static org.ruvale.site.ingest.IngestRefusedException.Reason.UNAVAILABLE;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -95,7 +95,8 @@ public record SiteApi(
     if (!MessageDigest.isEqual(
         ("Bearer " + token).getBytes(UTF_8), authorization.getBytes(UTF_8))) {
       request.header("WWW-Authenticate", "Bearer");
-      throw new IngestRefusedException(UNAUTHORIZED, "Expected the bearer token of site " + site);
+      throw new IngestRefusedException(
+          UNAUTHENTICATED, "Expected the bearer token of site " + site);
     }
     if (!isReady.getAsBoolean()) {
       throw new IngestRefusedException(UNAVAILABLE, "This replica is still catching up");

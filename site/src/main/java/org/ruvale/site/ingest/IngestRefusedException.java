@@ -5,7 +5,7 @@ public final class IngestRefusedException extends RuntimeException {
   /** The lower-case name is the {@code code} of the problem document. */
   public enum Reason {
     INVALID_REQUEST(400),
-    UNAUTHORIZED(401),
+    UNAUTHENTICATED(401),
     NOT_FOUND(404),
     IDEMPOTENCY_KEY_REQUIRED(409),
     IDEMPOTENCY_KEY_REUSED(422),

@@ -87,7 +87,11 @@ public final class Oracle implements AutoCloseable {
         new QueryTranslator(query, new ExpressionTranslator(query, codeLists, codes));
     List<Stratum> strata =
         database.queryRows(translator.translateQuery(records), translator::readStratum);
-    return new ExpectedResult(query, epoch, sites, translator.getMeasure(), strata);
+    List<String> contributingSites =
+        database.queryRows(
+            "SELECT DISTINCT c_site FROM records WHERE first_version <= " + links.getVersion(epoch),
+            row -> row.getString(1));
+    return new ExpectedResult(query, epoch, contributingSites, translator.getMeasure(), strata);
   }
 
   /**

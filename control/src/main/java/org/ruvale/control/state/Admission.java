@@ -1,0 +1,221 @@
+package org.ruvale.control.state;
+
+import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_DEBITED;
+import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_ENDED;
+import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_REFUSED;
+import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
+import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
+
+import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.ruvale.protocol.control.Budget;
+import org.ruvale.protocol.control.ControlDigests;
+import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.wire.ControlAdmitQuery;
+import org.ruvale.protocol.wire.ControlEpoch;
+import org.ruvale.protocol.wire.ControlLogEntry;
+import org.ruvale.protocol.wire.ControlProject;
+import org.ruvale.protocol.wire.ControlQuery;
+
+/**
+ * One submission. It finds the project's entry with the same identity and epoch, whatever that
+ * entry's plan; or else it adds an entry that holds a reservation or records the refusal.
+ */
+record Admission(Transaction transaction, ControlLogEntry entry, long logIndex) {
+  private static final int MAX_TEXT_BYTES = 1 << 20;
+  private static final int MAX_TITLE_BYTES = 4 << 10;
+  private static final int MAX_DIGEST_BYTES = 64;
+  private static final int MAX_EARLIER_REFUSAL_COUNT = 10;
+  private static final long MAX_TIMEOUT_MILLIS = Duration.ofHours(1).toMillis();
+
+  ControlQuery admitQuery(ControlAdmitQuery request) {
+    checkRequest(request);
+    Projects projects = new Projects(transaction);
+    ControlProject project = projects.authenticateCredential(request.getCredential());
+    if (entry.getFormatVersion() == 1) {
+      return replayVersion1(request, project);
+    }
+    QueryTable queries = new QueryTable(transaction);
+    ByteString identity = QueryTable.getIdentityDigest(request.getQuery());
+    List<ControlQuery> submissions =
+        Stream.concat(
+                queries.listByIdentity(project.getName(), identity).stream(),
+                queries
+                    .listByIdentity(project.getName(), request.getVersion1IdentityDigest())
+                    .stream()
+                    .filter(query -> query.getIdentityDigest().isEmpty()))
+            .sorted(Comparator.comparingLong(ControlQuery::getEpoch).reversed())
+            .toList();
+    long epoch = selectEpoch(request, project, submissions);
+    Optional<ControlQuery> existing =
+        preferReleased(submissions.stream().filter(query -> query.getEpoch() == epoch).toList());
+    if (existing.isPresent()) {
+      return existing.get().getState() == CONTROL_QUERY_ENDED
+          ? reopenQuery(existing.get(), project)
+          : existing.get();
+    }
+
+    int discardedCount = queries.discardOldRefusals(project.getName());
+    if (discardedCount > 0) {
+      projects.putProject(
+          projects.getProject(project.getName()).toBuilder()
+              .setDiscardedRefusalCount(project.getDiscardedRefusalCount() + discardedCount));
+    }
+    ControlQuery.Builder query =
+        createQuery(request, project, identity, epoch).setIdentityDigest(identity);
+    queries.findQuery(query.getId()).ifPresent(refused -> copyRefusals(refused, query));
+    try {
+      checkAccess(query.build(), project);
+      List<String> sites = listContributingSites(request, epoch);
+      projects.reserveBudget(project.getName(), Budget.fromMessage(query.getCost()));
+      query.clearSites().addAllSites(sites);
+    } catch (ControlException refusal) {
+      query
+          .setState(CONTROL_QUERY_REFUSED)
+          .setRefusal(refusal.getError())
+          .setFinishedAtMillis(entry.getTimeMillis());
+    }
+    return queries.putQuery(query);
+  }
+
+  /** Applies a log entry of release 0.1.0, in which the plan identified a query. */
+  private ControlQuery replayVersion1(ControlAdmitQuery request, ControlProject project) {
+    QueryTable queries = new QueryTable(transaction);
+    ByteString plan = request.getQuery().getPlanDigest();
+    long epoch = selectEpoch(request, project, queries.listByPlan(project.getName(), plan));
+    ControlQuery.Builder query = createQuery(request, project, plan, epoch).setAttempt(1);
+    Optional<ControlQuery> earlier = queries.findQuery(query.getId());
+    if (earlier.isPresent()) {
+      if (earlier.get().getState() != CONTROL_QUERY_REFUSED) {
+        return earlier.get();
+      }
+      query
+          .setAttempt(earlier.get().getAttempt() + 1)
+          .setAdmissionIndex(earlier.get().getAdmissionIndex());
+    }
+    checkAccess(query.build(), project);
+    new Projects(transaction).reserveBudget(project.getName(), Budget.fromMessage(query.getCost()));
+    return queries.putQuery(query);
+  }
+
+  /** The query keeps its plan, so its one debit still pays for one value. */
+  private ControlQuery reopenQuery(ControlQuery ended, ControlProject project) {
+    try {
+      checkAccess(ended, project);
+    } catch (ControlException refusal) {
+      return ended.toBuilder().setRefusal(refusal.getError()).build();
+    }
+    ControlQuery.Builder query = startAttempt(ended.toBuilder(), project);
+    copyRefusals(ended, query);
+    return new QueryTable(transaction).putQuery(query.setState(CONTROL_QUERY_DEBITED));
+  }
+
+  private ControlQuery.Builder createQuery(
+      ControlAdmitQuery request, ControlProject project, ByteString identity, long epoch) {
+    return startAttempt(request.getQuery().toBuilder(), project)
+        .setId(ControlDigests.computeQueryId(project.getName(), identity, epoch))
+        .setEpoch(epoch)
+        .setCost(Budget.fromMessage(request.getQuery().getCost()).toMessage())
+        .setProject(project.getName())
+        .setState(CONTROL_QUERY_RESERVED)
+        .setDeadlineMillis(entry.getTimeMillis() + request.getTimeoutMillis());
+  }
+
+  /** The log index never repeats the attempt of a refusal that has been discarded. */
+  private ControlQuery.Builder startAttempt(ControlQuery.Builder query, ControlProject project) {
+    return query
+        .setAttempt(logIndex)
+        .setAdmissionIndex(logIndex)
+        .setMember(project.getTokens(0).getMember())
+        .setGateway(entry.getCallerName())
+        .setSubmittedAtMillis(entry.getTimeMillis())
+        .clearAdoptionCount()
+        .clearAdoptedAtMillis()
+        .clearFinishedAtMillis()
+        .clearRefusal()
+        .clearEarlierRefusals();
+  }
+
+  private long selectEpoch(
+      ControlAdmitQuery request, ControlProject project, List<ControlQuery> submissions) {
+    if (request.getQuery().getEpoch() != 0) {
+      return request.getQuery().getEpoch();
+    }
+    if (project.hasPin()) {
+      return project.getPin().getEpoch();
+    }
+    return preferReleased(submissions)
+        .map(ControlQuery::getEpoch)
+        .orElseGet(new Epochs(transaction)::getLatestNumber);
+  }
+
+  private void checkAccess(ControlQuery query, ControlProject project) {
+    if (!project.hasPin() || project.getPin().getEpoch() != query.getEpoch()) {
+      new Epochs(transaction).checkAdmissible(query.getEpoch());
+    }
+    new Registers(transaction).checkSitePolicies(project.getName(), query.getSitesList());
+  }
+
+  private List<String> listContributingSites(ControlAdmitQuery request, long epochNumber) {
+    ControlEpoch epoch = new Epochs(transaction).getEpoch(epochNumber);
+    List<String> sites = request.getQuery().getSitesList();
+    Checks.checkState(
+        request.getSitesNamed()
+            || epoch.getWatermarksList().stream()
+                .allMatch(site -> site.getRowCount() == 0 || sites.contains(site.getSite())),
+        "unavailable",
+        "Epoch %d has a site that the gateway's network description lacks",
+        epochNumber);
+    List<String> missing =
+        sites.stream()
+            .filter(site -> NetworkState.getWatermark(epoch, site).getRowCount() == 0)
+            .toList();
+    if (request.getSitesNamed() && !missing.isEmpty()) {
+      throw new ControlException(
+          ControlException.SITE_WITHOUT_DATA,
+          "Epoch %d has no batch of %s; remove it from `sites`, or use an epoch that has one"
+              .formatted(epochNumber, String.join(", ", missing)),
+          missing);
+    }
+    return sites.stream().filter(site -> !missing.contains(site)).toList();
+  }
+
+  private static void checkRequest(ControlAdmitQuery request) {
+    ControlQuery query = request.getQuery();
+    Budget cost = Checks.parseBudget(query.getCost());
+    Checks.checkRequest(cost.epsilon().signum() > 0, "A query's epsilon must be positive");
+    Checks.checkSize("query text", query.getTextBytes().size(), MAX_TEXT_BYTES);
+    Checks.checkSize("title", query.getTitleBytes().size(), MAX_TITLE_BYTES);
+    Checks.checkSize("plan_digest", query.getPlanDigest().size(), MAX_DIGEST_BYTES);
+    Checks.checkSize("identity_digest", query.getIdentityDigest().size(), MAX_DIGEST_BYTES);
+    Checks.checkRequest(
+        request.getTimeoutMillis() > 0 && request.getTimeoutMillis() <= MAX_TIMEOUT_MILLIS,
+        "timeout_millis is %d; it must be from 1 to %d",
+        request.getTimeoutMillis(),
+        MAX_TIMEOUT_MILLIS);
+  }
+
+  private static Optional<ControlQuery> preferReleased(List<ControlQuery> queries) {
+    return queries.stream()
+        .filter(query -> query.getState() == CONTROL_QUERY_RELEASED)
+        .findFirst()
+        .or(() -> queries.stream().findFirst());
+  }
+
+  private static void copyRefusals(ControlQuery earlier, ControlQuery.Builder query) {
+    query
+        .addAllEarlierRefusals(earlier.getEarlierRefusalsList())
+        .addEarlierRefusalsBuilder()
+        .setMember(earlier.getMember())
+        .setSubmittedAtMillis(earlier.getSubmittedAtMillis())
+        .setCode(earlier.getRefusal().getCode());
+    if (query.getEarlierRefusalsCount() > MAX_EARLIER_REFUSAL_COUNT) {
+      query.removeEarlierRefusals(0);
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package org.ruvale.control.state;
+
+import com.google.protobuf.StringValue;
+import java.time.Duration;
+import java.util.List;
+import org.ruvale.protocol.control.AuditEntries;
+import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.wire.ControlEpochPin;
+import org.ruvale.protocol.wire.ControlLogEntry;
+import org.ruvale.protocol.wire.ControlPinEpoch;
+import org.ruvale.protocol.wire.ControlProject;
+
+/** Each project's pinned epoch. No renewal keeps one for longer than the network's limit. */
+record EpochPins(Transaction transaction) {
+  private static final String PREFIX = "epoch-pin/";
+
+  ControlProject pinEpoch(ControlPinEpoch request, ControlLogEntry entry) {
+    Projects projects = new Projects(transaction);
+    ControlProject project = projects.getProject(request.getProject());
+    if (request.getEpoch() == 0) {
+      return removePin(project);
+    }
+    Checks.checkRequest(
+        request.getDays() >= 1 && request.getDays() <= entry.getMaxPinDays(),
+        "days is %d; this network allows 1 to %d, since a pinned epoch keeps withdrawn records",
+        request.getDays(),
+        entry.getMaxPinDays());
+    ControlEpochPin.Builder pin =
+        ControlEpochPin.newBuilder()
+            .setEpoch(request.getEpoch())
+            .setCreatedAtMillis(entry.getTimeMillis())
+            .setExpiresAtMillis(entry.getTimeMillis() + toMillis(request.getDays()));
+    try {
+      new Epochs(transaction).checkAdmissible(request.getEpoch());
+    } catch (ControlException e) {
+      if (project.getPin().getEpoch() != request.getEpoch()) {
+        throw e;
+      }
+      pin.setCreatedAtMillis(project.getPin().getCreatedAtMillis());
+    }
+    long limitMillis = pin.getCreatedAtMillis() + toMillis(entry.getMaxPinDays());
+    Checks.checkRequest(
+        pin.getExpiresAtMillis() <= limitMillis,
+        "The pin of epoch %d cannot be renewed beyond %s",
+        request.getEpoch(),
+        AuditEntries.formatTime(limitMillis));
+    transaction.putMessage(PREFIX + project.getName(), StringValue.of(project.getName()));
+    return projects.putProject(project.toBuilder().setPin(pin));
+  }
+
+  List<ControlProject> listPinningProjects() {
+    return transaction.scanMessages(PREFIX, StringValue.parser()).stream()
+        .map(name -> new Projects(transaction).getProject(name.getValue()))
+        .toList();
+  }
+
+  ControlProject removePin(ControlProject project) {
+    transaction.deleteMessage(PREFIX + project.getName());
+    return new Projects(transaction).putProject(project.toBuilder().clearPin());
+  }
+
+  private static long toMillis(int days) {
+    return Duration.ofDays(days).toMillis();
+  }
+}

@@ -1,0 +1,51 @@
+package org.ruvale.gateway.admission;
+
+import java.time.Duration;
+import org.ruvale.protocol.control.AdmittedPlans;
+import org.ruvale.protocol.control.Budget;
+import org.ruvale.protocol.control.ControlDigests;
+import org.ruvale.protocol.site.AdmissionTickets;
+import org.ruvale.protocol.wire.ControlAdmitQuery;
+import org.ruvale.protocol.wire.ControlCredential;
+import org.ruvale.query.CompiledQuery;
+import org.ruvale.query.QuerySettings;
+import org.ruvale.query.syntax.CanonicalQuery;
+
+/**
+ * A query as a client has sent it.
+ *
+ * @param epoch overrides the document's epoch unless it is 0
+ * @param timeout the time after which a query that is not debited is refused
+ */
+public record Submission(
+    ControlCredential credential, String document, long epoch, Duration timeout) {
+
+  /** Returns a request that has the query's identity, and nothing that needs the compiler. */
+  ControlAdmitQuery.Builder createLookup(CanonicalQuery canonical) {
+    var request =
+        ControlAdmitQuery.newBuilder()
+            .setCredential(credential)
+            .setTimeoutMillis(timeout.toMillis())
+            .setVersion1IdentityDigest(ControlDigests.hashQueryText(canonical.version1Text()))
+            .setSitesNamed(canonical.namesSites());
+    request
+        .getQueryBuilder()
+        .setIdentityDigest(ControlDigests.hashQueryText(canonical.text()))
+        .setTitle(canonical.title())
+        .setEpoch(epoch == 0 ? canonical.epoch().orElse(0) : epoch);
+    return request;
+  }
+
+  ControlAdmitQuery.Builder createAdmission(QuerySettings settings, CompiledQuery compiled) {
+    ControlAdmitQuery.Builder request = createLookup(CanonicalQuery.read(document, settings));
+    request
+        .getQueryBuilder()
+        .setPlanDigest(AdmittedPlans.getDigest(compiled))
+        .setText(compiled.canonicalText())
+        .setCost(new Budget(compiled.epsilon(), compiled.delta()).toMessage())
+        .addAllSites(compiled.plan().sites())
+        .setSiteCount(settings.sites().size())
+        .setMinCellSize(settings.minCellSize());
+    return request.addAllColumnDigests(AdmissionTickets.listColumns(compiled));
+  }
+}

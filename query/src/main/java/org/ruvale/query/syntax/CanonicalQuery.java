@@ -1,0 +1,222 @@
+package org.ruvale.query.syntax;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.ruvale.query.InvalidQueryException;
+import org.ruvale.query.QuerySettings;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * What identifies a query in the ledger. It needs no compiler, so it also exists for a query that
+ * this release or the current limits would refuse.
+ *
+ * <p>{@code text} is a stored format: it must never change for a document that a release accepted.
+ * A field without a rule here keeps its spelling and order, which can only separate two queries.
+ *
+ * @param text JSON without {@code title} and {@code epoch}, with the code lists that the query uses
+ * @param version1Text the identity in release 0.1.0, where {@code L01.x} equalled {@code L01X}
+ * @param title empty if the document has none
+ * @param namesSites whether the document has {@code sites}
+ */
+public record CanonicalQuery(
+    String text, String version1Text, String title, OptionalLong epoch, boolean namesSites) {
+  private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
+  private static final int MAX_TITLE_LENGTH = 1000;
+
+  /** Throws {@link InvalidQueryException} for a syntax error. */
+  public static CanonicalQuery read(String document, QuerySettings settings) {
+    DocumentNode root = DocumentReader.readDocument(document);
+    Map<String, DocumentNode> fields = new TreeMap<>(root.readOrderedFields());
+    fields.values().removeIf(DocumentNode::isNull);
+    DocumentNode title = fields.remove("title");
+    if (title != null && title.readString().length() > MAX_TITLE_LENGTH) {
+      throw title.createError("a title has at most " + MAX_TITLE_LENGTH + " characters");
+    }
+    DocumentNode epoch = fields.remove("epoch");
+    DocumentNode definitions = fields.remove("code_lists");
+    Formatter formatter = new Formatter(settings);
+    ObjectNode body = Formatter.formatMapping(fields, formatter::formatField);
+    Map<String, List<String>> codeLists =
+        formatter.resolveCodeLists(
+            definitions == null ? Map.of() : definitions.readOrderedFields());
+    return new CanonicalQuery(
+        formatText(body, codeLists),
+        formatText(body, Maps.transformValues(codeLists, CanonicalQuery::normalizeAsVersion1)),
+        title == null ? "" : title.readString(),
+        epoch == null
+            ? OptionalLong.empty()
+            : OptionalLong.of(epoch.readInteger(0, Long.MAX_VALUE)),
+        fields.containsKey("sites"));
+  }
+
+  private static String formatText(ObjectNode body, Map<String, List<String>> codeLists) {
+    Map<String, JsonNode> fields = new TreeMap<>();
+    body.forEachEntry(fields::put);
+    if (!codeLists.isEmpty()) {
+      fields.put("code_lists", JsonMapper.shared().valueToTree(codeLists));
+    }
+    return JSON.objectNode().setAll(fields).toString();
+  }
+
+  private static List<String> normalizeAsVersion1(List<String> patterns) {
+    return patterns.stream()
+        .map(pattern -> Ascii.toUpperCase(CharMatcher.anyOf(". ").removeFrom(pattern)))
+        .map(pattern -> pattern.contains("-") ? pattern : pattern + "-" + pattern)
+        .distinct()
+        .sorted()
+        .map(range -> range.replaceFirst("^(\\w+)-\\1$", "$1"))
+        .toList();
+  }
+
+  private static final class Formatter {
+    private static final Splitter NON_WORD = Splitter.onPattern("\\W+");
+
+    private final QuerySettings settings;
+    private final Set<String> usedCodeLists = new TreeSet<>();
+
+    Formatter(QuerySettings settings) {
+      this.settings = settings;
+    }
+
+    private JsonNode formatField(String name, DocumentNode node) {
+      if (node.isList()) {
+        return switch (name) {
+          case "probabilities", "weights" -> formatList(node, item -> formatNumber(item, false));
+          case "bins" -> formatList(node, item -> formatNumber(item, true));
+          case "sites" -> formatSites(node);
+          default -> formatVerbatim(node);
+        };
+      }
+      return switch (name) {
+        case "index",
+            "measure",
+            "window",
+            "standardize",
+            "outcome",
+            "cohort",
+            "where",
+            "value",
+            "event",
+            "time" ->
+            formatDefinition(node);
+        case "variables", "episodes" ->
+            formatMapping(new TreeMap<>(node.readOrderedFields()), (_, x) -> formatDefinition(x));
+        case "group_by", "covariates", "attrition", "measures", "by" ->
+            formatMapping(node.readOrderedFields(), (_, x) -> formatDefinition(x));
+        case "select", "aggregate", "anchor", "type" ->
+            JSON.stringNode(Ascii.toLowerCase(node.readString()));
+        case "exclude_index" -> node.readFlag() ? JSON.booleanNode(true) : JSON.nullNode();
+        case "epsilon", "limit", "from", "to", "min", "max", "max_gap" -> formatNumber(node, false);
+        default -> formatVerbatim(node);
+      };
+    }
+
+    /** Formats a mapping of fields, or an expression. */
+    private JsonNode formatDefinition(DocumentNode node) {
+      if (node.isMapping()) {
+        return formatMapping(new TreeMap<>(node.readOrderedFields()), this::formatField);
+      }
+      Syntax expression = node.readExpression();
+      collectCodeLists(expression);
+      return JSON.stringNode(expression.format());
+    }
+
+    private void collectCodeLists(Syntax expression) {
+      if (expression.kind() == Syntax.Kind.CALL && expression.text().equals("has_code")) {
+        expression.children().stream()
+            .skip(1)
+            .filter(argument -> argument.kind() == Syntax.Kind.NAME)
+            .forEach(argument -> usedCodeLists.add(argument.text()));
+      }
+      expression.children().forEach(this::collectCodeLists);
+    }
+
+    /** Returns the lists that the formatted fields use. A query's list hides the network's. */
+    private Map<String, List<String>> resolveCodeLists(Map<String, DocumentNode> definitions) {
+      Map<String, List<String>> lists = new TreeMap<>();
+      for (String name : usedCodeLists) {
+        DocumentNode definition = definitions.get(name);
+        List<String> patterns =
+            definition == null
+                ? settings.dictionary().codeLists().get(name)
+                : readItems(definition).stream().map(DocumentNode::readString).toList();
+        if (patterns != null) {
+          lists.put(name, patterns.stream().distinct().sorted().toList());
+        }
+      }
+      return lists;
+    }
+
+    /** Sites keep their position in the network's list, so a new site does not change the order. */
+    private JsonNode formatSites(DocumentNode node) {
+      ArrayNode sites = JSON.arrayNode();
+      readItems(node).stream()
+          .map(DocumentNode::readString)
+          .distinct()
+          .sorted(Comparator.comparingInt(settings.sites()::indexOf))
+          .forEach(sites::add);
+      return sites;
+    }
+
+    /** A date or a name stays text. The decimal places of a bin's edge appear in its label. */
+    private JsonNode formatNumber(DocumentNode node, boolean keepsScale) {
+      try {
+        return JSON.numberNode(keepsScale ? node.readExactNumber() : node.readNumber());
+      } catch (InvalidQueryException notNumber) {
+        return node.isMapping() ? formatVerbatim(node) : JSON.stringNode(node.readString());
+      }
+    }
+
+    /** Any word of a text without a rule can name a code list. */
+    private JsonNode formatVerbatim(DocumentNode node) {
+      if (node.isMapping()) {
+        return formatMapping(node.readOrderedFields(), (_, field) -> formatVerbatim(field));
+      }
+      if (node.isList()) {
+        return formatList(node, this::formatVerbatim);
+      }
+      NON_WORD.split(node.readString()).forEach(usedCodeLists::add);
+      return JSON.stringNode(node.readString());
+    }
+
+    private static JsonNode formatList(DocumentNode node, Function<DocumentNode, JsonNode> format) {
+      return JSON.arrayNode()
+          .addAll(
+              readItems(node).stream()
+                  .map(item -> item.isNull() ? JSON.nullNode() : format.apply(item))
+                  .toList());
+    }
+
+    /** Leaves out null and empty fields. */
+    private static ObjectNode formatMapping(
+        Map<String, DocumentNode> fields, BiFunction<String, DocumentNode, JsonNode> format) {
+      ObjectNode object = JSON.objectNode();
+      fields.forEach((name, field) -> {
+        JsonNode value = field.isNull() ? JSON.nullNode() : format.apply(name, field);
+        if (!value.isNull() && !(value.isObject() && value.isEmpty())) {
+          object.set(name, value);
+        }
+      });
+      return object;
+    }
+
+    private static List<DocumentNode> readItems(DocumentNode node) {
+      return node.readList(0, Integer.MAX_VALUE);
+    }
+  }
+}

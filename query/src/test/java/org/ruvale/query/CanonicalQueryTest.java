@@ -1,0 +1,84 @@
+package org.ruvale.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.ruvale.query.schema.DataDictionary;
+import org.ruvale.query.syntax.CanonicalQuery;
+
+class CanonicalQueryTest {
+  private static final String COUNT = "measure: {type: count}\nepsilon: 1\n";
+  private static final QuerySettings SETTINGS = createSettings(10, "north", "east", "south");
+
+  static Stream<List<String>> listStoredIdentities() throws IOException {
+    return Splitter.on("---\n")
+        .splitToStream(Resources.toString(Resources.getResource("stored-identities.txt"), UTF_8))
+        .skip(1)
+        .map(Splitter.on("\n=> ").trimResults()::splitToList);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listStoredIdentities")
+  void keepsTheIdentityThatAReleaseStored(List<String> entry) {
+    QuerySettings changed = createSettings(25, "north", "east", "south", "added");
+
+    CanonicalQuery query = CanonicalQuery.read(entry.getFirst(), SETTINGS);
+
+    assertThat(query.version1Text()).isEqualTo(entry.getLast());
+    assertThat(CanonicalQuery.read(entry.getFirst(), changed)).isEqualTo(query);
+    assertThat(CanonicalQuery.read(query.text(), changed).text()).isEqualTo(query.text());
+    assertThat(CanonicalQuery.read(entry.getLast(), changed).version1Text())
+        .isEqualTo(entry.getLast());
+  }
+
+  @Test
+  void titleAndEpochAreNotPartOfTheIdentity() {
+    CanonicalQuery query = CanonicalQuery.read(COUNT + "title: Table 1\nepoch: 4", SETTINGS);
+
+    assertThat(query.text()).isEqualTo(CanonicalQuery.read(COUNT, SETTINGS).text());
+    assertThat(query.title()).isEqualTo("Table 1");
+    assertThat(query.epoch()).hasValue(4);
+  }
+
+  @Test
+  void differentQueriesHaveDifferentIdentities() {
+    assertThat(
+            Stream.of(
+                    "",
+                    "sites: [north, east, south]",
+                    "group_by: {a: x, b: y}",
+                    "group_by: {b: y, a: x}",
+                    "attrition: {a: x, b: y}",
+                    "attrition: {b: y, a: x}",
+                    "cohort: x = 'a'",
+                    "cohort: x = 'A'",
+                    "code_lists: {c: [I50]}\ncohort: has_code(diagnoses, c)",
+                    "code_lists: {c: [I51]}\ncohort: has_code(diagnoses, c)",
+                    "code_lists: {c: [L01X]}\ncohort: has_code(medications, c)",
+                    "code_lists: {c: [L01.x]}\ncohort: has_code(medications, c)",
+                    "code_lists: {c: [I50]}\nfuture_field: has_code(diagnoses, c)",
+                    "code_lists: {c: [I51]}\nfuture_field: has_code(diagnoses, c)")
+                .map(fields -> CanonicalQuery.read(COUNT + fields, SETTINGS).text()))
+        .doesNotHaveDuplicates();
+  }
+
+  private static QuerySettings createSettings(int minCellSize, String... sites) {
+    return new QuerySettings(
+        new DataDictionary(
+            DataDictionary.DEFAULT.columns(), Map.of("renal", List.of("N18", "n17.0"))),
+        List.of(sites),
+        BigDecimal.TEN,
+        new BigDecimal("1e-9"),
+        minCellSize);
+  }
+}
