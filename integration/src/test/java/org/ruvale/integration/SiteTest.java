@@ -1,6 +1,7 @@
 package org.ruvale.integration;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -117,6 +118,28 @@ class SiteTest {
                 .at("/block_scoped/recovery/known_patients_overlap_100/identity_precision")
                 .asDouble())
         .isGreaterThan(90);
+  }
+
+  /** A model is fitted again whenever a small network has grown by a quarter. */
+  @Test
+  @Order(2)
+  void correctionsDoNotCountAsGrowthOfTheNetwork() throws Exception {
+    List<String> lines = Files.readAllLines(cluster.directory.resolve("data/" + SITE + ".csv"));
+    assertThat(lines.getFirst()).endsWith(",cost");
+    long modelVersion = cluster.admin.getControl().readState().latestEpoch().getModelVersion();
+    long personCount = countPersons("record_type IS NOT NULL");
+    for (String cost : List.of(",1", ",2")) {
+      ingestText(
+          lines.stream()
+              .skip(1)
+              .map(line -> line.substring(0, line.lastIndexOf(',')) + cost)
+              .collect(joining("\n", lines.getFirst() + "\n", "")));
+    }
+    assertThat(countPersons("cost = 2")).isGreaterThan(PERSON_COUNT / 2);
+    assertThat(cluster.admin.getControl().readState().latestEpoch().getModelVersion())
+        .isEqualTo(modelVersion);
+    // The encodings have the name counts of a later horizon, which is a larger sample.
+    assertThat(countPersons("record_type IS NOT NULL")).isBetween(personCount - 5, personCount + 5);
   }
 
   @Test

@@ -39,6 +39,7 @@ import org.ruvale.shuffler.linkers.LinkJob;
 import org.ruvale.shuffler.linkers.LinkerFleet;
 import org.ruvale.shuffler.linkers.View;
 import org.ruvale.shuffler.mix.Mixer;
+import org.ruvale.shuffler.mix.RowRange;
 
 /**
  * The published persons are a function of the live encodings and the model, whatever came before.
@@ -279,10 +280,11 @@ class IncrementalLinkageTest {
           new Generation(
               base.state().toBuilder().addAllRowCounts(List.of(9_999, 0, 0)).build(),
               base.ledger());
-      assertThatThrownBy(() -> mixer.mixRows(beyondTheLog, missingRows, nonce))
+      assertThatThrownBy(
+              () -> mixer.mixRows(new RowRange(beyondTheLog, missingRows, 10_000), nonce))
           .hasStackTraceContaining("IndexOutOfBoundsException");
       assertThat(callCount).hasValue(0);
-      mixer.mixRows(base, sites.getRowCounts(), nonce);
+      mixer.mixRows(sites.getRange(base), nonce);
       assertThat(callCount).hasValue(1);
     }
   }
@@ -292,7 +294,7 @@ class IncrementalLinkageTest {
         linkage
             .builder
             .mixer()
-            .mixRows(Generation.createEmpty(1, 1), sites.getRowCounts(), nonce)
+            .mixRows(sites.getRange(Generation.createEmpty(1, 1)), nonce)
             .ledger();
     return Stream.iterate(0, s -> s < ledger.getSerialCount(), s -> s + 1)
         .map(ledger::getRowId)
@@ -343,7 +345,7 @@ class IncrementalLinkageTest {
         linkage
             .builder
             .mixer()
-            .mixRows(Generation.createEmpty(2, 1), sites.getRowCounts(), Mixer.createNonce())
+            .mixRows(sites.getRange(Generation.createEmpty(2, 1)), Mixer.createNonce())
             .withModelOf(linkage.generation.state());
     ClusterSet clusters = LinkJob.computeClusters(linkage.fleet, View.createComplete(generation));
     Set<List<Long>> persons = new HashSet<>();

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.ruvale.linker.InProcessLinker;
 import org.ruvale.protocol.layout.LayoutReader;
 import org.ruvale.protocol.wire.ControlEpoch;
+import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.LayoutManifest;
 import org.ruvale.shuffler.epoch.EpochBuilder;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
@@ -126,7 +127,7 @@ final class TestLinkage implements AutoCloseable {
     return builder.linkMixedRows(
         generation,
         viewId,
-        builder.mixer().mixRows(generation, sites.getRowCounts(), Mixer.createNonce()));
+        builder.mixer().mixRows(sites.getRange(generation), Mixer.createNonce()));
   }
 
   void publishDraft(Draft draft) throws Exception {
@@ -156,13 +157,19 @@ final class TestLinkage implements AutoCloseable {
         new RowRange(
             generation.createSuccessor(
                 EpochBuilder.createGenerationId(), keyVersion, generation.countRows()),
-            generation.state().getRowCountsList());
+            generation.state().getRowCountsList(),
+            generation.countRows());
     LongPredicate isLive = editor.createLiveRowFilter();
     return () -> builder.relinkRows(range, isLive);
   }
 
   Draft catchUp(Draft result) throws Exception {
-    return builder.catchUp(result, generation, generation.state().getRowCountsList());
+    return builder.catchUp(
+        result,
+        generation,
+        generation.state().getRowCountsList().stream()
+            .map(rowCount -> ControlWatermark.newBuilder().setRowCount(rowCount).build())
+            .toList());
   }
 
   /** Returns each published person's id by its rows, as an aggregator reads them. */

@@ -16,7 +16,9 @@ import org.ruvale.protocol.wire.SiteEncodingBlock;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.protocol.wire.SiteStrangerCounts;
 import org.ruvale.protocol.wire.SiteStrangerRequest;
+import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.mix.EncodingSource;
+import org.ruvale.shuffler.mix.RowRange;
 
 /** The rows of three sites, in memory. A record's site follows from its id. */
 final class TestSites implements EncodingSource {
@@ -43,6 +45,12 @@ final class TestSites implements EncodingSource {
 
   synchronized List<Integer> getRowCounts() {
     return rowsBySite.stream().map(List::size).toList();
+  }
+
+  /** Returns the rows after {@code base}. */
+  RowRange getRange(Generation base) {
+    List<Integer> rowCounts = getRowCounts();
+    return new RowRange(base, rowCounts, Generation.sumRowCounts(rowCounts));
   }
 
   /** Returns how many rows were pulled with coarse blocks. */

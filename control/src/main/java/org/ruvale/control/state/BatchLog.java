@@ -82,6 +82,7 @@ record BatchLog(Transaction transaction) {
       ControlBatch last = getBatch(site, batchCount - 1);
       watermark
           .setRowCount(last.getFirstRow() + last.getRowCount())
+          .setReplacingRowCount(last.getReplacingRowCount())
           .setChainedDigest(last.getChainedDigest())
           .setCommittedAtMillis(last.getCommittedAtMillis());
     }

@@ -108,7 +108,12 @@ public record Visibility(Principal caller) {
     return switch (caller.role()) {
       case SHUFFLER, AGGREGATOR, ADMIN -> Optional.of(watermark);
       case GATEWAY ->
-          Optional.of(watermark.toBuilder().clearRowCount().clearChainedDigest().build());
+          Optional.of(
+              watermark.toBuilder()
+                  .clearRowCount()
+                  .clearReplacingRowCount()
+                  .clearChainedDigest()
+                  .build());
       case SITE, LINKER, CONTROL ->
           Optional.of(watermark).filter(own -> Permissions.isReplicaOf(caller, own.getSite()));
     };

@@ -132,8 +132,7 @@ final class BackgroundLinkage implements AutoCloseable {
     }
     endTask();
     List<String> singledOutSites =
-        planner.listSingledOutSites(
-            new RowRange(draft.generation(), Generation.listRowCounts(watermarks)), sites);
+        planner.listSingledOutSites(new RowRange(draft.generation(), watermarks), sites);
     if (!singledOutSites.isEmpty()) {
       LOGGER.info(
           "Repeating the relink, because the rows since its start single out {}", singledOutSites);
@@ -145,7 +144,7 @@ final class BackgroundLinkage implements AutoCloseable {
   private boolean canCatchUp(Draft draft, EpochPlanner planner, List<ControlWatermark> watermarks) {
     return draft.generation().getPosition().getGeneration()
             == planner.base().getPosition().getGeneration()
-        || new RowRange(draft.generation(), Generation.listRowCounts(watermarks))
+        || new RowRange(draft.generation(), watermarks)
             .filterSites(planner.backlog().listSites()).stream().allMatch(sites::isAvailable);
   }
 
@@ -212,7 +211,7 @@ final class BackgroundLinkage implements AutoCloseable {
         return Optional.of("a postponed mix needs to be hidden");
       }
     }
-    if (generation.hasOutgrownEncodings(generation.countRows())) {
+    if (generation.hasOutgrownEncodings(generation.getNetworkSize())) {
       return Optional.of("the network now uses other blocks");
     }
     if (generation.state().getRemovalCount()
@@ -247,10 +246,11 @@ final class BackgroundLinkage implements AutoCloseable {
       return;
     }
     LOGGER.info("Relinking all records from the sites, because {}", reason);
-    List<Integer> rowCounts = Generation.listRowCounts(watermarks);
     Generation empty =
         old.createSuccessor(
-                EpochBuilder.createGenerationId(), keyVersion, Generation.sumRowCounts(rowCounts))
+                EpochBuilder.createGenerationId(),
+                keyVersion,
+                Generation.computeNetworkSize(watermarks))
             .withSalt(hasNewBatches || isRotation ? Mixer.createNonce() : old.state().getSalt());
     LongPredicate isLive =
         published.hasLayout() ? published.editor().createLiveRowFilter() : _ -> true;
@@ -261,9 +261,9 @@ final class BackgroundLinkage implements AutoCloseable {
     hidesBatches = hasNewBatches;
     startLinkage(() -> {
       Generation base =
-          hasNewBatches ? EpochBuilder.selectBlocks(new RowRange(empty, rowCounts), sites) : empty;
+          hasNewBatches ? EpochBuilder.selectBlocks(new RowRange(empty, watermarks), sites) : empty;
       return (usable ? builder : urgentBuilder)
-          .relinkRows(new RowRange(base, rowCounts), isLive.or(isNew));
+          .relinkRows(new RowRange(base, watermarks), isLive.or(isNew));
     });
   }
 

@@ -33,7 +33,10 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
         .map(getWatermark)
         .map(watermark ->
             createWatermark(
-                watermark.getSite(), watermark.getBatchCount(), watermark.getRowCount()))
+                watermark.getSite(),
+                watermark.getBatchCount(),
+                watermark.getRowCount(),
+                watermark.getReplacingRowCount()))
         .toList();
   }
 
@@ -127,14 +130,19 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
 
   private static ControlWatermark getEnd(ControlBatch batch) {
     return createWatermark(
-        batch.getSite(), batch.getSequence() + 1, StoredCiphertexts.getBatchEnd(batch));
+        batch.getSite(),
+        batch.getSequence() + 1,
+        StoredCiphertexts.getBatchEnd(batch),
+        batch.getReplacingRowCount());
   }
 
-  private static ControlWatermark createWatermark(String site, long batchCount, long rowCount) {
+  private static ControlWatermark createWatermark(
+      String site, long batchCount, long rowCount, long replacingRowCount) {
     return ControlWatermark.newBuilder()
         .setSite(site)
         .setBatchCount(batchCount)
         .setRowCount(rowCount)
+        .setReplacingRowCount(replacingRowCount)
         .build();
   }
 }

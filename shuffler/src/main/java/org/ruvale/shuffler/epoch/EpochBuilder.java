@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.LongPredicate;
 import org.ruvale.protocol.node.Failpoints;
+import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.linkers.ClusterSet;
@@ -71,7 +72,7 @@ public record EpochBuilder(
     long startNanos = System.nanoTime();
     Generation next = mixed;
     View view = View.createIncremental(next, base.state(), baseViewId);
-    if (ModelSelector.isModelOutgrown(next, next.countRows())) {
+    if (ModelSelector.isModelOutgrown(next, next.getNetworkSize())) {
       View completeView = View.createComplete(next);
       next =
           next.withModelOf(models.selectModel(next, completeView, next.state().getModelRevision()));
@@ -97,7 +98,7 @@ public record EpochBuilder(
       throws IOException, InterruptedException {
     Generation generation = mixer.remixRows(range, isIncluded);
     Failpoints.hit("shuffler.relink-mixed");
-    if (ModelSelector.isModelOutgrown(generation, generation.countRows())) {
+    if (ModelSelector.isModelOutgrown(generation, generation.getNetworkSize())) {
       generation =
           generation.withModelOf(
               models.selectModel(
@@ -121,10 +122,10 @@ public record EpochBuilder(
   }
 
   /**
-   * Brings the result of a relink up to {@code rowCounts}, or that of a refit up to {@code
+   * Brings the result of a relink up to {@code watermarks}, or that of a refit up to {@code
    * published}.
    */
-  public Draft catchUp(Draft result, Generation published, List<Integer> rowCounts)
+  public Draft catchUp(Draft result, Generation published, List<ControlWatermark> watermarks)
       throws IOException, InterruptedException {
     Generation base = result.generation();
     Generation withBlocks =
@@ -134,7 +135,7 @@ public record EpochBuilder(
     Generation next =
         base.getPosition().getGeneration() == published.getPosition().getGeneration()
             ? published.withModelOf(base.state())
-            : mixer.remixRows(new RowRange(withBlocks, rowCounts), _ -> true);
+            : mixer.remixRows(new RowRange(withBlocks, watermarks), _ -> true);
     next.rollBackLedger();
     View view = View.createIncremental(next, base.state(), 0);
     ClusterSet clusters = LinkJob.computeClusters(linkers, view);

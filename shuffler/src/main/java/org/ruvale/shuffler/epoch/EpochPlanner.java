@@ -110,8 +110,7 @@ record EpochPlanner(
     try {
       // This also stores any lost ciphertexts again, so that a recorded plan needs no site.
       List<String> singledOutSites =
-          listSingledOutSites(
-              new RowRange(base, Generation.listRowCounts(watermarks)), acknowledgedRows);
+          listSingledOutSites(new RowRange(base, watermarks), acknowledgedRows);
       return singledOutSites.isEmpty()
           ? new Cut(createPlan(watermarks), acknowledgedRows)
           : new Postpone(ShufflerPostponement.Cause.MIX_SINGLES_OUT_SITE, singledOutSites);
@@ -130,7 +129,7 @@ record EpochPlanner(
     }
     ShufflerPlan plan = LinkageRegisters.parsePlan(backlog.getState());
     List<ControlWatermark> watermarks = plan.getWatermarksList();
-    RowRange range = new RowRange(base, Generation.listRowCounts(watermarks));
+    RowRange range = new RowRange(base, watermarks);
     List<String> planSites = range.filterSites(backlog.listSites());
     boolean isAcknowledged =
         planSites.stream()

@@ -187,8 +187,7 @@ public final class EpochPublisher {
         builder
             .mixer()
             .withSource(cut.source(), () -> recordPlan(plan, planner.backlog().getState()));
-    Generation mixed =
-        mixer.mixRows(base, Generation.listRowCounts(plan.getWatermarksList()), plan.getNonce());
+    Generation mixed = mixer.mixRows(new RowRange(base, plan.getWatermarksList()), plan.getNonce());
     context.status().recordPhase("mix", mixStartNanos);
 
     Draft draft = builder.linkMixedRows(base, current.viewId(), mixed);
@@ -205,15 +204,14 @@ public final class EpochPublisher {
   private Generation prepareEncodings(
       PublishedState current, EpochPlanner planner, EpochPlanner.Cut cut)
       throws IOException, InterruptedException {
-    RowRange range =
-        new RowRange(planner.base(), Generation.listRowCounts(cut.plan().getWatermarksList()));
+    RowRange range = new RowRange(planner.base(), cut.plan().getWatermarksList());
     Generation base =
         cut.plan().hasBlocks()
             ? planner.base().withBlocks(cut.plan().getBlocks())
             : EpochBuilder.selectBlocks(range, cut.source());
     // While the old rows are few. Without all sites, a background relink does this later.
     if (base.hasOutgrownEncodings(range.networkRowCount())
-        && !planner.base().hasOutgrownEncodings(base.countRows())
+        && !planner.base().hasOutgrownEncodings(base.getNetworkSize())
         && current.epoch().getWatermarksList().stream()
             .allMatch(end -> end.getRowCount() == 0 || sites.isAvailable(end.getSite()))) {
       return builder.replaceEncodings(
@@ -234,9 +232,7 @@ public final class EpochPublisher {
   private void publishRelink(
       PublishedState current, BackgroundLinkage.Result result, Backlog backlog)
       throws IOException, InterruptedException {
-    Draft draft =
-        builder.catchUp(
-            result.draft(), current.generation(), Generation.listRowCounts(result.watermarks()));
+    Draft draft = builder.catchUp(result.draft(), current.generation(), result.watermarks());
     publishDraft(
         current,
         draft,

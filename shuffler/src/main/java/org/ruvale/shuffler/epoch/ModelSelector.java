@@ -65,7 +65,7 @@ public record ModelSelector(LinkerFleet linkers, LinkageStatus status) {
     LinkerFitRequest request =
         LinkerFitRequest.newBuilder()
             .addAllStatistics(statistics)
-            .setNetworkRowCount(generation.countRows())
+            .setNetworkRowCount(generation.getNetworkSize())
             .setRecordCount(generation.countLiveRecords())
             .setHiddenRelativeShare(generation.state().getBlocks().getHiddenRelativeShare())
             .build();

@@ -53,6 +53,21 @@ public record Generation(ShufflerGeneration state, RecordLedger ledger) {
     return sumRowCounts(state.getRowCountsList());
   }
 
+  /** Returns {@link #computeNetworkSize} of the mixed rows. */
+  public long getNetworkSize() {
+    return state.getNetworkSize() > 0 ? state.getNetworkSize() : countRows();
+  }
+
+  /**
+   * Returns the size that selects blocks and models: the rows that have added a record. It does not
+   * fall with withdrawals, so that a network passes each limit once.
+   */
+  public static long computeNetworkSize(List<ControlWatermark> watermarks) {
+    return watermarks.stream()
+        .mapToLong(watermark -> watermark.getRowCount() - watermark.getReplacingRowCount())
+        .sum();
+  }
+
   public static List<Integer> listRowCounts(List<ControlWatermark> watermarks) {
     return watermarks.stream().map(watermark -> Math.toIntExact(watermark.getRowCount())).toList();
   }

@@ -56,13 +56,11 @@ public record Mixer(
   }
 
   /**
-   * Mixes the new rows of an epoch: each site's from {@code base} up to {@code rowCounts}. Each mix
-   * has the same fraction of every site's rows. The same arguments give the same mixes, on any
-   * shuffler.
+   * Mixes the new rows of an epoch. Each mix has the same fraction of every site's rows. The same
+   * arguments give the same mixes, on any shuffler.
    */
-  public Generation mixRows(Generation base, List<Integer> rowCounts, ByteString nonce)
+  public Generation mixRows(RowRange range, ByteString nonce)
       throws IOException, InterruptedException {
-    RowRange range = new RowRange(base, rowCounts);
     int mixCount = range.countParts(maxMixRows);
     return sendMixes(
         range, mixCount, nonce, index -> range.pullPart(source, index, mixCount, _ -> true));
@@ -125,6 +123,7 @@ public record Mixer(
     state
         .clearRowCounts()
         .addAllRowCounts(range.endRows())
+        .setNetworkSize(range.networkRowCount())
         .setRemovalCount(ledger.getRemovalCount());
     return new Generation(state.build(), ledger);
   }

@@ -14,6 +14,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ruvale.protocol.site.StrangerEstimate;
+import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.SiteEncodingBlock;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.protocol.wire.SiteStrangerCounts;
@@ -38,8 +39,8 @@ public record RowRange(Generation base, List<Integer> endRows, long networkRowCo
    */
   public record Composition(List<Long> addedCounts, List<Long> changedCounts) {}
 
-  public RowRange(Generation base, List<Integer> endRows) {
-    this(base, endRows, Generation.sumRowCounts(endRows));
+  public RowRange(Generation base, List<ControlWatermark> end) {
+    this(base, Generation.listRowCounts(end), Generation.computeNetworkSize(end));
   }
 
   public long countRows() {

@@ -246,7 +246,8 @@ public final class StoredCiphertexts implements EncodingSource {
     int site = chunk.siteIndex();
     long batchEnd = getBatchEnd(chunk.batch());
     Generation published = new Generation(generation, new RecordLedger());
-    long minNetworkRowCount = published.countRows() - published.getRowCount(site) + batchEnd;
+    long minNetworkRowCount =
+        Math.max(published.getNetworkSize(), batchEnd - chunk.batch().getReplacingRowCount());
     SiteEncodingRequest.Builder request =
         SiteEncodingRequest.newBuilder()
             .setFirstRow(chunk.firstRow())

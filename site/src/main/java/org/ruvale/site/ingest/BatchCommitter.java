@@ -28,6 +28,7 @@ import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.LogFollower;
 import org.ruvale.site.log.RecordIndex;
 import org.ruvale.site.segment.BatchSummary;
+import org.ruvale.site.segment.RowChanges;
 import org.ruvale.site.segment.Segment;
 import org.ruvale.storage.FileOutput;
 import org.ruvale.storage.ReplicatedStore;
@@ -122,6 +123,7 @@ public final class BatchCommitter {
                   .setRowCount(changes.getRowCount())
                   .setMetadata(uploadDigest),
               batch,
+              changes.countChanges(),
               endRow);
       if (entry.isPresent()) {
         Failpoints.hit("site.batch-committed");
@@ -255,7 +257,7 @@ public final class BatchCommitter {
    * batch}: its changes are then out of date.
    */
   private Optional<ControlBatch> appendEntry(
-      ControlBatch.Builder entry, ParsedBatch batch, long comparedRowCount) {
+      ControlBatch.Builder entry, ParsedBatch batch, RowChanges changes, long comparedRowCount) {
     commitLock.lock();
     try {
       while (true) {
@@ -264,6 +266,8 @@ public final class BatchCommitter {
         if (hasRecordOf(batch, comparedRowCount, head.getRowCount())) {
           return Optional.empty();
         }
+        entry.setReplacingRowCount(
+            head.getReplacingRowCount() + changes.corrected() + changes.withdrawn());
         try {
           return Optional.of(control.commitBatch(entry.setSequence(head.getBatchCount()).build()));
         } catch (ControlException e) {

@@ -110,7 +110,7 @@ public final class EncodingSource {
   public SiteStrangerCounts countStrangers(SiteStrangerRequest request) {
     long endRow = request.getEndRow();
     EncodingSettings settings =
-        parameters.settings().withNetworkRowCount(Math.max(endRow, request.getNetworkRowCount()));
+        parameters.settings().withNetworkRowCount(request.getNetworkRowCount());
     if (!settings.smallNetwork()) {
       return SiteStrangerCounts.getDefaultInstance();
     }
