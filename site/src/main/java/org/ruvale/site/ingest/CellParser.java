@@ -40,6 +40,10 @@ final class CellParser {
               + "|(1[5-9]|20)\\d\\d(\\D?(0?\\d|1[0-2]|99))?(\\D?(00|99)|\\D*)"
               + "|(1[5-9]|20)\\d\\d\\D?00\\D?\\d\\d");
 
+  /** Of the dates that do not exist, those that no other order of day and month explains. */
+  private static final Pattern MISTYPED_DATE =
+      Pattern.compile("(1[5-9]|20)\\d\\d-(?!(1[3-9]|2\\d|3[01])-(0[1-9]|1[0-2]))\\d\\d-\\d\\d");
+
   private static final Set<String> UNKNOWN_SEXES =
       Set.of("u", "un", "unk", "unknown", "x", "?", "0", "9", "not stated");
 
@@ -55,7 +59,8 @@ final class CellParser {
    *
    * @param text in ISO 8601 if it could be converted, and otherwise as it was typed
    * @param date null if the text is not a complete, existing date
-   * @param failure why the text gives no date; null if it is a date, a partial one or "unknown"
+   * @param failure why the text gives no date; null for a date, also a partial or mistyped one, and
+   *     for "unknown"
    */
   record BirthDate(String text, @Nullable LocalDate date, @Nullable String failure) {}
 
@@ -151,6 +156,9 @@ final class CellParser {
     } catch (IllegalArgumentException e) {
       failure = e.getMessage();
     } catch (DateTimeException e) {
+      if (MISTYPED_DATE.matcher(iso).matches()) {
+        return new BirthDate(iso, null, null);
+      }
       failure = "the date does not exist; if the day comes before the month, set date_format";
     }
     return new BirthDate(

@@ -255,8 +255,18 @@ class FileFormatsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1950", "1950-03", "1950-00-00", "03/1950", "0000-00-00", "unknown"})
-  void acceptsFileWithOnlyPartialOrUnknownBirthDates(String birthDate) throws Exception {
+  @ValueSource(
+      strings = {
+        "1950",
+        "1950-03",
+        "1950-00-00",
+        "03/1950",
+        "0000-00-00",
+        "1950-02-31",
+        "1950-83-04",
+        "unknown"
+      })
+  void acceptsFileWithOnlyPartialMistypedOrUnknownBirthDates(String birthDate) throws Exception {
     site.ingestText("record_id,birth_date\n" + ("r," + birthDate + "\n").repeat(20));
     assertThat(site.readValues("age")).containsExactly(NULL);
   }
