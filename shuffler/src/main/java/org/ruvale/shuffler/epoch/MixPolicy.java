@@ -1,5 +1,7 @@
 package org.ruvale.shuffler.epoch;
 
+import java.util.Arrays;
+import com.google.common.primitives.Doubles;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -28,8 +30,10 @@ public record MixPolicy(List<Integer> publishedRowCounts, List<Double> recentRow
 
   private static final double DECAY_PER_EPOCH = 15.0 / 16;
 
-  /** The weight of the published rows beside the recent ones, which matters in the first epochs. */
-  private static final double PUBLISHED_ROW_WEIGHT = 1.0 / 64;
+  /** The fraction of the first epoch's rows that counts as recent. */
+  private static final double INITIAL_RECENT_FRACTION = 1.0 / 16;
+
+  
 
   /** A postponed mix is hidden in a relink after so many intervals, or once it has so many rows. */
   private static final int MAX_POSTPONED_INTERVAL_COUNT = 3;
@@ -84,13 +88,13 @@ public record MixPolicy(List<Integer> publishedRowCounts, List<Double> recentRow
 
   /** Returns the recent row counts after an epoch with these acknowledged rows. */
   public List<Double> addMix(List<Long> rowCounts) {
+    double[] recent = estimateRecentRowCounts();
     return IntStream.range(0, rowCounts.size())
-        .mapToObj(site ->
-            isFirstMix() ? 0 : DECAY_PER_EPOCH * getRecentRowCount(site) + rowCounts.get(site))
+        .mapToObj(site -> publishedRowCounts.get(site) == 0 ? 0 : DECAY_PER_EPOCH * recent[site] + rowCounts.get(site))
         .toList();
   }
 
-  /** A site's usual share is that of the recent rows or that of all rows, whichever is larger. */
+  /** A site's usual share is its share of the recent rows, but at least half of its share of all rows. */
   private double[] computeUsualShares(List<Long> recordCounts, double mixSize) {
     if (isFirstMix()) {
       boolean hasAllSites = !recordCounts.contains(0L);
@@ -99,26 +103,27 @@ public record MixPolicy(List<Integer> publishedRowCounts, List<Double> recentRow
           .toArray();
     }
     double publishedTotal = Generation.sumRowCounts(publishedRowCounts);
-    double recentTotal =
-        recentRowCounts.stream().mapToDouble(Double::doubleValue).sum()
-            + PUBLISHED_ROW_WEIGHT * publishedTotal;
+    double[] recent = estimateRecentRowCounts();
+    double recentTotal = Arrays.stream(recent).sum();
     return IntStream.range(0, recordCounts.size())
-        .mapToDouble(site -> {
-          int publishedCount = publishedRowCounts.get(site);
-          return Math.max(
-              publishedCount / publishedTotal,
-              (getRecentRowCount(site) + PUBLISHED_ROW_WEIGHT * publishedCount) / recentTotal);
-        })
+        .mapToDouble(site -> Math.max(recent[site] / recentTotal, publishedRowCounts.get(site) / publishedTotal / 2))
         .toArray();
+  }
+
+  /** A site without recent rows, as after its first load, gets them in proportion to all its rows. */
+  private double[] estimateRecentRowCounts() {
+    double[] recent = Arrays.copyOf(Doubles.toArray(recentRowCounts), publishedRowCounts.size());
+    double knownRowCount = IntStream.range(0, recent.length).filter(site -> recent[site] > 0).mapToDouble(publishedRowCounts::get).sum();
+    double scale = knownRowCount == 0 ? INITIAL_RECENT_FRACTION : Arrays.stream(recent).sum() / knownRowCount;
+    Arrays.setAll(recent, site -> recent[site] > 0 ? recent[site] : scale * publishedRowCounts.get(site));
+    return recent;
   }
 
   private boolean isFirstMix() {
     return Generation.sumRowCounts(publishedRowCounts) == 0;
   }
 
-  private double getRecentRowCount(int site) {
-    return site < recentRowCounts.size() ? recentRowCounts.get(site) : 0;
-  }
+  
 
   private static double sumShares(double[] shares, IntPredicate isSelected) {
     return IntStream.range(0, shares.length)

@@ -62,7 +62,7 @@ final class PrivacyEvaluation {
   /** The linker's clusters, as the smallest record of each, and what else it knows of a record. */
   private record Linkage(int[] clusters, int[] mixIndexes, int[] patientBlockSizes) {}
 
-  private record Outcome(Disclosure disclosure, Linkage linkage) {}
+  private record Outcome(Disclosure disclosure, Linkage linkage, MixEvaluation.Report mixes) {}
 
   PrivacyEvaluation(Options options) {
     this.options = options;
@@ -88,7 +88,7 @@ final class PrivacyEvaluation {
         population.personCount(),
         truth.getRecordCount(),
         Recovery.scoreGuesses(truth, baseline, baseline),
-        blockScoped.disclosure(),
+        blockScoped.disclosure(), blockScoped.mixes(),
         control,
         options.withUnlistedName() ? findUnlistedName(blockScoped.linkage().clusters()) : null,
         new SortedFiles(population).guessValues());
@@ -117,7 +117,7 @@ final class PrivacyEvaluation {
             });
     var linkage = new Linkage(clusters, stored.mixIndexes(), patientBlockSizes);
     Scheme scheme = (rows, _, key) -> new BlockScopedView(encodeTable(rows, settings, key));
-    return new Outcome(evaluateView(scheme, view, linkage), linkage);
+    return new Outcome(evaluateView(scheme, view, linkage), linkage, new MixEvaluation(population.sites(), truth, clusters).evaluateMixes(view::getSiteTraits, population.seed()));
   }
 
   private Disclosure evaluateView(Scheme scheme, LinkerView view, Linkage linkage) {

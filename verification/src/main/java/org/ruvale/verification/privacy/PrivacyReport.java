@@ -15,7 +15,7 @@ record PrivacyReport(
     long persons,
     int records,
     Recovery topValueGuess,
-    Disclosure blockScoped,
+    Disclosure blockScoped, MixEvaluation.Report mixes,
     @Nullable Disclosure bloomFilters,
     @Nullable Map<String, UnlistedName.Result> unlistedName,
     Map<String, SortedFiles.Result> sortedFiles) {

@@ -60,7 +60,7 @@ final class RegistryInference {
     return rankScores(scores, index -> isFromSite.test(test[index]));
   }
 
-  private static Result rankScores(double[] scores, IntPredicate isPositive) {
+  static Result rankScores(double[] scores, IntPredicate isPositive) {
     double[] positives = selectScores(scores, isPositive);
     double[] negatives = selectScores(scores, isPositive.negate());
     double threshold =
