@@ -1,9 +1,11 @@
 package org.ruvale.shuffler;
 
+import java.util.stream.IntStream;
+import org.ruvale.protocol.layout.RowIds;
+import org.ruvale.shuffler.mix.RowRange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.shuffler.TestEncodings.createEncoding;
-
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
@@ -264,6 +266,38 @@ class IncrementalLinkageTest {
       assertThatThrownBy(() -> linkage.fleet.commitMix("linker-1", position))
           .isInstanceOf(StatusRuntimeException.class)
           .hasMessageContaining("lease_token 1 precedes 2");
+    }
+  }
+
+  @Test
+  void relinkMixesRowsRegardlessOfTheirPositionInTheLog() throws Exception {
+    appendRows(new Random(16), 3000, 1_000_000, 0);
+    try (TestLinkage linkage = new TestLinkage(directory, sites, 2, 300)) {
+      RowRange range = new RowRange(Generation.createEmpty(1, 1), sites.getRowCounts());
+      RecordLedger ledger = linkage.builder.mixer().remixRows(range, _ -> true).ledger();
+      // Each site has about 1,000 rows. Mixes in the order of the logs would start with a mean of 50.
+      assertThat(IntStream.range(0, 200).map(serial -> RowIds.getRowIndex(ledger.getRowId(serial))).average().orElseThrow()).isBetween(400.0, 600.0);
+      assertThat(directory.resolve("scratch")).isEmptyDirectory();
+    }
+  }
+
+  @Test
+  void countsNeitherRepeatedRowsNorKnownRecordsAsAdded() throws Exception {
+    try (TestLinkage linkage = new TestLinkage(directory, sites, 2, 300)) {
+      appendRows(new Random(17), 30, 1_000_000, 0);
+      byte[] encoding = sites.getLiveEncodings().values().iterator().next();
+      for (int recordId : List.of(0, 3)) {
+        sites.appendRow(recordId, encoding);
+      }
+      linkage.publishDraft(linkage.linkNewRows());
+      // The first site corrects and withdraws, the second repeats a row, the third takes one back.
+      for (int recordId : List.of(0, 1, 1, 1, 2)) {
+        sites.appendRow(recordId, encoding);
+      }
+      sites.appendRow(3, null);
+      sites.appendRow(2, null);
+      assertThat(new RowRange(linkage.generation, sites.getRowCounts()).countRecords(sites))
+          .isEqualTo(new RowRange.Composition(List.of(0L, 1L, 0L), List.of(2L, 1L, 0L)));
     }
   }
 

@@ -1,9 +1,9 @@
 package org.ruvale.control.state;
 
+import org.ruvale.protocol.wire.ShufflerSiteStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.control.state.StateTestDriver.assertRefused;
 import static org.ruvale.control.state.StateTestDriver.createRequest;
-
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -74,6 +74,25 @@ class ControlStateTest {
         .isNotEqualTo(first.getContentDigest());
     assertThat(driver.commitBatch("a", 0, "one").getEpoch()).isEqualTo(1);
     assertThat(driver.commitBatch("a", 0, "two").getEpoch()).isEqualTo(2);
+  }
+
+  @Test
+  void epochContainsEveryAcknowledgedBatchAndOnlyItsSiteSeesTheAcknowledgement() {
+    driver.commitBatch("a", 0, "one");
+    driver.commitBatch("b", 0, "one");
+    ControlLease lease = driver.acquireLease("shuffler-1");
+    var write = ControlWriteRegisters.newBuilder().setLeaseToken(lease.getToken());
+    ByteString status = ShufflerSiteStatus.newBuilder().setAcknowledgedBatchCount(1).build().toByteString();
+    write.addWritesBuilder().setKey("linkage/site/a").setValue(status);
+    write.addWritesBuilder().setKey("linkage/site/b").setValue(status);
+    driver.executeRequest("shuffler-1", createRequest().setWriteRegisters(write));
+
+    for (Map<String, Integer> partial : List.of(Map.of("a", 1), Map.of("a", 0, "b", 1))) {
+      assertRefused(ControlException.CONFLICT, () -> driver.publishEpoch(lease, 1, partial));
+    }
+    assertThat(driver.publishEpoch(lease, 1, Map.of("a", 1, "b", 1)).getNumber()).isOne();
+    assertThat(readVisibleState(Role.SITE).listRegisters("linkage/")).extracting(ControlRegister::getKey).containsExactly("linkage/site/a");
+    assertThat(readVisibleState(Role.AGGREGATOR).listRegisters("linkage/")).isEmpty();
   }
 
   @Test

@@ -25,8 +25,8 @@ public record MixPolicy(List<Integer> publishedRowCounts, List<Double> recentRow
   /** The usual share that the sites of a mix must have together, for any relaxed limit. */
   private static final double MIN_PRESENT_SHARE = 0.25;
 
-  /** In a first epoch with all sites, the share of a site that still counts as usual. */
-  private static final double MAX_FIRST_SHARE = 0.997;
+  /** In a first epoch with all sites, each other site takes this from a site's usual share at least. */
+  private static final double MIN_FIRST_SHARE = 0.015;
 
   private static final double DECAY_PER_EPOCH = 15.0 / 16;
 
@@ -98,8 +98,8 @@ public record MixPolicy(List<Integer> publishedRowCounts, List<Double> recentRow
   private double[] computeUsualShares(List<Long> recordCounts, double mixSize) {
     if (isFirstMix()) {
       boolean hasAllSites = !recordCounts.contains(0L);
-      return recordCounts.stream()
-          .mapToDouble(count -> hasAllSites ? Math.min(MAX_FIRST_SHARE, count / mixSize) : 0)
+      double maxShare = Math.max(0.5, 1 - MIN_FIRST_SHARE * (recordCounts.size() - 1));
+ return recordCounts.stream().mapToDouble(count -> hasAllSites ? Math.min(maxShare, count / mixSize) : 0)
           .toArray();
     }
     double publishedTotal = Generation.sumRowCounts(publishedRowCounts);

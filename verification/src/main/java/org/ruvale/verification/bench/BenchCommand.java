@@ -1,8 +1,8 @@
 package org.ruvale.verification.bench;
 
+import org.ruvale.protocol.config.PrivacyLimits;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
-
 import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -92,6 +92,10 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Mixin DailyOptions dailyOptions = new DailyOptions();
 
+  @Option(names = "--acknowledgements", paramLabel = "N",
+      description = "Instead of queries, time the acknowledgement of N batches of 1000 rows, and three of --daily-rows, under a real network's epoch interval while one site is down.")
+  int acknowledgementCount;
+
   @Option(names = "--json", description = "Print only JSON.")
   boolean json;
 
@@ -118,16 +122,16 @@ public final class BenchCommand implements Callable<Integer> {
         clusterDirectory);
     Path directory =
         clusterDirectory == null ? Files.createTempDirectory("ruvale-bench-") : clusterDirectory;
-    BenchReport report;
-    try {
-      report = runInDirectory(directory, phases);
-    } catch (IOException | RuntimeException e) {
-      System.err.println("The cluster's files and logs are in " + directory);
-      throw e;
+    if (acknowledgementCount > 0) {
+      AcknowledgementBenchmark.Report times =
+          runInDirectory(directory, (cluster, workspace, _) ->
+              new AcknowledgementBenchmark(cluster, workspace).runBenchmark(acknowledgementCount, dailyOptions.rowCount));
+      System.out.println(Reports.formatReport(times, json));
+      return 0;
     }
-    if (clusterDirectory == null) {
-      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
-    }
+    BenchReport report =
+        runInDirectory(directory, (cluster, workspace, stopNodes) ->
+            new Benchmark(cluster, workspace, phases, epsilon, warmUpRounds, dailyOptions).runBenchmark(stopNodes));
     System.out.println(Reports.formatReport(report, json));
     if (!json) {
       System.out.printf(
@@ -139,8 +143,26 @@ public final class BenchCommand implements Callable<Integer> {
     return report.check().wrongAnswers() == 0 ? 0 : 1;
   }
 
-  private BenchReport runInDirectory(Path directory, List<Phase> phases)
-      throws IOException, InterruptedException {
+  /** A measurement on a running cluster. */
+  private interface Run<T> {
+    T measureCluster(LocalCluster cluster, Workspace workspace, Runnable stopNodes) throws IOException, InterruptedException;
+  }
+
+  private <T> T runInDirectory(Path directory, Run<T> run) throws IOException, InterruptedException {
+    T report;
+    try {
+      report = runOnCluster(directory, run);
+    } catch (IOException | RuntimeException e) {
+      System.err.println("The cluster's files and logs are in " + directory);
+      throw e;
+    }
+    if (clusterDirectory == null) {
+      MoreFiles.deleteRecursively(directory, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    return report;
+  }
+
+  private <T> T runOnCluster(Path directory, Run<T> run) throws IOException, InterruptedException {
     Path workDirectory = directory.resolve("bench");
     Population defaults =
         Files.exists(Workspace.getStateFile(workDirectory))
@@ -173,8 +195,7 @@ public final class BenchCommand implements Callable<Integer> {
     try {
       System.err.println("Starting " + startedNodes.size() + " nodes");
       cluster.start(startedNodes, LocalCluster.START_TIMEOUT, _ -> {});
-      return new Benchmark(cluster, workspace, phases, epsilon, warmUpRounds, dailyOptions)
-          .runBenchmark(stopNodes);
+      return run.measureCluster(cluster, workspace, stopNodes);
     } finally {
       stopNodes.run();
       Runtime.getRuntime().removeShutdownHook(shutdownHook);
@@ -191,8 +212,10 @@ public final class BenchCommand implements Callable<Integer> {
               .setExpectedPeople(population.personCount())
               .setNameTable(nameTable)
               .setMaxQueryEpsilon(Benchmark.EXACT_EPSILON);
-      if (epochRetentionSeconds != null) {
-        options.setNetworkSetting(Role.CONTROL, "epoch_retention_seconds", epochRetentionSeconds);
+      if (acknowledgementCount > 0) {
+        options.setEpochInterval(PrivacyLimits.DEFAULT_EPOCH_INTERVAL);
+      }
+      if (epochRetentionSeconds != null) { options.setNetworkSetting(Role.CONTROL, "epoch_retention_seconds", epochRetentionSeconds);
       }
       return LocalCluster.initialize(directory, options);
     } finally {

@@ -98,14 +98,18 @@ final class Workspace {
   Batch createBatch(int rowCount) throws IOException {
     int number = state.batches().size() + 1;
     int siteIndex = (number - 1) % population.sites().size();
-    Batch batch = new Batch(number, population.sites().get(siteIndex));
+    writeBatch(number, rowCount, siteIndex);
+    return addBatch(new Batch(number, population.sites().get(siteIndex)));
+  }
+
+  /** Writes the file of a batch, without recording it. Thread-safe. */
+  Path writeBatch(int number, int rowCount, int siteIndex) throws IOException {
     StringBuilder text = new StringBuilder(SyntheticRecord.CSV_HEADER);
     population
         .generateSiteBatch(number, rowCount, siteIndex)
         .forEach(record -> text.append(record.formatCsvLine()));
     Files.createDirectories(directory.resolve("batches"));
-    Files.writeString(getBatchFile(batch), text);
-    return addBatch(batch);
+    return Files.writeString(getBatchFile(new Batch(number, population.sites().get(siteIndex))), text);
   }
 
   /** Generates the rows of the next days in parallel, since one day takes a core a minute. */

@@ -79,7 +79,7 @@ final class MixEvaluation {
       SPREAD_DAY_COUNTS.forEach(dayCount -> results.put("spread_over_" + dayCount + "_days", evaluateSpreading(site, dayCount, seed)));
       lateFirstLoads.put(sites.get(site), results);
     }
-    return new Report(SCENARIOS.stream().map(scenario -> evaluateYear(scenario, seed)).toList(), lateFirstLoads);
+    return new Report(SCENARIOS.parallelStream().map(scenario -> evaluateYear(scenario, seed)).toList(), lateFirstLoads);
   }
 
   YearReport evaluateYear(Scenario scenario, long seed) {

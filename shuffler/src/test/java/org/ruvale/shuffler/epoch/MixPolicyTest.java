@@ -1,0 +1,83 @@
+package org.ruvale.shuffler.epoch;
+
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import com.google.common.base.Splitter;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class MixPolicyTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock = """
+          # published rows      | records in the mix   | dead site | singled out
+          600000 380000 20000   | 60000 38000 2900     | -1 |
+          600000 380000 20000   | 60000 38000 4000     | -1 | 2
+          600000 380000 20000   | 0 0 1                | -1 | 2
+          600000 380000 20000   | 5000 0 0             | -1 | 0
+          600000 380000 20000   | 1000 0 1000          | -1 |
+          600000 380000 20000   | 400 0 1000           | -1 | 2
+          # A dead site's share is not expected; a silent one's is.
+          600000 380000 20000   | 0 38000 2100         | 0  |
+          600000 380000 20000   | 0 38000 2100         | -1 | 1 2
+          # Small sites do not hide each other, whatever the volume.
+          960000 20000 20000    | 0 100 100            | -1 | 1 2
+          960000 20000 20000    | 0 100 100            | 0  | 1 2
+          # Two very unequal sites.
+          990000 10000          | 99000 1000           | -1 |
+          990000 10000          | 99000 100            | -1 | 0
+          990000 10000          | 99000 0              | 1  | 0
+          # A first epoch.
+          0 0 0                 | 950000 30000 20000   | -1 |
+          0 0 0                 | 750000 100 100       | -1 | 0
+          0 0 0                 | 60000 40000 0        | -1 |
+          0 0 0                 | 90000 10000 0        | -1 | 0
+          """)
+  void listsTheSitesThatAMixSinglesOut(String published, String mix, int deadSite, @Nullable String expected) {
+    MixPolicy policy = new MixPolicy(parseNumbers(published), List.of());
+    List<Long> recordCounts = parseNumbers(mix).stream().map(Long::valueOf).toList();
+    assertThat(policy.listSingledOutSites(recordCounts, site -> site != deadSite)).isEqualTo(expected == null ? List.of() : parseNumbers(expected));
+  }
+
+  @Test
+  void learnsAVolumeThatDiffersFromTheShareOfAllRows() {
+    List<Integer> published = List.of(9_000_000, 1_000_000);
+    List<Long> mix = List.of(30_000L, 20_000L);
+    MixPolicy policy = new MixPolicy(published, List.of());
+    assertThat(policy.listSingledOutSites(mix, _ -> true)).containsExactly(1);
+    for (int epoch = 0; epoch < 14; epoch++) {
+      policy = new MixPolicy(published, policy.addMix(mix));
+    }
+    assertThat(policy.listSingledOutSites(mix, _ -> true)).isEmpty();
+  }
+
+  @Test
+  void lateSiteHasItsShareOfAllRowsAtOnce() {
+    MixPolicy policy = new MixPolicy(List.of(4_000_000, 4_000_000, 2_000_000), List.of(9e5, 9e5));
+    assertThat(policy.listSingledOutSites(List.of(40_000L, 40_000L, 25_000L), _ -> true)).isEmpty();
+  }
+
+  @Test
+  void postponedMixOfSeveralSitesGetsARelinkInThreeIntervals() {
+    MixPolicy policy = new MixPolicy(List.of(9_000_000, 1_000_000), List.of());
+    assertThat(policy.isRelinkDue(List.of(1L, 9000L), 2)).isFalse();
+    assertThat(policy.isRelinkDue(List.of(1L, 9000L), 3)).isTrue();
+    assertThat(policy.isRelinkDue(List.of(200_000L, 90_000L), 0)).isTrue();
+    assertThat(policy.isRelinkDue(List.of(0L, 9000L), 100)).isFalse();
+  }
+
+  @Test
+  void dayOfTheStandardNetworkIsNoBulkBatchAtItsLargestSite() {
+    assertThat(MixPolicy.isBulkBatch(250_000, 6_700_000)).isFalse();
+    assertThat(MixPolicy.isBulkBatch(250_000, 750_000)).isTrue();
+    assertThat(MixPolicy.isBulkBatch(1000, 0)).isFalse();
+    assertThat(MixPolicy.isBulkBatch(5000, 0)).isTrue();
+  }
+
+  private static List<Integer> parseNumbers(String text) {
+    return Splitter.on(' ').splitToStream(text).map(Integer::valueOf).toList();
+  }
+}

@@ -1,0 +1,139 @@
+package org.ruvale.shuffler.mix;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.nio.ByteBuffer;
+import com.google.protobuf.ByteString;
+import org.ruvale.protocol.wire.ControlBatch;
+import org.ruvale.protocol.wire.ControlEpoch;
+import org.ruvale.storage.FileStore;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import java.util.Random;
+import org.ruvale.shuffler.ledger.RecordToken;
+import org.ruvale.storage.ReplicatedStore;
+import org.ruvale.protocol.wire.ShufflerGeneration;
+import org.ruvale.protocol.wire.SiteEncodingBlock;
+import org.ruvale.protocol.wire.SiteEncodingRequest;
+import org.ruvale.protocol.wire.SiteStrangerCounts;
+import org.ruvale.protocol.wire.SiteStrangerRequest;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.ruvale.protocol.site.TransportCipher;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class StoredCiphertextsTest {
+  private static final int MAX_SMALL_ROW_COUNT = 50_000;
+  private static final List<ControlBatch> BATCHES =
+      List.of(createBatch(0, 100), createBatch(100, 40_000), createBatch(40_100, 3));
+  private static final int END_ROW = 40_103;
+
+  private final FakeSite site = new FakeSite();
+  @TempDir Path directory;
+
+  /** A row's ciphertext is its low byte and the kind of its encoding. Every seventh is a withdrawal. */
+  private static final class FakeSite implements EncodingSource {
+    volatile boolean isDown;
+
+    @Override
+    public List<SiteEncodingBlock> pullRows(int siteIndex, SiteEncodingRequest request) throws SiteUnavailableException {
+      if (isDown) {
+        throw new SiteUnavailableException("a", "down");
+      }
+      boolean isSmall = request.getNetworkRowCount() <= MAX_SMALL_ROW_COUNT;
+      byte kind = (byte) (isSmall ? Boolean.compare(request.getCoarseBlocks(), false) : 2);
+      int rowCount = (int) (request.getEndRow() - request.getFirstRow());
+      ByteBuffer tokens = ByteBuffer.allocate(rowCount * TransportCipher.RECORD_TOKEN_BYTES);
+      ByteBuffer ciphertexts = ByteBuffer.allocate(2 * rowCount);
+      BitSet withdrawals = new BitSet();
+      for (int index = 0; index < rowCount; index++) {
+        long row = request.getFirstRow() + index;
+        new RecordToken(request.getSalt().size(), row).writeTo(tokens);
+        ciphertexts.put((byte) row).put(kind);
+        withdrawals.set(index, row % 7 == 0);
+      }
+      return List.of(
+          SiteEncodingBlock.newBuilder()
+              .setFirstRow(request.getFirstRow())
+              .setRowCount(rowCount)
+              .setRecordTokens(ByteString.copyFrom(tokens.array()))
+              .setCiphertextSize(2)
+              .setCiphertexts(ByteString.copyFrom(ciphertexts.array()))
+              .setWithdrawals(ByteString.copyFrom(withdrawals.toByteArray()))
+              .setMaxNetworkRowCount(isSmall ? MAX_SMALL_ROW_COUNT : 0)
+              .build());
+    }
+
+    @Override
+    public SiteStrangerCounts countStrangers(int siteIndex, SiteStrangerRequest request) {
+      return SiteStrangerCounts.newBuilder().setRowCount(isDown ? -1 : request.getEndRow()).build();
+    }
+
+    @Override
+    public Map<String, ByteString> getWrappedKeys(int keyVersion) {
+      return Map.of();
+    }
+  }
+
+  @Test
+  void servesEveryRangeAndEncodingWithoutTheSite() throws Exception {
+    openStore("").storeFiles(0);
+    site.isDown = true;
+    StoredCiphertexts stored = openStore("");
+    Random random = new Random(1);
+    for (int round = 0; round < 40; round++) {
+      int firstRow = round == 0 ? 0 : random.nextInt(END_ROW);
+      SiteEncodingRequest request =
+          SiteEncodingRequest.newBuilder()
+              .setFirstRow(firstRow)
+              .setEndRow(round == 0 ? END_ROW : random.nextInt(firstRow, END_ROW) + 1)
+              .setNetworkRowCount(MAX_SMALL_ROW_COUNT + random.nextInt(2))
+              .setCoarseBlocks(random.nextBoolean())
+              .build();
+      assertThat(unpackRows(stored, request).equals(unpackRows(new FakeSite(), request))).as("%s", request).isTrue();
+    }
+    var survey = SiteStrangerRequest.newBuilder().setEndRow(END_ROW).setNetworkRowCount(END_ROW);
+    assertThat(stored.countStrangers(0, survey.build()).getRowCount()).isEqualTo(END_ROW);
+  }
+
+  @Test
+  void pullsACorruptFileAgainAndUsesNoFileOfAnotherSalt() throws Exception {
+    FileStore files = FileStore.open(directory);
+    Files.writeString(files.getPath(openStore("").storeFiles(0).getFirst().name()), "corrupt");
+    SiteEncodingRequest request = SiteEncodingRequest.newBuilder().setEndRow(100).build();
+    assertThat(unpackRows(openStore(""), request)).isEqualTo(unpackRows(site, request));
+
+    site.isDown = true;
+    assertThat(unpackRows(openStore(""), request)).hasSize(100);
+    assertThat(openStore("salt").fetchMissingFiles()).isEqualTo(files.listNames().size());
+  }
+
+  @Test
+  void deletesExactlyTheFilesOfPublishedBatches() throws Exception {
+    String lastName = openStore("").storeFiles(0).getLast().name();
+    FileStore files = FileStore.open(directory);
+    ControlEpoch.Builder epoch = ControlEpoch.newBuilder();
+    epoch.addWatermarksBuilder().setSite("a").setRowCount(40_100);
+    StoredCiphertexts.deletePublishedFiles(files, epoch.build());
+    assertThat(files.listNames()).containsExactly(lastName);
+  }
+
+  private StoredCiphertexts openStore(String salt) throws IOException {
+    return new StoredCiphertexts(
+        new ReplicatedStore(FileStore.open(directory), "shuffler", Map::of), site,
+        ShufflerGeneration.newBuilder().setSalt(ByteString.copyFromUtf8(salt)).build(), List.of(BATCHES));
+  }
+
+  private static List<MixRow> unpackRows(EncodingSource source, SiteEncodingRequest request) throws Exception {
+    List<MixRow> rows = new ArrayList<>();
+    MixRow.unpackBlocks(0, source.pullRows(0, request), _ -> true, rows);
+    return rows;
+  }
+
+  private static ControlBatch createBatch(long firstRow, long rowCount) {
+    return ControlBatch.newBuilder().setSite("a").setFirstRow(firstRow).setRowCount(rowCount).build();
+  }
+}
