@@ -1,11 +1,9 @@
 package org.ruvale.shuffler;
 
-import java.util.stream.IntStream;
-import org.ruvale.protocol.layout.RowIds;
-import org.ruvale.shuffler.mix.RowRange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.shuffler.TestEncodings.createEncoding;
+
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
@@ -25,6 +23,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -32,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.ruvale.linkage.ComponentLinker;
 import org.ruvale.linkage.LinkageModel;
+import org.ruvale.protocol.layout.RowIds;
 import org.ruvale.protocol.site.StrangerEstimate;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
 import org.ruvale.shuffler.ledger.Generation;
@@ -275,8 +275,14 @@ class IncrementalLinkageTest {
     try (TestLinkage linkage = new TestLinkage(directory, sites, 2, 300)) {
       RowRange range = new RowRange(Generation.createEmpty(1, 1), sites.getRowCounts());
       RecordLedger ledger = linkage.builder.mixer().remixRows(range, _ -> true).ledger();
-      // Each site has about 1,000 rows. Mixes in the order of the logs would start with a mean of 50.
-      assertThat(IntStream.range(0, 200).map(serial -> RowIds.getRowIndex(ledger.getRowId(serial))).average().orElseThrow()).isBetween(400.0, 600.0);
+      // Each site has about 1,000 rows. Mixes in the order of the logs would start with a mean of
+      // 50.
+      assertThat(
+              IntStream.range(0, 200)
+                  .map(serial -> RowIds.getRowIndex(ledger.getRowId(serial)))
+                  .average()
+                  .orElseThrow())
+          .isBetween(400.0, 600.0);
       assertThat(directory.resolve("scratch")).isEmptyDirectory();
     }
   }

@@ -1,9 +1,9 @@
 package org.ruvale.control.state;
 
-import org.ruvale.protocol.wire.ShufflerSiteStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.control.state.StateTestDriver.assertRefused;
 import static org.ruvale.control.state.StateTestDriver.createRequest;
+
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,6 +28,7 @@ import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ControlRequest;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.ControlWriteRegisters;
+import org.ruvale.protocol.wire.ShufflerSiteStatus;
 
 class ControlStateTest {
   private static final ByteString VALUE = ByteString.copyFromUtf8("value");
@@ -82,7 +83,8 @@ class ControlStateTest {
     driver.commitBatch("b", 0, "one");
     ControlLease lease = driver.acquireLease("shuffler-1");
     var write = ControlWriteRegisters.newBuilder().setLeaseToken(lease.getToken());
-    ByteString status = ShufflerSiteStatus.newBuilder().setAcknowledgedBatchCount(1).build().toByteString();
+    ByteString status =
+        ShufflerSiteStatus.newBuilder().setAcknowledgedBatchCount(1).build().toByteString();
     write.addWritesBuilder().setKey("linkage/site/a").setValue(status);
     write.addWritesBuilder().setKey("linkage/site/b").setValue(status);
     driver.executeRequest("shuffler-1", createRequest().setWriteRegisters(write));
@@ -91,7 +93,9 @@ class ControlStateTest {
       assertRefused(ControlException.CONFLICT, () -> driver.publishEpoch(lease, 1, partial));
     }
     assertThat(driver.publishEpoch(lease, 1, Map.of("a", 1, "b", 1)).getNumber()).isOne();
-    assertThat(readVisibleState(Role.SITE).listRegisters("linkage/")).extracting(ControlRegister::getKey).containsExactly("linkage/site/a");
+    assertThat(readVisibleState(Role.SITE).listRegisters("linkage/"))
+        .extracting(ControlRegister::getKey)
+        .containsExactly("linkage/site/a");
     assertThat(readVisibleState(Role.AGGREGATOR).listRegisters("linkage/")).isEmpty();
   }
 

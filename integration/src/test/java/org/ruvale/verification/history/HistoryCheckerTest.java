@@ -104,7 +104,11 @@ class HistoryCheckerTest {
   @Test
   void detectsAnEpochWithoutAnAcknowledgedBatch() {
     assertThat(history.listEvents(Event.Acknowledgement.class)).isNotEmpty();
-    History edited = editEvents(event -> event instanceof Event.Acknowledgement late ? new Event.Acknowledgement(late.site(), late.index(), 0) : event);
+    History edited =
+        editEvents(event ->
+            event instanceof Event.Acknowledgement late
+                ? new Event.Acknowledgement(late.site(), late.index(), 0)
+                : event);
     assertViolation(BatchCheck.findViolations(edited), Promise.BATCHES, "the next epoch lacks");
   }
 
@@ -112,9 +116,17 @@ class HistoryCheckerTest {
   void detectsASiteThatIsMixedAlone() {
     Event.Publication last = history.indexPublications().lastEntry().getValue();
     List<Event> events = new ArrayList<>(history.events());
-    events.add(new Event.Publication(last.end(), last.epoch() + 1, List.of(last.rowCounts().getFirst() + 1, last.rowCounts().getLast()), ""));
+    events.add(
+        new Event.Publication(
+            last.end(),
+            last.epoch() + 1,
+            List.of(last.rowCounts().getFirst() + 1, last.rowCounts().getLast()),
+            ""));
     events.add(new Event.ScheduledEpoch(last.epoch() + 1));
-    assertViolation(BatchCheck.findViolations(new History(directory, events)), Promise.BATCHES, "only one site");
+    assertViolation(
+        BatchCheck.findViolations(new History(directory, events)),
+        Promise.BATCHES,
+        "only one site");
   }
 
   @Test

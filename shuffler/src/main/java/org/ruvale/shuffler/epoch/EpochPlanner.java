@@ -2,6 +2,7 @@ package org.ruvale.shuffler.epoch;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -62,20 +63,16 @@ record EpochPlanner(
    * Returns whether a scheduled time has passed since the first acknowledgement or last attempt.
    */
   boolean isCutDue() {
-    EpochSchedule schedule = backlog.schedule();
-    List<String> waitingSites = schedule.listWaitingSites();
     if (!backlog.isScheduled()) {
       return true;
     }
-    Optional<ShufflerPostponement> postponement = schedule.findStoredPostponement();
-    if (postponement.isPresent()) {
-      return isInOtherInterval(postponement.get().getAttemptedAtMillis())
-          || (postponement.get().getCause() == ShufflerPostponement.Cause.MIX_SINGLES_OUT_SITE
-              && waitingSites.stream()
-                  .filter(site -> schedule.getStatus(site).getCausesPostponement())
-                  .allMatch(backlog::hasConsented));
-    }
-    // No later mix of a first epoch has more sites.
+    EpochSchedule schedule = backlog.schedule();
+    List<String> waitingSites = schedule.listWaitingSites();
+    List<Long> acknowledgedTimes =
+        waitingSites.stream()
+            .map(site -> schedule.getStatus(site).getAcknowledgedAtMillis())
+            .toList();
+    // The first epoch gains nothing by waiting once it has every site.
     boolean isFirstLoadComplete =
         backlog.getState().latestEpoch().getNumber() == 0
             && waitingSites.equals(backlog.listSites())
@@ -83,10 +80,18 @@ record EpochPlanner(
                 .allMatch(site ->
                     schedule.countWaitingBatches(site)
                         == backlog.getState().countUnpublishedBatches(site));
-    return isFirstLoadComplete
-        || waitingSites.stream()
-            .anyMatch(
-                site -> isInOtherInterval(schedule.getStatus(site).getAcknowledgedAtMillis()));
+    ShufflerPostponement postponement = schedule.findStoredPostponement().orElse(null);
+    if (postponement == null) {
+      return isFirstLoadComplete || acknowledgedTimes.stream().anyMatch(this::isInOtherInterval);
+    }
+    return isInOtherInterval(postponement.getAttemptedAtMillis())
+        || (isFirstLoadComplete
+            && Collections.max(acknowledgedTimes) > postponement.getAttemptedAtMillis()
+            && Collections.max(acknowledgedTimes) < backlog.nowMillis())
+        || (postponement.getCause() == ShufflerPostponement.Cause.MIX_SINGLES_OUT_SITE
+            && waitingSites.stream()
+                .filter(site -> schedule.getStatus(site).getCausesPostponement())
+                .allMatch(backlog::hasConsented));
   }
 
   /** Returns the sites that a mix of {@code range} would single out against their policy. */

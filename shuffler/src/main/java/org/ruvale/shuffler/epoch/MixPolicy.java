@@ -1,7 +1,7 @@
 package org.ruvale.shuffler.epoch;
 
-import java.util.Arrays;
 import com.google.common.primitives.Doubles;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -25,15 +25,15 @@ public record MixPolicy(List<Integer> publishedRowCounts, List<Double> recentRow
   /** The usual share that the sites of a mix must have together, for any relaxed limit. */
   private static final double MIN_PRESENT_SHARE = 0.25;
 
-  /** In a first epoch with all sites, each other site takes this from a site's usual share at least. */
+  /**
+   * In a first epoch with all sites, each other site takes this from a site's usual share at least.
+   */
   private static final double MIN_FIRST_SHARE = 0.015;
 
   private static final double DECAY_PER_EPOCH = 15.0 / 16;
 
   /** The fraction of the first epoch's rows that counts as recent. */
   private static final double INITIAL_RECENT_FRACTION = 1.0 / 16;
-
-  
 
   /** A postponed mix is hidden in a relink after so many intervals, or once it has so many rows. */
   private static final int MAX_POSTPONED_INTERVAL_COUNT = 3;
@@ -90,40 +90,54 @@ public record MixPolicy(List<Integer> publishedRowCounts, List<Double> recentRow
   public List<Double> addMix(List<Long> rowCounts) {
     double[] recent = estimateRecentRowCounts();
     return IntStream.range(0, rowCounts.size())
-        .mapToObj(site -> publishedRowCounts.get(site) == 0 ? 0 : DECAY_PER_EPOCH * recent[site] + rowCounts.get(site))
+        .mapToObj(site ->
+            publishedRowCounts.get(site) == 0
+                ? 0
+                : DECAY_PER_EPOCH * recent[site] + rowCounts.get(site))
         .toList();
   }
 
-  /** A site's usual share is its share of the recent rows, but at least half of its share of all rows. */
+  /**
+   * A site's usual share is its share of the recent rows, but at least half of its share of all
+   * rows.
+   */
   private double[] computeUsualShares(List<Long> recordCounts, double mixSize) {
     if (isFirstMix()) {
       boolean hasAllSites = !recordCounts.contains(0L);
       double maxShare = Math.max(0.5, 1 - MIN_FIRST_SHARE * (recordCounts.size() - 1));
- return recordCounts.stream().mapToDouble(count -> hasAllSites ? Math.min(maxShare, count / mixSize) : 0)
+      return recordCounts.stream()
+          .mapToDouble(count -> hasAllSites ? Math.min(maxShare, count / mixSize) : 0)
           .toArray();
     }
     double publishedTotal = Generation.sumRowCounts(publishedRowCounts);
     double[] recent = estimateRecentRowCounts();
     double recentTotal = Arrays.stream(recent).sum();
     return IntStream.range(0, recordCounts.size())
-        .mapToDouble(site -> Math.max(recent[site] / recentTotal, publishedRowCounts.get(site) / publishedTotal / 2))
+        .mapToDouble(site ->
+            Math.max(recent[site] / recentTotal, publishedRowCounts.get(site) / publishedTotal / 2))
         .toArray();
   }
 
-  /** A site without recent rows, as after its first load, gets them in proportion to all its rows. */
+  /**
+   * A site without recent rows, as after its first load, gets them in proportion to all its rows.
+   */
   private double[] estimateRecentRowCounts() {
     double[] recent = Arrays.copyOf(Doubles.toArray(recentRowCounts), publishedRowCounts.size());
-    double knownRowCount = IntStream.range(0, recent.length).filter(site -> recent[site] > 0).mapToDouble(publishedRowCounts::get).sum();
-    double scale = knownRowCount == 0 ? INITIAL_RECENT_FRACTION : Arrays.stream(recent).sum() / knownRowCount;
-    Arrays.setAll(recent, site -> recent[site] > 0 ? recent[site] : scale * publishedRowCounts.get(site));
+    double knownRowCount =
+        IntStream.range(0, recent.length)
+            .filter(site -> recent[site] > 0)
+            .mapToDouble(publishedRowCounts::get)
+            .sum();
+    double scale =
+        knownRowCount == 0 ? INITIAL_RECENT_FRACTION : Arrays.stream(recent).sum() / knownRowCount;
+    Arrays.setAll(
+        recent, site -> recent[site] > 0 ? recent[site] : scale * publishedRowCounts.get(site));
     return recent;
   }
 
   private boolean isFirstMix() {
     return Generation.sumRowCounts(publishedRowCounts) == 0;
   }
-
-  
 
   private static double sumShares(double[] shares, IntPredicate isSelected) {
     return IntStream.range(0, shares.length)

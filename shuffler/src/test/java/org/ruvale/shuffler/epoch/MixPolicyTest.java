@@ -1,18 +1,20 @@
 package org.ruvale.shuffler.epoch;
 
-import org.junit.jupiter.params.provider.CsvSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.ParameterizedTest;
-import com.google.common.base.Splitter;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MixPolicyTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      textBlock = """
+      textBlock =
+          """
           # published rows      | records in the mix   | dead site | singled out
           600000 380000 20000   | 60000 38000 2900     | -1 |
           600000 380000 20000   | 60000 38000 4000     | -1 | 2
@@ -36,10 +38,12 @@ class MixPolicyTest {
           0 0 0                 | 60000 40000 0        | -1 |
           0 0 0                 | 90000 10000 0        | -1 | 0
           """)
-  void listsTheSitesThatAMixSinglesOut(String published, String mix, int deadSite, @Nullable String expected) {
+  void listsTheSitesThatAMixSinglesOut(
+      String published, String mix, int deadSite, @Nullable String expected) {
     MixPolicy policy = new MixPolicy(parseNumbers(published), List.of());
     List<Long> recordCounts = parseNumbers(mix).stream().map(Long::valueOf).toList();
-    assertThat(policy.listSingledOutSites(recordCounts, site -> site != deadSite)).isEqualTo(expected == null ? List.of() : parseNumbers(expected));
+    assertThat(policy.listSingledOutSites(recordCounts, site -> site != deadSite))
+        .isEqualTo(expected == null ? List.of() : parseNumbers(expected));
   }
 
   @Test

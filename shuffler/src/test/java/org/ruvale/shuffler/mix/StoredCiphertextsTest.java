@@ -1,29 +1,30 @@
 package org.ruvale.shuffler.mix;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.nio.ByteBuffer;
-import com.google.protobuf.ByteString;
-import org.ruvale.protocol.wire.ControlBatch;
-import org.ruvale.protocol.wire.ControlEpoch;
-import org.ruvale.storage.FileStore;
-import java.nio.file.Files;
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
 import java.util.Random;
-import org.ruvale.shuffler.ledger.RecordToken;
-import org.ruvale.storage.ReplicatedStore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.ruvale.protocol.site.TransportCipher;
+import org.ruvale.protocol.wire.ControlBatch;
+import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.protocol.wire.SiteEncodingBlock;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.protocol.wire.SiteStrangerCounts;
 import org.ruvale.protocol.wire.SiteStrangerRequest;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.ruvale.protocol.site.TransportCipher;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.ruvale.shuffler.ledger.RecordToken;
+import org.ruvale.storage.FileStore;
+import org.ruvale.storage.ReplicatedStore;
 
 class StoredCiphertextsTest {
   private static final int MAX_SMALL_ROW_COUNT = 50_000;
@@ -34,12 +35,15 @@ class StoredCiphertextsTest {
   private final FakeSite site = new FakeSite();
   @TempDir Path directory;
 
-  /** A row's ciphertext is its low byte and the kind of its encoding. Every seventh is a withdrawal. */
+  /**
+   * A row's ciphertext is its low byte and the kind of its encoding. Every seventh is a withdrawal.
+   */
   private static final class FakeSite implements EncodingSource {
     volatile boolean isDown;
 
     @Override
-    public List<SiteEncodingBlock> pullRows(int siteIndex, SiteEncodingRequest request) throws SiteUnavailableException {
+    public List<SiteEncodingBlock> pullRows(int siteIndex, SiteEncodingRequest request)
+        throws SiteUnavailableException {
       if (isDown) {
         throw new SiteUnavailableException("a", "down");
       }
@@ -93,7 +97,9 @@ class StoredCiphertextsTest {
               .setNetworkRowCount(MAX_SMALL_ROW_COUNT + random.nextInt(2))
               .setCoarseBlocks(random.nextBoolean())
               .build();
-      assertThat(unpackRows(stored, request).equals(unpackRows(new FakeSite(), request))).as("%s", request).isTrue();
+      assertThat(unpackRows(stored, request).equals(unpackRows(new FakeSite(), request)))
+          .as("%s", request)
+          .isTrue();
     }
     var survey = SiteStrangerRequest.newBuilder().setEndRow(END_ROW).setNetworkRowCount(END_ROW);
     assertThat(stored.countStrangers(0, survey.build()).getRowCount()).isEqualTo(END_ROW);
@@ -123,17 +129,24 @@ class StoredCiphertextsTest {
 
   private StoredCiphertexts openStore(String salt) throws IOException {
     return new StoredCiphertexts(
-        new ReplicatedStore(FileStore.open(directory), "shuffler", Map::of), site,
-        ShufflerGeneration.newBuilder().setSalt(ByteString.copyFromUtf8(salt)).build(), List.of(BATCHES));
+        new ReplicatedStore(FileStore.open(directory), "shuffler", Map::of),
+        site,
+        ShufflerGeneration.newBuilder().setSalt(ByteString.copyFromUtf8(salt)).build(),
+        List.of(BATCHES));
   }
 
-  private static List<MixRow> unpackRows(EncodingSource source, SiteEncodingRequest request) throws Exception {
+  private static List<MixRow> unpackRows(EncodingSource source, SiteEncodingRequest request)
+      throws Exception {
     List<MixRow> rows = new ArrayList<>();
     MixRow.unpackBlocks(0, source.pullRows(0, request), _ -> true, rows);
     return rows;
   }
 
   private static ControlBatch createBatch(long firstRow, long rowCount) {
-    return ControlBatch.newBuilder().setSite("a").setFirstRow(firstRow).setRowCount(rowCount).build();
+    return ControlBatch.newBuilder()
+        .setSite("a")
+        .setFirstRow(firstRow)
+        .setRowCount(rowCount)
+        .build();
   }
 }

@@ -1,8 +1,8 @@
 package org.ruvale.verification.bench;
 
-import org.ruvale.protocol.config.PrivacyLimits;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
+
 import com.google.common.base.Splitter;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.cluster.ClusterOptions;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.NodeProcess;
+import org.ruvale.protocol.config.PrivacyLimits;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.synthetic.NameFrequencies;
 import org.ruvale.synthetic.Population;
@@ -92,8 +93,11 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Mixin DailyOptions dailyOptions = new DailyOptions();
 
-  @Option(names = "--acknowledgements", paramLabel = "N",
-      description = "Instead of queries, time the acknowledgement of N batches of 1000 rows, and three of --daily-rows, under a real network's epoch interval while one site is down.")
+  @Option(
+      names = "--acknowledgements",
+      paramLabel = "N",
+      description =
+          "Instead of queries, time the acknowledgement of N batches of 1000 rows, and three of --daily-rows, under a real network's epoch interval while one site is down.")
   int acknowledgementCount;
 
   @Option(names = "--json", description = "Print only JSON.")
@@ -124,14 +128,20 @@ public final class BenchCommand implements Callable<Integer> {
         clusterDirectory == null ? Files.createTempDirectory("ruvale-bench-") : clusterDirectory;
     if (acknowledgementCount > 0) {
       AcknowledgementBenchmark.Report times =
-          runInDirectory(directory, (cluster, workspace, _) ->
-              new AcknowledgementBenchmark(cluster, workspace).runBenchmark(acknowledgementCount, dailyOptions.rowCount));
+          runInDirectory(
+              directory,
+              (cluster, workspace, _) ->
+                  new AcknowledgementBenchmark(cluster, workspace)
+                      .runBenchmark(acknowledgementCount, dailyOptions.rowCount));
       System.out.println(Reports.formatReport(times, json));
       return 0;
     }
     BenchReport report =
-        runInDirectory(directory, (cluster, workspace, stopNodes) ->
-            new Benchmark(cluster, workspace, phases, epsilon, warmUpRounds, dailyOptions).runBenchmark(stopNodes));
+        runInDirectory(
+            directory,
+            (cluster, workspace, stopNodes) ->
+                new Benchmark(cluster, workspace, phases, epsilon, warmUpRounds, dailyOptions)
+                    .runBenchmark(stopNodes));
     System.out.println(Reports.formatReport(report, json));
     if (!json) {
       System.out.printf(
@@ -145,10 +155,12 @@ public final class BenchCommand implements Callable<Integer> {
 
   /** A measurement on a running cluster. */
   private interface Run<T> {
-    T measureCluster(LocalCluster cluster, Workspace workspace, Runnable stopNodes) throws IOException, InterruptedException;
+    T measureCluster(LocalCluster cluster, Workspace workspace, Runnable stopNodes)
+        throws IOException, InterruptedException;
   }
 
-  private <T> T runInDirectory(Path directory, Run<T> run) throws IOException, InterruptedException {
+  private <T> T runInDirectory(Path directory, Run<T> run)
+      throws IOException, InterruptedException {
     T report;
     try {
       report = runOnCluster(directory, run);
@@ -215,7 +227,8 @@ public final class BenchCommand implements Callable<Integer> {
       if (acknowledgementCount > 0) {
         options.setEpochInterval(PrivacyLimits.DEFAULT_EPOCH_INTERVAL);
       }
-      if (epochRetentionSeconds != null) { options.setNetworkSetting(Role.CONTROL, "epoch_retention_seconds", epochRetentionSeconds);
+      if (epochRetentionSeconds != null) {
+        options.setNetworkSetting(Role.CONTROL, "epoch_retention_seconds", epochRetentionSeconds);
       }
       return LocalCluster.initialize(directory, options);
     } finally {

@@ -109,7 +109,8 @@ final class Workspace {
         .generateSiteBatch(number, rowCount, siteIndex)
         .forEach(record -> text.append(record.formatCsvLine()));
     Files.createDirectories(directory.resolve("batches"));
-    return Files.writeString(getBatchFile(new Batch(number, population.sites().get(siteIndex))), text);
+    return Files.writeString(
+        getBatchFile(new Batch(number, population.sites().get(siteIndex))), text);
   }
 
   /** Generates the rows of the next days in parallel, since one day takes a core a minute. */

@@ -1,23 +1,22 @@
 package org.ruvale.verification.privacy;
 
-import java.util.Arrays;
+import com.google.common.collect.Maps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.stream.IntStream;
-import java.util.function.IntUnaryOperator;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.Arrays;
+import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Map;
-import com.google.common.collect.Maps;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.IntSummaryStatistics;
 
 /** What the schedule of epochs discloses about the sites of a population's records. */
 final class MixEvaluation {
   /** The standard network, with daily and weekly epochs, and one of a hundredth of its size. */
-  private static final List<Scenario> SCENARIOS = List.of(new Scenario(250_000, 1), new Scenario(250_000, 7), new Scenario(2_500, 1));
-
-  
+  private static final List<Scenario> SCENARIOS =
+      List.of(new Scenario(250_000, 1), new Scenario(250_000, 7), new Scenario(2_500, 1));
 
   private static final List<Integer> SPREAD_DAY_COUNTS = List.of(7, 30, 365);
 
@@ -31,21 +30,28 @@ final class MixEvaluation {
 
   record Scenario(long dailyRowCount, int intervalDays) {}
 
-/**
+  /**
    * The attacks on the mixes.
    *
-   
    * @param lateFirstLoads by registry, and by the way in which all its records enter the network
    */
-  record Report(List<YearReport> years, Map<String, Map<String, MixInference.Result>> lateFirstLoads) {}
+  record Report(
+      List<YearReport> years, Map<String, Map<String, MixInference.Result>> lateFirstLoads) {}
 
   /**
    * One simulated year.
    *
-   * @param meanPostponedDays how long a day's acknowledged batches waited beyond their scheduled time
+   * @param meanPostponedDays how long a day's acknowledged batches waited beyond their scheduled
+   *     time
    */
   record YearReport(
-      Scenario scenario, int epochCount, int relinkCount, double meanPostponedDays, int maxPostponedDays, int backfillWaitDays, Map<String, MixInference.Result> registries) {}
+      Scenario scenario,
+      int epochCount,
+      int relinkCount,
+      double meanPostponedDays,
+      int maxPostponedDays,
+      int backfillWaitDays,
+      Map<String, MixInference.Result> registries) {}
 
   /** Prepares the attacks; {@code clusters} has the smallest record of each record's cluster. */
   MixEvaluation(List<String> sites, Plaintext truth, int[] clusters) {
@@ -65,9 +71,15 @@ final class MixEvaluation {
       shares[truth.getSiteIndex(record)] += 1.0 / blocks.length;
     }
     List<IntArrayList> blockSizes = Stream.generate(IntArrayList::new).limit(sites.size()).toList();
-    IntStream.range(0, sizes.length).filter(record -> sizes[record] > 0).forEach(record -> blockSizes.get(truth.getSiteIndex(record)).add(sizes[record]));
+    IntStream.range(0, sizes.length)
+        .filter(record -> sizes[record] > 0)
+        .forEach(record -> blockSizes.get(truth.getSiteIndex(record)).add(sizes[record]));
     inference = new MixInference(blockSizes);
-    registries = IntStream.range(0, sites.size()).filter(site -> MixSimulation.isRegistry(sites.get(site)) && shares[site] > 0).boxed().toList();
+    registries =
+        IntStream.range(0, sites.size())
+            .filter(site -> MixSimulation.isRegistry(sites.get(site)) && shares[site] > 0)
+            .boxed()
+            .toList();
   }
 
   /** Runs the attacks; {@code getTraits} returns what no key changes of a record's encoding. */
@@ -75,26 +87,53 @@ final class MixEvaluation {
     Map<String, Map<String, MixInference.Result>> lateFirstLoads = new LinkedHashMap<>();
     for (int site : registries) {
       Map<String, MixInference.Result> results = new LinkedHashMap<>();
-      results.put("relink", RelinkInference.inferAddedRecords(blocks, clusters, getTraits, record -> truth.getSiteIndex(record) == site));
-      SPREAD_DAY_COUNTS.forEach(dayCount -> results.put("spread_over_" + dayCount + "_days", evaluateSpreading(site, dayCount, seed)));
+      results.put(
+          "relink",
+          RelinkInference.inferAddedRecords(
+              blocks, clusters, getTraits, record -> truth.getSiteIndex(record) == site));
+      SPREAD_DAY_COUNTS.forEach(dayCount ->
+          results.put(
+              "spread_over_" + dayCount + "_days", evaluateSpreading(site, dayCount, seed)));
       lateFirstLoads.put(sites.get(site), results);
     }
-    return new Report(SCENARIOS.parallelStream().map(scenario -> evaluateYear(scenario, seed)).toList(), lateFirstLoads);
+    return new Report(
+        SCENARIOS.parallelStream().map(scenario -> evaluateYear(scenario, seed)).toList(),
+        lateFirstLoads);
   }
 
   YearReport evaluateYear(Scenario scenario, long seed) {
-    MixSimulation.Year year = MixSimulation.simulateYear(sites, shares, scenario.dailyRowCount(), scenario.intervalDays(), seed);
-    
-    IntSummaryStatistics waitDays = Arrays.stream(year.postponements()).map(count -> count * scenario.intervalDays()).summaryStatistics();
+    MixSimulation.Year year =
+        MixSimulation.simulateYear(
+            sites, shares, scenario.dailyRowCount(), scenario.intervalDays(), seed);
+
+    IntSummaryStatistics waitDays =
+        Arrays.stream(year.postponements())
+            .map(count -> count * scenario.intervalDays())
+            .summaryStatistics();
     return new YearReport(
-        scenario, year.epochCount(), year.relinkCount(), MixInference.roundFigure(waitDays.getAverage()), waitDays.getMax(), year.backfillWaitDays(),
-        Maps.toMap(registries.stream().map(sites::get).toList(), site -> inference.inferSite(year.mixes(), sites.indexOf(site), seed)));
+        scenario,
+        year.epochCount(),
+        year.relinkCount(),
+        MixInference.roundFigure(waitDays.getAverage()),
+        waitDays.getMax(),
+        year.backfillWaitDays(),
+        Maps.toMap(
+            registries.stream().map(sites::get).toList(),
+            site -> inference.inferSite(year.mixes(), sites.indexOf(site), seed)));
   }
 
-  /** Attacks the mixes over which a site's rows are spread. The share is that of the whole network. */
+  /**
+   * Attacks the mixes over which a site's rows are spread. The share is that of the whole network.
+   */
   private MixInference.Result evaluateSpreading(int lateSite, int dayCount, long seed) {
     long[] mix = new long[sites.size()];
-    Arrays.setAll(mix, site -> Math.round(1e6 * shares[site] * (site == lateSite ? MixSimulation.INITIAL_DAY_COUNT + dayCount : dayCount)));
+    Arrays.setAll(
+        mix,
+        site ->
+            Math.round(
+                1e6
+                    * shares[site]
+                    * (site == lateSite ? MixSimulation.INITIAL_DAY_COUNT + dayCount : dayCount)));
     return inference.inferSite(List.of(mix), lateSite, seed).withShare(100 * shares[lateSite]);
   }
 }

@@ -1,19 +1,19 @@
 package org.ruvale.verification.privacy;
 
-import java.util.BitSet;
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.random.RandomGenerator;
-import java.util.SplittableRandom;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
- * Guesses a record's site from the mixes of all records with its {@code patient_id}, which come from
- * one site. The linker is assumed to know the exact composition of every mix. All sites get the
- * block sizes of the attacked one, so that only the mixes tell them apart.
+ * Guesses a record's site from the mixes of all records with its {@code patient_id}, which come
+ * from one site. The linker is assumed to know the exact composition of every mix. All sites get
+ * the block sizes of the attacked one, so that only the mixes tell them apart.
  */
 final class MixInference {
   private static final int MIN_SAMPLED_RECORD_COUNT = 250_000;
@@ -34,30 +34,50 @@ final class MixInference {
    * @param share the percentage of the records that are from the site
    * @param precision that percentage among equally many records with the highest scores
    * @param ratio precision divided by share; 1 is guessing
-   * @param meanRatio the mean probability that the linker gives the site's records, divided by share
-   * @param nearlyCertain the percentage of the site's records for which that probability is over 0.9
+   * @param meanRatio the mean probability that the linker gives the site's records, divided by
+   *     share
+   * @param nearlyCertain the percentage of the site's records for which that probability is over
+   *     0.9
    */
-  record Result(double share, double precision, double ratio, double meanRatio, double nearlyCertain) {
+  record Result(
+      double share, double precision, double ratio, double meanRatio, double nearlyCertain) {
     /** Returns this result against the site's share of another set of records. */
     Result withShare(double otherShare) {
-      return new Result(roundFigure(otherShare), precision, roundFigure(precision / otherShare), roundFigure(meanRatio * share / otherShare), nearlyCertain);
+      return new Result(
+          roundFigure(otherShare),
+          precision,
+          roundFigure(precision / otherShare),
+          roundFigure(meanRatio * share / otherShare),
+          nearlyCertain);
     }
   }
 
   MixInference(List<IntArrayList> blockSizes) {
     this.blockSizes = blockSizes;
     siteCount = blockSizes.size();
-    sampledRecordCount = Math.clamp(blockSizes.stream().flatMapToInt(IntArrayList::intStream).sum(), MIN_SAMPLED_RECORD_COUNT, MAX_SAMPLED_RECORD_COUNT);
+    sampledRecordCount =
+        Math.clamp(
+            blockSizes.stream().flatMapToInt(IntArrayList::intStream).sum(),
+            MIN_SAMPLED_RECORD_COUNT,
+            MAX_SAMPLED_RECORD_COUNT);
   }
 
   /** Ranks records by {@code probabilities}, and guesses as many as {@code isPositive} selects. */
   static Result rankRecords(double[] probabilities, IntPredicate isPositive) {
     RegistryInference.Result ranking = RegistryInference.rankScores(probabilities, isPositive);
-    double[] positives = IntStream.range(0, probabilities.length).filter(isPositive).mapToDouble(record -> probabilities[record]).toArray();
+    double[] positives =
+        IntStream.range(0, probabilities.length)
+            .filter(isPositive)
+            .mapToDouble(record -> probabilities[record])
+            .toArray();
     return new Result(
-        ranking.share(), ranking.precision(), roundFigure(ranking.precision() / ranking.share()),
+        ranking.share(),
+        ranking.precision(),
+        roundFigure(ranking.precision() / ranking.share()),
         roundFigure(100 * Arrays.stream(positives).average().orElse(0) / ranking.share()),
-        Recovery.toPercent(Arrays.stream(positives).filter(probability -> probability > 0.9).count(), positives.length));
+        Recovery.toPercent(
+            Arrays.stream(positives).filter(probability -> probability > 0.9).count(),
+            positives.length));
   }
 
   static double roundFigure(double value) {
@@ -77,10 +97,18 @@ final class MixInference {
       int[] mixesByRecord = sampleMixes(mixes, site, sampledRecordCount / rowCount);
       int endRecord = scores.size() + mixesByRecord.length;
       while (scores.size() < endRecord) {
-        int blockSize = (int) random.doubles(sizes.getInt(random.nextInt(sizes.size()))).filter(value -> value < YEAR_FRACTION).count();
+        int blockSize =
+            (int)
+                random
+                    .doubles(sizes.getInt(random.nextInt(sizes.size())))
+                    .filter(value -> value < YEAR_FRACTION)
+                    .count();
         double[] posterior = siteRowCounts.clone();
         for (int record = 0; record < blockSize; record++) {
-          updatePosterior(posterior, mixes.get(mixesByRecord[random.nextInt(mixesByRecord.length)]), siteRowCounts);
+          updatePosterior(
+              posterior,
+              mixes.get(mixesByRecord[random.nextInt(mixesByRecord.length)]),
+              siteRowCounts);
         }
         targetRecords.set(scores.size(), scores.size() + blockSize, site == targetSite);
         for (int record = 0; record < blockSize; record++) {
@@ -94,13 +122,15 @@ final class MixInference {
   /** Returns the mix index of each row in a sample of one site's rows. */
   private static int[] sampleMixes(List<long[]> mixes, int site, double samplingRate) {
     return IntStream.range(0, mixes.size())
-        .flatMap(mix -> IntStream.generate(() -> mix).limit(Math.round(samplingRate * mixes.get(mix)[site])))
+        .flatMap(mix ->
+            IntStream.generate(() -> mix).limit(Math.round(samplingRate * mixes.get(mix)[site])))
         .toArray();
   }
 
   /** Applies Bayes' rule for one record of {@code mix}. */
   private static void updatePosterior(double[] posterior, long[] mix, double[] siteRowCounts) {
-    Arrays.setAll(posterior, site -> mix[site] == 0 ? 0 : posterior[site] * mix[site] / siteRowCounts[site]);
+    Arrays.setAll(
+        posterior, site -> mix[site] == 0 ? 0 : posterior[site] * mix[site] / siteRowCounts[site]);
     double sum = Arrays.stream(posterior).sum();
     Arrays.setAll(posterior, site -> posterior[site] / sum);
   }

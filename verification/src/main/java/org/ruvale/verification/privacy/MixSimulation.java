@@ -1,17 +1,17 @@
 package org.ruvale.verification.privacy;
 
+import com.google.common.collect.Iterables;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
-import com.google.common.collect.Iterables;
 import java.util.List;
-import org.ruvale.shuffler.epoch.MixPolicy;
-import java.util.random.RandomGenerator;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.ruvale.shuffler.epoch.MixPolicy;
 
 /**
  * A year of epochs under the shufflers' {@link MixPolicy}. Each batch has 0.5 to 1.5 times its
@@ -52,10 +52,16 @@ final class MixSimulation {
   /**
    * What the linkers saw, and what it cost.
    *
-   * @param mixes each site's rows in each mix. Of a postponed mix in a relink, those that a linker recognizes; the rest of all such mixes is one more. The backfill is left out
+   * @param mixes each site's rows in each mix. Of a postponed mix in a relink, those that a linker
+   *     recognizes; the rest of all such mixes is one more. The backfill is left out
    * @param postponements for each scheduled time, the number of intervals until an epoch
    */
-  record Year(List<long[]> mixes, int[] postponements, int epochCount, int relinkCount, int backfillWaitDays) {}
+  record Year(
+      List<long[]> mixes,
+      int[] postponements,
+      int epochCount,
+      int relinkCount,
+      int backfillWaitDays) {}
 
   private MixSimulation(List<String> sites, double[] shares, long seed) {
     this.sites = sites;
@@ -69,8 +75,9 @@ final class MixSimulation {
   }
 
   /** Simulates sites with these {@code shares} of {@code dailyRowCount} rows a day. */
-  static Year simulateYear(List<String> sites, double[] shares, long dailyRowCount, int intervalDays, long seed) {
- return new MixSimulation(sites, shares, seed).runDays(dailyRowCount, intervalDays);
+  static Year simulateYear(
+      List<String> sites, double[] shares, long dailyRowCount, int intervalDays, long seed) {
+    return new MixSimulation(sites, shares, seed).runDays(dailyRowCount, intervalDays);
   }
 
   static boolean isRegistry(String site) {
@@ -93,7 +100,9 @@ final class MixSimulation {
           sendBatch(site);
         }
       }
-      if ((day + 1) % intervalDays == 0) { cutEpoch(isLive); }
+      if ((day + 1) % intervalDays == 0) {
+        cutEpoch(isLive);
+      }
       backfillWaitDays += deferred[backfillSite] > 0 ? 1 : 0;
     }
     mixes.add(unrecognized);
@@ -102,7 +111,9 @@ final class MixSimulation {
 
   private BitSet drawOutageDays() {
     BitSet days = new BitSet();
-    random.ints(OUTAGE_COUNT, 0, DAY_COUNT).forEach(first -> days.set(first, first + 1 + random.nextInt(MAX_OUTAGE_DAYS)));
+    random
+        .ints(OUTAGE_COUNT, 0, DAY_COUNT)
+        .forEach(first -> days.set(first, first + 1 + random.nextInt(MAX_OUTAGE_DAYS)));
     return days;
   }
 
@@ -113,31 +124,37 @@ final class MixSimulation {
   }
 
   private void sendBatch(int site) {
-    boolean isDeferred = deferred[site] > 0 || MixPolicy.isBulkBatch(unsent[site], published[site] + acknowledged[site]);
+    boolean isDeferred =
+        deferred[site] > 0
+            || MixPolicy.isBulkBatch(unsent[site], published[site] + acknowledged[site]);
     (isDeferred ? deferred : acknowledged)[site] += unsent[site];
     unsent[site] = 0;
   }
 
   /** A relink is taken to end before the next batch. It needs all sites. */
   private void cutEpoch(IntPredicate isLive) {
-    MixPolicy policy = new MixPolicy(Arrays.stream(published).mapToObj(Math::toIntExact).toList(), recentRowCounts);
+    MixPolicy policy =
+        new MixPolicy(
+            Arrays.stream(published).mapToObj(Math::toIntExact).toList(), recentRowCounts);
     List<Long> rowCounts = Arrays.stream(acknowledged).boxed().toList();
     boolean isMixed = policy.listSingledOutSites(rowCounts, isLive).isEmpty();
     boolean isRelinked =
         IntStream.range(0, sites.size()).allMatch(isLive)
-            && (Arrays.stream(deferred).sum() > 0 || (!isMixed && policy.isRelinkDue(rowCounts, postponedCount)));
+            && (Arrays.stream(deferred).sum() > 0
+                || (!isMixed && policy.isRelinkDue(rowCounts, postponedCount)));
     if (isMixed) {
       mixes.add(acknowledged.clone());
     } else if (isRelinked) {
       mixes.add(Arrays.stream(acknowledged).map(count -> count / RELINK_DILUTION).toArray());
-      Arrays.setAll(unrecognized, site -> unrecognized[site] + acknowledged[site] - mixes.getLast()[site]);
+      Arrays.setAll(
+          unrecognized, site -> unrecognized[site] + acknowledged[site] - mixes.getLast()[site]);
     }
     if (isRelinked) {
       relinkCount++;
       publishRows(deferred);
     }
     if (isMixed || isRelinked) {
- epochCount++;
+      epochCount++;
       recentRowCounts = policy.addMix(rowCounts);
       publishRows(acknowledged);
       IntStream.rangeClosed(0, postponedCount).forEach(postponements::add);

@@ -88,7 +88,8 @@ final class PrivacyEvaluation {
         population.personCount(),
         truth.getRecordCount(),
         Recovery.scoreGuesses(truth, baseline, baseline),
-        blockScoped.disclosure(), blockScoped.mixes(),
+        blockScoped.disclosure(),
+        blockScoped.mixes(),
         control,
         options.withUnlistedName() ? findUnlistedName(blockScoped.linkage().clusters()) : null,
         new SortedFiles(population).guessValues());
@@ -117,7 +118,11 @@ final class PrivacyEvaluation {
             });
     var linkage = new Linkage(clusters, stored.mixIndexes(), patientBlockSizes);
     Scheme scheme = (rows, _, key) -> new BlockScopedView(encodeTable(rows, settings, key));
-    return new Outcome(evaluateView(scheme, view, linkage), linkage, new MixEvaluation(population.sites(), truth, clusters).evaluateMixes(view::getSiteTraits, population.seed()));
+    return new Outcome(
+        evaluateView(scheme, view, linkage),
+        linkage,
+        new MixEvaluation(population.sites(), truth, clusters)
+            .evaluateMixes(view::getSiteTraits, population.seed()));
   }
 
   private Disclosure evaluateView(Scheme scheme, LinkerView view, Linkage linkage) {

@@ -15,7 +15,8 @@ record PrivacyReport(
     long persons,
     int records,
     Recovery topValueGuess,
-    Disclosure blockScoped, MixEvaluation.Report mixes,
+    Disclosure blockScoped,
+    MixEvaluation.Report mixes,
     @Nullable Disclosure bloomFilters,
     @Nullable Map<String, UnlistedName.Result> unlistedName,
     Map<String, SortedFiles.Result> sortedFiles) {

@@ -1,10 +1,11 @@
 package org.ruvale.verification.privacy;
 
-import java.util.Collections;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeAll;
@@ -82,7 +83,9 @@ class PrivacyEvaluationTest {
   void yearOfMixesAttributesNoRecordOfARegistryAlmostCertainly() {
     MixEvaluation.YearReport daily = report.mixes().years().getFirst();
     assertThat(daily.backfillWaitDays()).isLessThan(14);
-    assertThat(daily.registries()).hasSize(3).allSatisfy((_, result) -> {
+    assertThat(daily.registries())
+        .hasSize(3)
+        .allSatisfy((_, result) -> {
           assertThat(result.ratio()).isBetween(1.0, 2.5);
           assertThat(result.meanRatio()).isBetween(1.0, 1.5);
           assertThat(result.nearlyCertain()).isZero();
@@ -91,11 +94,13 @@ class PrivacyEvaluationTest {
 
   @Test
   void attackAcrossMixesSucceedsIfEachHasOnlySomeSites() {
-    // Each pair of three sites shares one mix, so a block with records in two mixes has one candidate.
+    // Each pair of three sites shares one mix, so a block with records in two mixes has one
+    // candidate.
     var inference = new MixInference(Collections.nCopies(3, IntArrayList.of(30)));
     List<long[]> pairs = List.of(new long[] {1, 1, 0}, new long[] {0, 1, 1}, new long[] {1, 0, 1});
     assertThat(inference.inferSite(pairs, 0, 1).nearlyCertain()).isGreaterThan(90);
-    assertThat(inference.inferSite(List.of(new long[] {1, 1, 1}), 0, 1).ratio()).isBetween(0.99, 1.01);
+    assertThat(inference.inferSite(List.of(new long[] {1, 1, 1}), 0, 1).ratio())
+        .isBetween(0.99, 1.01);
   }
 
   private static Recovery getRecovery(Disclosure disclosure, String attack) {
