@@ -26,6 +26,7 @@
         <directory>../packaging</directory>
         <includes>
           <include>jvm.options</include>
+          <include>jvm-log.sed</include>
         </includes>
       </resource>
     </resources>

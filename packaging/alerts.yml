@@ -56,6 +56,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The linkage is implausible; see /health of {{ $labels.instance }}"
+      - alert: RuvaleEpochPostponed
+        expr: ruvale_shuffler_postponed_seconds > 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "An epoch is postponed; /v1/status says why"
       - alert: RuvaleBatchOverdue
         expr: ruvale_site_overdue_seconds > 900
         labels: {severity: warning}

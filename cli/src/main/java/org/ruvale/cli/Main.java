@@ -51,6 +51,7 @@ public final class Main {
     commands.put("site", () -> new SiteCommand());
     commands.put("node", () -> new NodeCommand());
     commands.put("network", () -> new NetworkCommand());
+    commands.put("restore", () -> new RestoreCommand());
     commands.put("organization", () -> new OrganizationCommand());
     commands.put("profile", () -> new ProfileCommand());
     if (arguments.length > 0 && commands.containsKey(arguments[0])) {

@@ -14,6 +14,7 @@ import org.ruvale.protocol.node.RoleServer;
 import org.ruvale.shuffler.ShufflerNode;
 import org.ruvale.site.SiteNode;
 import org.slf4j.LoggerFactory;
+import org.slf4j.bridge.SLF4JBridgeHandler;
 
 /** The entry point of a node process. Nodes are crash-only: a signal ends them without cleanup. */
 public final class NodeMain {
@@ -35,6 +36,9 @@ public final class NodeMain {
 
   private static void runNode(Path configFile) throws IOException {
     JvmOptions.checkRunningJvm();
+    // gRPC logs through java.util.logging.
+    SLF4JBridgeHandler.removeHandlersForRootLogger();
+    SLF4JBridgeHandler.install();
     var log = LoggerFactory.getLogger(NodeMain.class);
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, e) -> log.error("uncaught exception in {}", thread.getName(), e));

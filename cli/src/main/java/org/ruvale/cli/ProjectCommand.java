@@ -80,9 +80,7 @@ final class ProjectCommand {
     }
   }
 
-  @Command(
-      name = "exhaust",
-      description = "Mark a project's whole budget as spent, as after a restore of control.")
+  @Command(name = "exhaust", description = "Mark a project's whole budget as spent.")
   void exhaustBudget(@Mixin Target target, @Mixin OutputOption output) throws IOException {
     try (AdminClient admin = target.profile.connectAdmin()) {
       output.printDocument(

@@ -1,5 +1,6 @@
 package org.ruvale.cluster;
 
+import com.google.common.io.Resources;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -76,6 +77,7 @@ public final class NodeProcess {
     }
     List<String> options = JvmOptions.prepareOptions(node.role(), machine, directory.path());
     options.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    options.add("-Druvale.log.target=System.out");
     options.addAll(extraJvmOptions);
     List<String> lines =
         new ArrayList<>(
@@ -89,6 +91,12 @@ public final class NodeProcess {
     if (Files.isExecutable(SETSID)) {
       command.add(SETSID.toString());
     }
+    Path filterFile =
+        Files.write(
+            directory.path().resolve("jvm-log.sed"),
+            Resources.toByteArray(Resources.getResource("jvm-log.sed")));
+    command.addAll(
+        List.of("bash", "-c", "exec \"$@\" 2> >(exec sed -u -f \"$0\")", filterFile.toString()));
     command.addAll(commandPrefix);
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(List.of("@" + argumentFile, MAIN_CLASS, directory.getConfigFile().toString()));

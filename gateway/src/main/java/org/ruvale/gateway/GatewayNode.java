@@ -12,12 +12,14 @@ import org.ruvale.gateway.execution.WorkerQueryExecutor;
 import org.ruvale.gateway.http.GatewayApi;
 import org.ruvale.gateway.http.NetworkStatus;
 import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.control.LedgerJournal;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.node.RoleServer;
 
 /** The gateway role: the researchers' HTTPS API. All its state is in control. */
 public final class GatewayNode implements RoleServer {
   private final ControlClient control;
+  private final LedgerJournal results;
   private final QueryExecutor executor;
   private final QueryAdopter adopter;
   private final NetworkStatus status;
@@ -31,7 +33,8 @@ public final class GatewayNode implements RoleServer {
   public GatewayNode(NodeContext context, QueryExecutor executor) {
     this.executor = executor;
     control = ControlClient.create(context);
-    LedgerClient ledger = new LedgerClient(control);
+    results = LedgerJournal.create(context, control);
+    LedgerClient ledger = new LedgerClient(control, results);
     ReadinessProbe probe = new ReadinessProbe(context);
     QueryRunner runner = new QueryRunner(context, ledger, executor);
     adopter = new QueryAdopter(context, ledger, runner);
@@ -65,5 +68,6 @@ public final class GatewayNode implements RoleServer {
     server.stop();
     executor.close();
     control.close();
+    results.close();
   }
 }

@@ -39,7 +39,7 @@ final class ClusterFixture {
 
   /** Control replaces its {@code working} directory at each start. */
   private static final Pattern EXCLUDED_PATH =
-      Pattern.compile("(node\\.log|node\\.pid|jvm\\.args|\\.lock|\\.pem)$|/data/working/");
+      Pattern.compile("(node\\.log|node\\.pid|jvm\\.args|\\.sed|\\.lock|\\.pem)$|/data/working/");
 
   /** A count query that the archived cluster has never run, and its exact result. */
   public record ExpectedCount(String query, long epoch, long count) {}

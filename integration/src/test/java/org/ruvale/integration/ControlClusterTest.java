@@ -101,6 +101,10 @@ class ControlClusterTest {
             "expire")
         .forEach(
             (roles, names) -> splitWords(names).forEach(name -> expectedCallers.put(name, roles)));
+    expectedCallers.put("advance_restore", "admin");
+    expectedCallers.put("get_last_index", "aggregator gateway");
+    expectedCallers.put("recover_query", "aggregator gateway");
+    expectedCallers.put("report_restore", "site other-site shuffler aggregator gateway");
     expectedCallers.put("list_projects", "site other-site admin");
     expectedCallers.put("list_queries", "site other-site gateway admin");
     expectedCallers.put("get_query", "site other-site gateway aggregator admin");

@@ -220,6 +220,26 @@ class OperationsTest {
     }
   }
 
+  @Test
+  void everyLogLineIsJson() throws Exception {
+    NodeProcess node = cluster.local.getNode("linker-2");
+    node.kill();
+    node.start(List.of(), List.of("-XX:+NoSuch\"Option"));
+    TestCluster.waitUntil(
+        "the JVM refuses the option",
+        TIMEOUT,
+        () ->
+            Files.readString(node.getLogFile()).contains("NoSuch") && node.findProcess().isEmpty());
+    cluster.startNodes("linker-2");
+
+    for (NodeProcess logging : cluster.local.getNodes()) {
+      assertThat(Files.readAllLines(logging.getLogFile()))
+          .isNotEmpty()
+          .allSatisfy(
+              line -> assertThat(JsonMapper.shared().readTree(line).has("message")).isTrue());
+    }
+  }
+
   private static List<JsonNode> filterEntries(List<JsonNode> entries, String event) {
     return entries.stream().filter(entry -> entry.path("event").asString().equals(event)).toList();
   }

@@ -22,11 +22,13 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.IngestOptions;
+import org.ruvale.client.QueryResponse;
 import org.ruvale.client.RefusalException;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.NodeState;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.site.SiteDirectory;
+import tools.jackson.databind.JsonNode;
 
 /** The restore steps of docs/failures.md and docs/control.md, on real processes. */
 class RestoreTest {
@@ -54,28 +56,44 @@ class RestoreTest {
   }
 
   @Test
-  void oldControlBackupIsRefusedAndThenLosesNoBatchAndReturnsNoBudget() throws Exception {
-    GatewayClient researcher = cluster.createProject("study", new BigDecimal("2000"));
+  void restoreRecoversDebitsResultsBatchesIdempotencyKeysAndDenials() throws Exception {
+    GatewayClient researcher = cluster.createProject("study", new BigDecimal("3000"));
+    GatewayClient denied = cluster.createProject("denied");
     ingestRecords("A", 0, 20);
-    String storedResult = researcher.runQuery(createQuery("A", 1000)).parseBody().toString();
+    byte[] earlyResult = researcher.runQuery(createQuery("A", 1000)).body();
     Path backup = cluster.directory.resolve("raft-backup");
     NodeProcess member = cluster.local.getNode("control-1");
     cluster.local.stop(List.of(member));
     copyDirectory(getDataDirectory(member).resolve("raft"), backup);
     cluster.startNodes("control-1");
-    // The second batch corrects 15 records of the first, so their order decides the count.
-    ingestRecords("B", 20, 60);
+
+    // The later batches correct and withdraw records of the first, so their order decides the
+    // count.
+    String batchId = ingestRecords("B", 20, 60).path("batch_id").asString();
     ingestRecords("A", 20, 35);
-    assertThat(countPersons(researcher, "B", 1000)).isEqualTo(25);
+    ingestRecords("B", 59, 60);
+    ingestText("record_id,deleted\nr59,true\n", "withdrawal");
+    QueryResponse lateResult = researcher.runQuery(createQuery("B", 1000));
+    long lostEpoch = lateResult.parseBody().path("epoch").asLong();
+    cluster.createProject("later", new BigDecimal("5")).runQuery(createQuery("B", 2));
+    runCommand("site policy --site north --deny denied");
+    TestCluster.waitUntil(
+        "a replica stores the policy",
+        TIMEOUT,
+        () ->
+            Files.exists(getDataDirectory(cluster.local.getNode("north-1")).resolve("policy.v1")));
 
     List<NodeProcess> members = cluster.local.getNodes(Role.CONTROL);
+    List<NodeProcess> others =
+        cluster.local.getNodes().stream()
+            .filter(node -> node.getDescriptor().role() != Role.CONTROL)
+            .toList();
     cluster.local.stop(members);
     for (NodeProcess node : members) {
       deleteDirectory(getDataDirectory(node).resolve("raft"));
       copyDirectory(backup, getDataDirectory(node).resolve("raft"));
     }
     cluster.local.start(members, TIMEOUT, _ -> {});
-
     assertRefused(researcher, createQuery("B", 999), "control_history_lost");
     for (String name : List.of("north-1", "shuffler-1", "aggregator-a-1", "gateway-1")) {
       TestCluster.waitUntil(
@@ -84,16 +102,41 @@ class RestoreTest {
           () ->
               NodeState.fetch(cluster.local.getNode(name)).state().equals("control_history_lost"));
     }
+    cluster.local.stop(others);
+    Object[] reset =
+        Stream.concat(
+                Stream.of("restore", "reset"),
+                others.stream().map(node -> node.getDirectory().path()))
+            .toArray();
+    assertThat(CommandResult.runCommand(reset).errorOutput())
+        .contains("'ruvale restore begin' first");
 
-    runProjectCommand("exhaust", "study");
-    resetOtherNodes();
-    runSuccessfully("epoch", "wait", "--cluster", cluster.local.getDirectory());
+    runCommand("restore begin");
+    runSuccessfully(reset);
+    // One worker has lost its disk too.
+    deleteDirectory(getDataDirectory(cluster.local.getNode("aggregator-a-1")));
+    cluster.local.start(others, TIMEOUT, _ -> {});
+    JsonNode progress = runCommand("restore finish --json").parseOutput();
 
-    assertRefused(researcher, createQuery("B", 1), "budget_exceeded");
-    assertThat(researcher.runQuery(createQuery("A", 1000)).parseBody().toString())
-        .isEqualTo(storedResult);
-    runProjectCommand("raise", "study", "--epsilon=3000", "--delta=0.002");
-    assertThat(countPersons(researcher, "B", 1000)).isEqualTo(25);
+    assertThat(progress.path("complete_operators"))
+        .map(JsonNode::asString)
+        .containsExactly("aggregator-b", "aggregator-c");
+    assertThat(progress.path("recovered_debits").asInt()).isEqualTo(2);
+    assertThat(researcher.runQuery(createQuery("A", 1000)).body()).isEqualTo(earlyResult);
+    assertThat(researcher.runQuery(createQuery("B", 1000)).body()).isEqualTo(lateResult.body());
+    assertThat(researcher.fetchProject().path("epsilon_spent").asInt()).isEqualTo(2000);
+    assertRefused(researcher, createQuery("B", 1001), "budget_exceeded");
+    assertRefused(denied, createQuery("B", 1), "site_declined");
+    assertThat(runCommand("project list --json").parseOutput().path("projects"))
+        .map(project -> project.path("name").asString() + " " + project.path("epsilon_spent"))
+        .contains("later 2");
+    assertThat(ingestRecords("B", 59, 60).path("replayed").asBoolean()).isTrue();
+    JsonNode retry = ingestRecords("B", 20, 60);
+    assertThat(retry.path("batch_id").asString()).isEqualTo(batchId);
+    assertThat(retry.path("replayed").asBoolean()).isTrue();
+    JsonNode result = researcher.runQuery(createQuery("B", 999)).parseBody();
+    assertThat(result.at("/cells/0/count").asInt()).isEqualTo(24);
+    assertThat(result.path("epoch").asLong()).isGreaterThan(lostEpoch);
   }
 
   @Test
@@ -142,29 +185,21 @@ class RestoreTest {
     cluster.local.waitUntilReady(List.of(replica), TIMEOUT, _ -> {});
   }
 
-  private static void resetOtherNodes() throws Exception {
-    List<NodeProcess> nodes =
-        cluster.local.getNodes().stream()
-            .filter(node -> node.getDescriptor().role() != Role.CONTROL)
-            .toList();
-    cluster.local.stop(nodes);
-    for (NodeProcess node : nodes) {
-      switch (node.getDescriptor().role()) {
-        case SITE, SHUFFLER -> Files.delete(getDataDirectory(node).resolve("control-position"));
-        default -> deleteDirectory(getDataDirectory(node));
-      }
-    }
-    cluster.local.start(cluster.local.getNodes(Role.SITE), TIMEOUT, _ -> {});
-    cluster.local.start(nodes, TIMEOUT, _ -> {});
-  }
-
   /** Ingests records without identifiers, so that each is one person. */
-  private static void ingestRecords(String procedure, int firstId, int endId) throws Exception {
+  private static JsonNode ingestRecords(String procedure, int firstId, int endId) throws Exception {
     String csv =
         IntStream.range(firstId, endId)
             .mapToObj(id -> "r" + id + "," + procedure + "\n")
             .collect(Collectors.joining("", "record_id,procedures\n", ""));
-    cluster.createSiteClient(SITE).ingestBatch(BodyPublishers.ofString(csv), IngestOptions.DEFAULT);
+    return ingestText(csv, procedure + firstId);
+  }
+
+  private static JsonNode ingestText(String csv, String idempotencyKey) throws Exception {
+    return cluster
+        .createSiteClient(SITE)
+        .ingestBatch(
+            BodyPublishers.ofString(csv),
+            new IngestOptions(idempotencyKey, false, true, TIMEOUT, List.of()));
   }
 
   private static String createQuery(String procedure, int epsilon) {
@@ -192,14 +227,10 @@ class RestoreTest {
         .satisfies(refusal -> assertThat(refusal.getCode()).isEqualTo(expectedCode));
   }
 
-  private static void runProjectCommand(String... arguments) throws Exception {
-    runSuccessfully(
-        Stream.of(
-                Stream.of("project"),
-                Stream.of(arguments),
-                Stream.of("--cluster=" + cluster.local.getDirectory()))
-            .flatMap(words -> words)
-            .toArray());
+  private static CommandResult runCommand(String arguments) throws Exception {
+    CommandResult result = cluster.runCommand(arguments);
+    assertThat(result.exitStatus()).as(result.errorOutput()).isZero();
+    return result;
   }
 
   private static Path getDataDirectory(NodeProcess node) {

@@ -10,11 +10,14 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.control.Restores;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.node.RoleServer;
 import org.ruvale.protocol.rpc.AccessPolicy;
+import org.ruvale.protocol.wire.ControlRestoreReport;
 import org.ruvale.protocol.wire.LayoutServiceGrpc;
 import org.ruvale.protocol.wire.StorageServiceGrpc;
 import org.ruvale.shuffler.epoch.FileKeeper;
@@ -74,6 +77,10 @@ public final class ShufflerNode implements RoleServer {
   public void start() throws IOException {
     NodeContext node = context.node();
     var _ = context.getSettings();
+    Restores.addRecovery(
+        node.self().name(),
+        context.control(),
+        () -> Optional.of(ControlRestoreReport.getDefaultInstance()));
     if (Files.exists(context.getScratchDirectory())) {
       MoreFiles.deleteRecursively(
           context.getScratchDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);

@@ -11,7 +11,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -26,10 +28,12 @@ import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.EpochSchedule;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.control.ProjectClient;
+import org.ruvale.protocol.control.Restores;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.node.RoleServer;
 import org.ruvale.protocol.rpc.AccessPolicy;
 import org.ruvale.protocol.rpc.RpcServer;
+import org.ruvale.protocol.wire.ControlRestoreReport;
 import org.ruvale.protocol.wire.SiteServiceGrpc;
 import org.ruvale.protocol.wire.StandbyChunkServiceGrpc;
 import org.ruvale.protocol.wire.StorageServiceGrpc;
@@ -80,7 +84,7 @@ public final class SiteNode implements RoleServer {
   private final StandbyPublisher standby;
   private final AuditLog auditLog;
   private final ShareAuthorizer authorizer;
-  private final PolicyCopy policyCopy;
+  private final List<RegisterCopy> registerCopies;
   private final Javalin httpsServer;
   private final BackgroundTasks tasks = new BackgroundTasks();
   private final ExecutorService streamExecutor =
@@ -114,7 +118,7 @@ public final class SiteNode implements RoleServer {
             site, token, format, this::isReady, createIngester(), keys, context::network, control);
     auditLog = new AuditLog(context.dataDirectory(), context.self().name(), context.clock());
     authorizer = new ShareAuthorizer(context, control, auditLog);
-    policyCopy = new PolicyCopy(site, context.dataDirectory(), control);
+    registerCopies = RegisterCopy.createCopies(control, site, context.dataDirectory());
     var auditApi = new AuditApi(auditLog, new ProjectClient(control), context.clock());
     httpsServer =
         context.createHttpsServer(config -> {
@@ -138,15 +142,23 @@ public final class SiteNode implements RoleServer {
     tasks.startTask("distribute-keys", KEY_CHECK_INTERVAL, keys::distributeKeys);
     tasks.startTask("publish-ticket-key", KEY_CHECK_INTERVAL, authorizer::publishTicketKey);
     tasks.startTask("sync-audit-log", AUDIT_SYNC_INTERVAL, auditLog::syncEntries);
-    tasks.startTask("copy-policy", Duration.ZERO, policyCopy::synchronizePolicy);
+    registerCopies.forEach(
+        copy -> tasks.startTask("copy-" + copy.getKey(), Duration.ZERO, copy::synchronizeValue));
     tasks.startTask("publish-standby", Duration.ZERO, standby::publishNextBatches);
     tasks.startTask("scrub-segments", SCRUB_INTERVAL, this::scrubSegments);
+    // A ready replica has committed its lost batches and registers again.
+    Restores.addRecovery(
+        context.self().name(),
+        control,
+        () -> Optional.of(ControlRestoreReport.getDefaultInstance()).filter(_ -> isReady()));
     httpsServer.start();
   }
 
   @Override
   public boolean isReady() {
-    return follower.isReady() && standby.hasStarted() && policyCopy.isSynchronized();
+    return follower.isReady()
+        && standby.hasStarted()
+        && registerCopies.stream().allMatch(RegisterCopy::isSynchronized);
   }
 
   @Override

@@ -61,7 +61,11 @@ final class ControlStateMachine extends BaseStateMachine {
       RoleInfoProto role, TermIndex firstLeaderEntry) {
     String leader = role.getFollowerInfo().getLeaderInfo().getId().getId().toStringUtf8();
     return downloader
-        .startDownload(leader, getLastAppliedTermIndex().getIndex(), storage)
+        .startDownload(
+            leader,
+            getLastAppliedTermIndex().getIndex(),
+            storage.getLatestSnapshot(),
+            storage::addSnapshot)
         .thenApply(installed -> installed.orElse(null));
   }
 

@@ -75,6 +75,16 @@ final class RaftDirectory {
     return target;
   }
 
+  /** Call this only if a durable snapshot has replaced all entries. */
+  void deleteLogSegments() throws IOException {
+    for (Path file : MoreFiles.listFiles(logDirectory)) {
+      if (file.getFileName().toString().startsWith("log_")) {
+        Files.delete(file);
+      }
+    }
+    syncLogDirectory();
+  }
+
   void syncLogDirectory() throws IOException {
     AtomicFiles.syncPath(logDirectory);
   }

@@ -38,6 +38,14 @@ import org.ruvale.protocol.wire.ControlSurveyRequest;
 
 /** One start of the Ratis server, behind a gate that is closed until {@link #openGate}. */
 final class RaftInstance implements AutoCloseable {
+  /**
+   * The log ends before the snapshot, as after a crash right after a download. Ratis would keep its
+   * open segment, and report that entry as its last in elections.
+   */
+  static final class OutdatedLogException extends IOException {
+    private static final long serialVersionUID = 1;
+  }
+
   private final RaftDirectory directory;
   private final RaftGate gate;
   private final ControlStateMachine stateMachine;
@@ -76,6 +84,9 @@ final class RaftInstance implements AutoCloseable {
       server.start();
       division = server.getDivision(RaftOptions.GROUP_ID);
       checkLogContinuesSnapshot(division);
+      if (isLogBehindSnapshot(division)) {
+        throw new OutdatedLogException();
+      }
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
@@ -190,6 +201,12 @@ final class RaftInstance implements AutoCloseable {
       throw new IOException(
           "The log starts at index " + startIndex + ", but the snapshot ends at " + appliedIndex);
     }
+  }
+
+  private static boolean isLogBehindSnapshot(RaftServer.Division division) {
+    TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
+    SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
+    return lastEntry != null && snapshot != null && lastEntry.getIndex() < snapshot.getIndex();
   }
 
   private ControlResponse readResponse(RaftClientReply reply) {

@@ -210,6 +210,9 @@ public final class RaftMember implements AutoCloseable {
     boolean hadStorage = Files.exists(directory.getStoragePath());
     try {
       return new RaftInstance(options, directory, state, transport, snapshotSources);
+    } catch (RaftInstance.OutdatedLogException e) {
+      directory.deleteLogSegments();
+      return new RaftInstance(options, directory, state, transport, snapshotSources);
     } catch (IOException | RuntimeException e) {
       if (!hadStorage || !isCorruption(e)) {
         throw e;

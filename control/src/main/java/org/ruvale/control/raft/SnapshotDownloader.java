@@ -52,6 +52,11 @@ final class SnapshotDownloader implements AutoCloseable {
   private volatile boolean running;
   private int failureCount;
 
+  /** Moves a complete checkpoint to its final path. */
+  interface Installer {
+    void installCheckpoint(Path checkpoint, TermIndex lastEntry) throws IOException;
+  }
+
   /** {@code sources} returns the source of the member with a name. */
   SnapshotDownloader(Path directory, Function<String, SnapshotSource> sources) {
     this.directory = directory;
@@ -67,16 +72,18 @@ final class SnapshotDownloader implements AutoCloseable {
   }
 
   /**
-   * Adds the snapshot of {@code member} to {@code storage}; empty unless it is after {@code
-   * appliedIndex}.
+   * Installs the snapshot of {@code member}; empty unless it is after {@code appliedIndex}.
+   *
+   * @param own the newest snapshot of this member, whose files need no download
    */
   CompletableFuture<Optional<TermIndex>> startDownload(
-      String member, long appliedIndex, CheckpointStorage storage) {
+      String member, long appliedIndex, @Nullable SnapshotInfo own, Installer installer) {
     return CompletableFuture.supplyAsync(
         () -> {
           running = true;
           try {
-            return downloadSnapshot(member, appliedIndex, storage);
+            linkOwnFiles(own);
+            return downloadSnapshot(member, appliedIndex, installer);
           } catch (IOException | InterruptedException e) {
             throw new CompletionException(e);
           } finally {
@@ -94,11 +101,10 @@ final class SnapshotDownloader implements AutoCloseable {
 
   /** Stays with one member through a change of leader, since no two members have the same files. */
   private Optional<TermIndex> downloadSnapshot(
-      String member, long appliedIndex, CheckpointStorage storage)
+      String member, long appliedIndex, Installer installer)
       throws IOException, InterruptedException {
     SnapshotSource source = sources.apply(member);
-    Files.createDirectories(directory);
-    linkOwnFiles(storage.getLatestSnapshot());
+
     for (failureCount = 0; ; failureCount++) {
       try {
         ControlSnapshot snapshot = source.listSnapshot();
@@ -108,7 +114,7 @@ final class SnapshotDownloader implements AutoCloseable {
         }
         // If the leader's log no longer continues this snapshot, the next download adds the rest.
         downloadFiles(source, snapshot);
-        return Optional.of(assembleSnapshot(snapshot, storage));
+        return Optional.of(assembleSnapshot(snapshot, installer));
       } catch (IOException e) {
         if (failureCount >= MAX_FAILURE_COUNT) {
           throw e;
@@ -120,6 +126,7 @@ final class SnapshotDownloader implements AutoCloseable {
   }
 
   private void linkOwnFiles(@Nullable SnapshotInfo own) throws IOException {
+    Files.createDirectories(directory);
     for (FileInfo file : own == null ? List.<FileInfo>of() : own.getFiles()) {
       Path link = directory.resolve(SnapshotFiles.computeContentId(file.getPath()));
       if (Files.notExists(link)) {
@@ -171,7 +178,7 @@ final class SnapshotDownloader implements AutoCloseable {
     AtomicFiles.move(partialFile, directory.resolve(file.getContentId()));
   }
 
-  private TermIndex assembleSnapshot(ControlSnapshot snapshot, CheckpointStorage storage)
+  private TermIndex assembleSnapshot(ControlSnapshot snapshot, Installer installer)
       throws IOException {
     Path checkpoint = Files.createDirectory(directory.resolve("checkpoint"));
     for (ControlSnapshotFile file : snapshot.getFilesList()) {
@@ -179,7 +186,7 @@ final class SnapshotDownloader implements AutoCloseable {
           resolveName(checkpoint, file.getName()), directory.resolve(file.getContentId()));
     }
     TermIndex lastEntry = TermIndex.valueOf(snapshot.getLastTerm(), snapshot.getLastIndex());
-    storage.addSnapshot(checkpoint, lastEntry);
+    installer.installCheckpoint(checkpoint, lastEntry);
     Directories.deleteRecursively(directory);
     return lastEntry;
   }

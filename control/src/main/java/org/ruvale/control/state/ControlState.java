@@ -116,7 +116,7 @@ public final class ControlState implements AutoCloseable {
     ControlPosition position =
         ControlPosition.newBuilder().setIndex(logIndex).setProposer(entry.getProposer()).build();
     transaction.putMessage(POSITION_KEY, position);
-    transaction.putMessage(formatProposerKey(position), position);
+    transaction.putMessage(formatProposerKey(position.getProposer()), position);
     transaction.commitWrites();
     ControlUpdate update = transaction.getUpdate().build();
     if (update.getSerializedSize() == 0) {
@@ -183,13 +183,17 @@ public final class ControlState implements AutoCloseable {
     transaction.putMessage(responseKey, response);
   }
 
+  /** Returns the index of the last command of {@code proposer} in this history, or 0. */
+  static long getLastIndex(Transaction transaction, long proposer) {
+    return transaction
+        .findMessage(formatProposerKey(proposer), ControlPosition.parser())
+        .map(ControlPosition::getIndex)
+        .orElse(0L);
+  }
+
   /** Refuses a caller that has seen a command which this history lacks. */
   private static void checkHistory(Transaction transaction, ControlPosition known) {
-    long lastIndex =
-        transaction
-            .findMessage(formatProposerKey(known), ControlPosition.parser())
-            .map(ControlPosition::getIndex)
-            .orElse(0L);
+    long lastIndex = getLastIndex(transaction, known.getProposer());
     Checks.checkState(
         known.getIndex() <= lastIndex,
         ControlException.HISTORY_LOST,
@@ -205,7 +209,7 @@ public final class ControlState implements AutoCloseable {
     }
   }
 
-  private static String formatProposerKey(ControlPosition position) {
-    return "proposer/" + Transaction.formatAscending(position.getProposer());
+  private static String formatProposerKey(long proposer) {
+    return "proposer/" + Transaction.formatAscending(proposer);
   }
 }

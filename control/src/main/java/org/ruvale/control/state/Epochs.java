@@ -46,6 +46,12 @@ record Epochs(Transaction transaction) {
         "Cannot publish epoch %d after epoch %d",
         proposal.getNumber(),
         previous.getNumber());
+    long minNumber = new Restore(transaction).getMinEpochNumber();
+    if (proposal.getNumber() < minNumber) {
+      // Recovered results name the skipped numbers. The retention window has no gap.
+      proposal = proposal.toBuilder().setNumber(minNumber).build();
+      transaction.putMessage(WINDOW_START_KEY, UInt64Value.of(minNumber));
+    }
     for (ControlWatermark before : previous.getWatermarksList()) {
       long batchCount = NetworkState.getWatermark(proposal, before.getSite()).getBatchCount();
       Checks.checkRequest(

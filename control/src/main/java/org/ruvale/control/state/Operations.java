@@ -22,6 +22,8 @@ record Operations(Transaction transaction) {
     Ledger ledger = new Ledger(transaction);
     LinkageLease lease = new LinkageLease(transaction);
     Registers registers = new Registers(transaction);
+    Restore restore = new Restore(transaction);
+    restore.checkAllowed(request);
     ControlResponse.Builder response = ControlResponse.newBuilder();
     return switch (request.getOperationCase()) {
       case COMMIT_BATCH ->
@@ -63,6 +65,18 @@ record Operations(Transaction transaction) {
       case REFUND_QUERY -> respondWith(ledger.refundQuery(request.getRefundQuery(), time));
       case CANCEL_QUERY -> respondWith(ledger.cancelQuery(request.getCancelQuery(), time));
       case STORE_RESULT -> respondWith(ledger.storeResult(request.getStoreResult(), time));
+      case ADVANCE_RESTORE -> {
+        restore.advancePhase(request.getAdvanceRestore(), time, logIndex);
+        yield response;
+      }
+      case RECOVER_QUERY -> {
+        restore.recoverQuery(request.getRecoverQuery(), entry, logIndex);
+        yield response;
+      }
+      case REPORT_RESTORE -> {
+        restore.recordReport(request.getReportRestore(), caller, logIndex);
+        yield response;
+      }
       case EXPIRE -> {
         ledger.expireEntries(entry);
         yield response;
@@ -78,6 +92,8 @@ record Operations(Transaction transaction) {
     ControlResponse.Builder response = ControlResponse.newBuilder();
     return switch (request.getOperationCase()) {
       case GET_POSITION, GET_STATE -> response;
+      case GET_LAST_INDEX ->
+          response.setLastIndex(ControlState.getLastIndex(transaction, request.getGetLastIndex()));
       case LIST_BATCHES -> {
         ControlListBatches list = request.getListBatches();
         yield response.addAllBatches(batches.listBatches(list.getSite(), list.getFromSequence()));

@@ -66,6 +66,12 @@ public final class Permissions {
       case LIST_QUERIES -> role == Role.GATEWAY || role == Role.ADMIN || role == Role.SITE;
       case CANCEL_QUERY, LIST_OPEN_QUERIES -> role == Role.GATEWAY || role == Role.ADMIN;
       case GET_QUERY -> role != Role.SHUFFLER;
+      case ADVANCE_RESTORE -> role == Role.ADMIN;
+      case GET_LAST_INDEX -> role == Role.AGGREGATOR || role == Role.GATEWAY;
+      case RECOVER_QUERY ->
+          role == Role.GATEWAY
+              || (role == Role.AGGREGATOR && request.getRecoverQuery().getResult().isEmpty());
+      case REPORT_RESTORE -> role != Role.ADMIN;
       case EXPIRE, OPERATION_NOT_SET -> false;
     };
   }

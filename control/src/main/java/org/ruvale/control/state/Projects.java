@@ -189,7 +189,7 @@ record Projects(Transaction transaction) {
             .build());
   }
 
-  private Optional<ControlProject> findProject(String name) {
+  Optional<ControlProject> findProject(String name) {
     return transaction.findMessage("project/" + name, ControlProject.parser());
   }
 

@@ -124,6 +124,24 @@ class RecoveryTest {
   }
 
   @Test
+  void memberThatCrashedAfterADownloadDiscardsItsOlderLog() throws Exception {
+    group.settings = new ControlSettings(200, 300, 20, 2048, 60, 10);
+    startWithFirstKey();
+    group.stopMembers("a");
+    commitKeys(60);
+    group.stopMembers("b");
+    Path snapshot = findFiles("b", "snapshot-").getFirst();
+    group.copyDisk(
+        group.getDisk("").relativize(snapshot).toString(),
+        "a/" + group.getDisk("b").relativize(snapshot));
+    group.startMembers("a", "b");
+    group.waitUntilReady();
+
+    assertThat(group.readKeysAfter("last", "a")).hasSize(62);
+    assertThat(new RaftDirectory(group.getDisk("a")).hasQuarantine()).isFalse();
+  }
+
+  @Test
   void emptyAndCorruptMembersInstallSnapshotOfCompactedLog() throws Exception {
     group.settings = new ControlSettings(200, 300, 20, 2048, 60, 10, 90);
     startWithFirstKey();

@@ -14,6 +14,7 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.control.LedgerJournal;
 import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.wire.ControlAdmitQuery;
 import org.ruvale.protocol.wire.ControlAdoptQuery;
@@ -27,7 +28,7 @@ import org.ruvale.protocol.wire.ControlResponse;
 import org.ruvale.protocol.wire.ControlStoreResult;
 
 /** The gateway's operations on control's ledger. Those that return a response concern one query. */
-public record LedgerClient(ControlClient control) {
+public record LedgerClient(ControlClient control, LedgerJournal journal) {
   /** Below control's limit on a log entry, and far above any result within the query limits. */
   private static final int MAX_STORED_BYTES = 14 << 20;
 
@@ -89,12 +90,16 @@ public record LedgerClient(ControlClient control) {
         compressed.size() <= MAX_STORED_BYTES,
         "The result has %s compressed bytes",
         compressed.size());
-    return control.executeRequest(
-        ControlRequest.newBuilder()
-            .setStoreResult(
-                ControlStoreResult.newBuilder()
-                    .setQueryId(query.getId())
-                    .setResult(compressed.toByteString())));
+    ControlResponse response =
+        control.executeRequest(
+            ControlRequest.newBuilder()
+                .setStoreResult(
+                    ControlStoreResult.newBuilder()
+                        .setQueryId(query.getId())
+                        .setResult(compressed.toByteString())));
+    journal.appendQuery(
+        response.getQueries(0).toBuilder().setText(query.getText()).build(), response.getResult());
+    return response;
   }
 
   /** Returns the response body of the released query in {@code response}. */

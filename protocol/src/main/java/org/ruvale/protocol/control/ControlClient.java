@@ -45,6 +45,9 @@ import org.ruvale.protocol.wire.ControlWriteRegisters;
  * refusal is a {@link ControlException}. {@link ProjectClient} has the operations on projects.
  */
 public final class ControlClient implements AutoCloseable {
+  /** The name in a node's data directory. */
+  public static final String POSITION_FILE = "control-position";
+
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
   private static final long FLUSH_INTERVAL_MILLIS = 250;
   private static final ControlEmpty EMPTY = ControlEmpty.getDefaultInstance();
@@ -83,9 +86,7 @@ public final class ControlClient implements AutoCloseable {
   public static ControlClient create(NodeContext context) {
     ControlClient client =
         create(
-            context::network,
-            context.channels(),
-            context.dataDirectory().resolve("control-position"));
+            context::network, context.channels(), context.dataDirectory().resolve(POSITION_FILE));
     context.addHealthCheck(ControlException.HISTORY_LOST, client.connection::isHistoryLost);
     client.addListener(state -> {
       try {

@@ -2,24 +2,29 @@ package org.ruvale.protocol.control;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.errorprone.annotations.MustBeClosed;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.ruvale.protocol.file.AtomicFiles;
 import org.ruvale.protocol.file.MessageLog;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.wire.ControlPosition;
 import org.ruvale.protocol.wire.ControlQuery;
+import org.ruvale.protocol.wire.ControlRequest;
+import org.ruvale.protocol.wire.ControlRestoreReport;
 import org.ruvale.protocol.wire.LedgerJournalEntry;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +42,7 @@ public final class LedgerJournal implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(LedgerJournal.class);
   private static final int FORMAT_VERSION = 1;
+  private static final int RECOVERY_CONCURRENCY = 8;
 
   private final Supplier<ControlPosition> position;
   private final Path originFile;
@@ -47,7 +53,7 @@ public final class LedgerJournal implements AutoCloseable {
   private boolean syncQueued;
 
   /** {@code position} returns the highest position of control's log that the node has seen. */
-  public LedgerJournal(
+  private LedgerJournal(
       Path dataDirectory, Supplier<ControlPosition> position, InstantSource clock) {
     Path directory = dataDirectory.resolve(DIRECTORY_NAME);
     this.position = position;
@@ -55,10 +61,15 @@ public final class LedgerJournal implements AutoCloseable {
     entries = new MessageLog<>(directory, LedgerJournalEntry.parser(), clock);
   }
 
-  /** Opens the journal of a node, and records its origin at the first contact with control. */
+  /**
+   * Opens the journal of a node, records its origin at the first contact with control, and serves
+   * any restore.
+   */
   public static LedgerJournal create(NodeContext context, ControlClient control) {
     var journal = new LedgerJournal(context.dataDirectory(), control::getPosition, context.clock());
     control.addListener(_ -> journal.recordOrigin());
+    Restores.addRecovery(
+        context.self().name(), control, () -> Optional.of(journal.sendLostEntries(control)));
     return journal;
   }
 
@@ -75,7 +86,7 @@ public final class LedgerJournal implements AutoCloseable {
     } catch (IOException e) {
       deleteOrigin(e);
     }
-    if (!syncQueued) {
+    if (!syncQueued && !syncer.isShutdown()) {
       syncQueued = true;
       lastSync = CompletableFuture.runAsync(this::syncEntries, syncer);
     }
@@ -90,17 +101,42 @@ public final class LedgerJournal implements AutoCloseable {
     sync.join();
   }
 
-  /** Returns the position since which no entry is missing, if there is one. */
-  public synchronized Optional<ControlPosition> findOrigin() throws IOException {
+  /** Sends each entry that control's history lacks, and returns the report. */
+  private ControlRestoreReport sendLostEntries(ControlClient control) throws IOException {
+    Map<Long, Long> lastIndexes = new HashMap<>();
+    Predicate<ControlPosition> isLost =
+        seen ->
+            seen.getIndex()
+                > lastIndexes.computeIfAbsent(
+                    seen.getProposer(),
+                    proposer ->
+                        control
+                            .executeRequest(ControlRequest.newBuilder().setGetLastIndex(proposer))
+                            .getLastIndex());
+    try (Stream<LedgerJournalEntry> stored = entries.readMessages()) {
+      stored
+          .filter(entry -> isLost.test(entry.getPosition()))
+          .gather(
+              Gatherers.mapConcurrent(
+                  RECOVERY_CONCURRENCY,
+                  entry ->
+                      control.executeRequest(ControlRequest.newBuilder().setRecoverQuery(entry))))
+          .forEach(_ -> {});
+    }
+    Optional<ControlPosition> origin = findOrigin();
+    if (origin.filter(isLost).isPresent()) {
+      // The next change of the state records an origin in the new history.
+      Files.delete(originFile);
+    }
+    ControlRestoreReport.Builder report = ControlRestoreReport.newBuilder();
+    origin.ifPresent(report::setJournalOrigin);
+    return report.build();
+  }
+
+  private synchronized Optional<ControlPosition> findOrigin() throws IOException {
     return Files.exists(originFile)
         ? Optional.of(ControlPosition.parseFrom(Files.readAllBytes(originFile)))
         : Optional.empty();
-  }
-
-  /** Returns the entries after log index {@code index}, oldest first. Close the stream. */
-  @MustBeClosed
-  public Stream<LedgerJournalEntry> readEntriesAfter(long index) throws IOException {
-    return entries.readMessages().filter(entry -> entry.getPosition().getIndex() > index);
   }
 
   @Override
@@ -113,7 +149,7 @@ public final class LedgerJournal implements AutoCloseable {
     }
   }
 
-  synchronized void recordOrigin() {
+  private synchronized void recordOrigin() {
     try {
       if (Files.notExists(originFile)) {
         Files.createDirectories(requireNonNull(originFile.getParent()));

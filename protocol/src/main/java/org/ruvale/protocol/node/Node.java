@@ -74,7 +74,8 @@ public final class Node implements AutoCloseable {
             () -> !context.network().caCertificate().equals(trustedAuthorities));
   }
 
-  private static FileChannel lockDirectory(Path directory) throws IOException {
+  /** Locks a data directory until the returned channel is closed. */
+  public static FileChannel lockDirectory(Path directory) throws IOException {
     SecretFiles.createDirectory(directory);
     FileChannel channel =
         FileChannel.open(

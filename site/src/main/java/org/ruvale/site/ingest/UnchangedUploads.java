@@ -16,8 +16,12 @@ import org.ruvale.site.segment.RowChanges;
  * The latest uploads of a site that changed no record. They are kept outside its batch log, as a
  * batch would cause an epoch.
  */
-record UnchangedUploads(String site, ControlClient control) {
+public record UnchangedUploads(String site, ControlClient control) {
   private static final int MAX_UPLOAD_COUNT = 1000;
+
+  public static String getRegisterKey(String site) {
+    return "site/" + site + "/unchanged-uploads";
+  }
 
   static BatchSummary summarizeUpload(SiteUnchangedUpload upload) {
     var changes =
@@ -52,6 +56,8 @@ record UnchangedUploads(String site, ControlClient control) {
     while (true) {
       ControlRegister register = control.readRegister(getKey());
       var uploads = parseUploads(register.getValue()).toBuilder().addUploads(upload);
+      uploads.setUpdatedAtMillis(
+          Math.max(System.currentTimeMillis(), uploads.getUpdatedAtMillis() + 1));
       if (uploads.getUploadsCount() > MAX_UPLOAD_COUNT) {
         uploads.removeUploads(0);
       }
@@ -67,7 +73,7 @@ record UnchangedUploads(String site, ControlClient control) {
   }
 
   private String getKey() {
-    return "site/" + site + "/unchanged-uploads";
+    return getRegisterKey(site);
   }
 
   private SiteUnchangedUploads parseUploads(ByteString value) {

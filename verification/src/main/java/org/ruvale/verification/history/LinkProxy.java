@@ -2,6 +2,7 @@ package org.ruvale.verification.history;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.RateLimiter;
 import com.google.protobuf.ByteString;
 import java.io.Closeable;
 import java.io.IOException;
@@ -52,6 +53,7 @@ final class LinkProxy implements AutoCloseable {
   private final Markers markers;
   private final Map<NodeDescriptor, TlsIdentity> identities = new HashMap<>();
   private final Set<Closeable> sockets = ConcurrentHashMap.newKeySet();
+  private final Map<NodeDescriptor, RateLimiter> limiters = new ConcurrentHashMap<>();
   private final List<Rule> rules = new CopyOnWriteArrayList<>();
 
   /**
@@ -94,6 +96,11 @@ final class LinkProxy implements AutoCloseable {
 
   void addRule(Rule rule) {
     rules.add(rule);
+  }
+
+  /** Limits all traffic to {@code receiver} together. */
+  void limitBandwidth(NodeDescriptor receiver, long bitsPerSecond) {
+    limiters.put(receiver, RateLimiter.create(bitsPerSecond / 8.0));
   }
 
   void removeRule(Rule rule) {
@@ -190,6 +197,10 @@ final class LinkProxy implements AutoCloseable {
           packet = packets.take();
           TimeUnit.NANOSECONDS.sleep(packet.dueNanos() - System.nanoTime());
           waitUntilOpen(sender, receiver);
+          RateLimiter limiter = limiters.get(receiver);
+          if (limiter != null) {
+            limiter.acquire(Math.max(1, packet.bytes().size()));
+          }
           packet.bytes().writeTo(scanner);
           packet.bytes().writeTo(target.getOutputStream());
         } while (!packet.bytes().isEmpty());

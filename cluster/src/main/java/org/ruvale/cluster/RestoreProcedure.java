@@ -1,0 +1,171 @@
+package org.ruvale.cluster;
+
+import com.google.common.base.Ascii;
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.ruvale.cluster.provision.NodeDirectory;
+import org.ruvale.protocol.config.ConfigException;
+import org.ruvale.protocol.config.NetworkConfig;
+import org.ruvale.protocol.config.NodeConfig;
+import org.ruvale.protocol.config.NodeDescriptor;
+import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.control.LedgerJournal;
+import org.ruvale.protocol.control.Restores;
+import org.ruvale.protocol.file.AtomicFiles;
+import org.ruvale.protocol.node.Node;
+import org.ruvale.protocol.rpc.RpcChannels;
+import org.ruvale.protocol.security.TlsIdentity;
+import org.ruvale.protocol.wire.ControlAdvanceRestore;
+import org.ruvale.protocol.wire.ControlRequest;
+import org.ruvale.protocol.wire.ControlRestore;
+import org.ruvale.protocol.wire.ControlRestore.Phase;
+
+/** The steps of a restore of control, after its members have started on the backup. */
+public record RestoreProcedure(AdminClient admin) {
+  private static final Set<Role> REPORTING_ROLES =
+      Set.of(Role.SITE, Role.SHUFFLER, Role.AGGREGATOR, Role.GATEWAY);
+
+  /**
+   * The state of the last restore.
+   *
+   * @param completeOperators the operators whose workers together have every debit since the backup
+   */
+  public record Progress(
+      String phase,
+      List<String> awaitedNodes,
+      List<String> completeOperators,
+      long recoveredDebits,
+      long recoveredResults,
+      boolean budgetsExhausted) {}
+
+  public void beginRestore() {
+    advancePhase(ControlAdvanceRestore.newBuilder().setPhase(Phase.COLLECTING));
+  }
+
+  public Progress readProgress() {
+    ControlRestore restore = Restores.getRestore(admin.getControl().readState());
+    NetworkConfig network = admin.getNetwork();
+    return new Progress(
+        Ascii.toLowerCase(restore.getPhase().name()),
+        listAwaitedNodes(restore),
+        network.aggregatorOperators().stream()
+            .filter(operator ->
+                network.getNodes(Role.AGGREGATOR, operator).stream()
+                    .map(NodeDescriptor::name)
+                    .allMatch(restore.getCompleteNodesList()::contains))
+            .toList(),
+        restore.getRecoveredDebitCount(),
+        restore.getRecoveredResultCount(),
+        restore.getBudgetsExhausted());
+  }
+
+  /**
+   * Waits for the reports of all nodes but {@code skippedNodes}, and lets the shufflers publish.
+   * Every released query was confirmed by a worker of each operator, so one complete operator
+   * proves all budgets.
+   *
+   * @param mayExhaustBudgets without a complete operator, exhausts all budgets instead of failing
+   */
+  public void endCollection(List<String> skippedNodes, boolean mayExhaustBudgets, Duration timeout)
+      throws IOException {
+    skippedNodes.forEach(admin.getNetwork()::getNode);
+    if (Restores.getRestore(admin.getControl().readState()).getPhase() == Phase.PUBLISHING) {
+      return;
+    }
+    if (admin
+        .getControl()
+        .awaitState(
+            state -> skippedNodes.containsAll(listAwaitedNodes(Restores.getRestore(state))),
+            timeout)
+        .isEmpty()) {
+      throw new IOException(
+          "these nodes have not reported: %s. Reset and start them, or name them in --without"
+              .formatted(String.join(", ", readProgress().awaitedNodes())));
+    }
+    Progress progress = readProgress();
+    boolean mayLackDebits = progress.completeOperators().isEmpty();
+    if (mayLackDebits && !mayExhaustBudgets && !progress.phase().equals("finished")) {
+      throw new IOException(
+          "debits may be missing, because each operator has a worker that is skipped or whose journal starts after the backup. Give --exhaust-budgets to count every budget as spent");
+    }
+    advancePhase(
+        ControlAdvanceRestore.newBuilder()
+            .setPhase(Phase.PUBLISHING)
+            .addAllSkippedNodes(skippedNodes)
+            .setExhaustBudgets(mayLackDebits));
+  }
+
+  public void resumeQueries() {
+    advancePhase(ControlAdvanceRestore.newBuilder().setPhase(Phase.FINISHED));
+  }
+
+  /**
+   * Makes a stopped node accept control's restored history: deletes what it derived from the lost
+   * one, and keeps all that control needs back. Fails unless a restore has begun.
+   */
+  public static void resetNode(NodeDirectory directory) throws IOException {
+    NodeConfig config = directory.readConfig();
+    NetworkConfig network = NetworkConfig.read(directory.path().resolve(config.network()));
+    Role role = network.getNode(config.name()).role();
+    if (role == Role.CONTROL) {
+      return;
+    }
+    // Linkers cannot call control, and all their state can be recomputed.
+    if (role != Role.LINKER) {
+      checkRestoreBegun(directory, config, network);
+    }
+    Path dataDirectory = directory.path().resolve(config.dataDirectory());
+    try (var _ = Node.lockDirectory(dataDirectory)) {
+      if (role == Role.LINKER || role == Role.AGGREGATOR) {
+        for (Path entry : MoreFiles.listFiles(dataDirectory)) {
+          if (Files.isDirectory(entry)
+              && !entry.endsWith(LedgerJournal.DIRECTORY_NAME)
+              && !entry.endsWith("lost+found")) {
+            MoreFiles.deleteRecursively(entry, RecursiveDeleteOption.ALLOW_INSECURE);
+          }
+        }
+      }
+      Files.deleteIfExists(dataDirectory.resolve(ControlClient.POSITION_FILE));
+      AtomicFiles.syncPath(dataDirectory);
+    }
+  }
+
+  private static void checkRestoreBegun(
+      NodeDirectory directory, NodeConfig config, NetworkConfig network) {
+    var identity =
+        new TlsIdentity(
+            directory.path().resolve(config.certificate()),
+            directory.path().resolve(config.privateKey()),
+            () -> network);
+    try (RpcChannels channels = new RpcChannels(identity);
+        ControlClient control = ControlClient.create(() -> network, channels, null)) {
+      ControlRestore restore = Restores.getRestore(control.readState());
+      if (restore.getPhase() != Phase.COLLECTING
+          && !restore.getSkippedNodesList().contains(config.name())) {
+        throw new ConfigException(
+            config.name()
+                + " is unchanged: an administrator must run 'ruvale restore begin' first");
+      }
+    }
+  }
+
+  private List<String> listAwaitedNodes(ControlRestore restore) {
+    return admin.getNetwork().nodes().stream()
+        .filter(
+            node -> restore.getPhase() == Phase.COLLECTING && REPORTING_ROLES.contains(node.role()))
+        .map(NodeDescriptor::name)
+        .filter(name -> !restore.getReportedNodesList().contains(name))
+        .toList();
+  }
+
+  private void advancePhase(ControlAdvanceRestore.Builder advance) {
+    admin.getControl().executeRequest(ControlRequest.newBuilder().setAdvanceRestore(advance));
+  }
+}

@@ -1,0 +1,101 @@
+package org.ruvale.site;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.file.AtomicFiles;
+import org.ruvale.protocol.site.SitePolicies;
+import org.ruvale.protocol.wire.ControlRegister;
+import org.ruvale.protocol.wire.SiteUnchangedUploads;
+import org.ruvale.site.ingest.UnchangedUploads;
+
+/**
+ * Keeps one of the site's registers equal in control and in a file of the replica. The newer value
+ * wins, so a restore of control cannot revert it. One thread synchronizes.
+ */
+final class RegisterCopy {
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  private final ControlClient control;
+  private final String key;
+  private final Path file;
+  private final ToLongFunction<ByteString> readUpdateTime;
+  private volatile boolean isSynchronized;
+
+  /**
+   * {@code readUpdateTime} returns the time of a value's last change; 0 for an empty or damaged
+   * value.
+   */
+  private RegisterCopy(
+      ControlClient control, String key, Path file, ToLongFunction<ByteString> readUpdateTime) {
+    this.control = control;
+    this.key = key;
+    this.file = file;
+    this.readUpdateTime = readUpdateTime;
+  }
+
+  /** Returns the copies of the policy, and of the idempotency keys of uploads without a batch. */
+  static List<RegisterCopy> createCopies(ControlClient control, String site, Path dataDirectory) {
+    return List.of(
+        new RegisterCopy(
+            control,
+            SitePolicies.getRegisterKey(site),
+            dataDirectory.resolve("policy.v1"),
+            value -> SitePolicies.parsePolicy(value).getUpdatedAtMillis()),
+        new RegisterCopy(
+            control,
+            UnchangedUploads.getRegisterKey(site),
+            dataDirectory.resolve("unchanged-uploads.v1"),
+            RegisterCopy::readUploadTime));
+  }
+
+  String getKey() {
+    return key;
+  }
+
+  /** Returns whether control's value has been at least as new as the file since the start. */
+  boolean isSynchronized() {
+    return isSynchronized;
+  }
+
+  /** Copies the newer value, and then waits briefly for a change. */
+  void synchronizeValue() throws IOException {
+    ByteString stored =
+        Files.exists(file) ? ByteString.copyFrom(Files.readAllBytes(file)) : ByteString.EMPTY;
+    ByteString current = getValue(control.getState());
+    if (isNewer(stored, current)) {
+      ControlRegister register = control.readRegister(key);
+      if (isNewer(stored, register.getValue())) {
+        control.writeRegister(key, register.getVersion(), stored);
+      }
+    }
+    isSynchronized = true;
+    if (isNewer(current, stored)) {
+      AtomicFiles.write(file, current.toByteArray());
+    }
+    control.awaitState(state -> !getValue(state).equals(current), POLL_INTERVAL);
+  }
+
+  private boolean isNewer(ByteString value, ByteString other) {
+    return readUpdateTime.applyAsLong(value) > readUpdateTime.applyAsLong(other);
+  }
+
+  private ByteString getValue(NetworkState state) {
+    return state.findRegister(key).map(ControlRegister::getValue).orElse(ByteString.EMPTY);
+  }
+
+  private static long readUploadTime(ByteString value) {
+    try {
+      return SiteUnchangedUploads.parseFrom(value).getUpdatedAtMillis();
+    } catch (InvalidProtocolBufferException e) {
+      return 0;
+    }
+  }
+}
