@@ -10,8 +10,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.CompressionType;
 import org.rocksdb.InfoLogLevel;
@@ -32,7 +37,17 @@ import org.rocksdb.WriteOptions;
 final class StateStore implements AutoCloseable {
   private static final long WRITE_BUFFER_BYTES = 8 << 20;
 
+  /**
+   * Each query leaves a tombstone under this prefix, and RocksDB's scans visit all that no
+   * compaction has removed. The few live keys are therefore also kept in memory.
+   */
+  private static final String MIRRORED_PREFIX = "open-query/";
+
+  private static final int FILTER_BITS_PER_KEY = 10;
+
+  private final NavigableMap<String, byte[]> mirroredValues = new TreeMap<>();
   private final Options options;
+  private final BloomFilter filter;
   private final WriteOptions writeOptions;
   private final RocksDB database;
 
@@ -45,11 +60,14 @@ final class StateStore implements AutoCloseable {
     if (checkpoint != null) {
       copyCheckpoint(checkpoint, directory);
     }
+    filter = new BloomFilter(FILTER_BITS_PER_KEY);
     options =
         new Options()
             .setCreateIfMissing(checkpoint == null)
             .setWriteBufferSize(WRITE_BUFFER_BYTES)
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
+            .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+            .setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(filter))
             .setAllowFAllocate(false)
             .setAvoidFlushDuringShutdown(true)
             .setInfoLogLevel(InfoLogLevel.WARN_LEVEL);
@@ -65,6 +83,11 @@ final class StateStore implements AutoCloseable {
       database.close();
       throw new IOException("The checkpoint " + checkpoint + " is corrupt", e);
     }
+    forEachEntry(
+        MIRRORED_PREFIX,
+        "",
+        Integer.MAX_VALUE,
+        (key, value) -> mirroredValues.put(new String(key, UTF_8), value));
   }
 
   byte @Nullable [] getValue(String key) {
@@ -77,19 +100,27 @@ final class StateStore implements AutoCloseable {
 
   /** Returns up to {@code limit} values under {@code prefix}, from {@code prefix + start} on. */
   List<byte[]> scanValues(String prefix, String start, int limit) {
+    if (prefix.equals(MIRRORED_PREFIX)) {
+      return mirroredValues.tailMap(prefix + start).values().stream().limit(limit).toList();
+    }
     List<byte[]> values = new ArrayList<>();
+    forEachEntry(prefix, start, limit, (_, value) -> values.add(value));
+    return values;
+  }
+
+  private void forEachEntry(
+      String prefix, String start, int limit, BiConsumer<byte[], byte[]> consumer) {
     try (Slice end = new Slice((prefix + Character.MAX_VALUE).getBytes(UTF_8));
         ReadOptions bounds = new ReadOptions().setIterateUpperBound(end);
         RocksIterator iterator = database.newIterator(bounds)) {
       iterator.seek((prefix + start).getBytes(UTF_8));
-      for (; iterator.isValid() && values.size() < limit; iterator.next()) {
-        values.add(iterator.value());
+      for (int count = 0; iterator.isValid() && count < limit; iterator.next(), count++) {
+        consumer.accept(iterator.key(), iterator.value());
       }
       iterator.status();
     } catch (RocksDBException e) {
       throw new UncheckedIOException(new IOException(e));
     }
-    return values;
   }
 
   /** Applies {@code writes} atomically; an empty value deletes its key. */
@@ -103,6 +134,11 @@ final class StateStore implements AutoCloseable {
         }
       }
       database.write(writeOptions, batch);
+      writes.forEach((key, value) -> {
+        if (key.startsWith(MIRRORED_PREFIX)) {
+          mirroredValues.compute(key, (_, _) -> value.orElse(null));
+        }
+      });
     } catch (RocksDBException e) {
       throw new UncheckedIOException(new IOException(e));
     }
@@ -122,6 +158,7 @@ final class StateStore implements AutoCloseable {
     database.close();
     writeOptions.close();
     options.close();
+    filter.close();
   }
 
   private static void copyCheckpoint(Path checkpoint, Path directory) throws IOException {

@@ -125,7 +125,7 @@ class RecoveryTest {
 
   @Test
   void memberThatCrashedAfterADownloadDiscardsItsOlderLog() throws Exception {
-    group.settings = new ControlSettings(200, 300, 20, 2048, 60, 10);
+    group.settings = new ControlSettings(200, 300, 20, 2048, 60, 10, 90);
     startWithFirstKey();
     group.stopMembers("a");
     commitKeys(60);

@@ -8,18 +8,33 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.math.Quantiles;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.CompressionType;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+import org.rocksdb.WriteOptions;
 import org.ruvale.cluster.ClusterOptions;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.NodeMonitor;
@@ -33,6 +48,7 @@ import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.Credentials;
 import org.ruvale.protocol.rpc.RpcChannels;
 import org.ruvale.protocol.security.TlsIdentity;
+import org.ruvale.protocol.wire.ControlEmpty;
 import org.ruvale.protocol.wire.ControlLogEntry;
 import org.ruvale.protocol.wire.ControlRequest;
 import org.ruvale.protocol.wire.ControlResponse;
@@ -44,6 +60,8 @@ import org.ruvale.protocol.wire.ControlResponse;
  */
 class ControlGrowthBenchmark {
   private static final long RESULT_COUNT = Long.getLong("ruvale.resultCount", 100_000);
+  private static final int PART_COUNT = 6;
+  private static final int MEASURED_QUERY_COUNT = 3000;
   private static final long LINK_BITS_PER_SECOND = 20_000_000;
   private static final Duration TIMEOUT = Duration.ofHours(2);
   private static final Duration LOAD_DURATION = Duration.ofSeconds(30);
@@ -52,8 +70,7 @@ class ControlGrowthBenchmark {
   @TempDir Path directory;
   private final Random random = new Random(1);
 
-  /** Starts above the log of a cluster that has just started. */
-  private long logIndex = 1000;
+  private final AtomicLong logIndex = new AtomicLong();
 
   @Test
   void measureControl() throws Exception {
@@ -105,29 +122,124 @@ class ControlGrowthBenchmark {
         measureLatency("during the catch-up", load, catchUp::isDone);
         System.out.printf("catch-up: %s%n", catchUp.get());
         assertThat(NodeState.fetch(follower).details().path("applied_index").asLong())
-            .isGreaterThan(logIndex);
+            .isGreaterThan(logIndex.get());
       }
     }
   }
 
-  private Path createCheckpoint() throws IOException {
+  /** Fills several states in parallel, with different log indexes, and merges their keys. */
+  private Path createCheckpoint() throws Exception {
+    Path merged = directory.resolve("merged");
+    List<Path> parts =
+        IntStream.range(0, PART_COUNT)
+            .boxed()
+            .gather(Gatherers.mapConcurrent(PART_COUNT, this::createPart))
+            .toList();
+    mergeParts(parts, merged);
+    logIndex.set(getEndIndex(PART_COUNT - 1));
     Path checkpoint = directory.resolve("checkpoint");
-    try (ControlState state = new ControlState(directory.resolve("working"), () -> {})) {
-      state.loadCheckpoint(null, 0);
-      LedgerLoad load = new LedgerLoad(request -> applyCommand(state, request));
-      load.createProjects();
-      for (long count = 0; count < RESULT_COUNT; count++) {
-        load.releaseQuery(random);
+    try (ControlState full = new ControlState(directory.resolve("full"), () -> {});
+        ControlState small = new ControlState(directory.resolve("small"), () -> {})) {
+      full.loadCheckpoint(merged, logIndex.get());
+      deleteDirectory(merged);
+      small.loadCheckpoint(null, 0);
+      createLoad(small, logIndex).createProjects();
+      for (int run = 0; run < 4; run++) {
+        System.out.printf(
+            "CPU for each query: %s in a new state, %s in the full one; scan of open queries: %s%n",
+            measureCpu(small), measureCpu(full), measureScan(full));
       }
-      state.createCheckpoint(checkpoint, logIndex);
+      full.createCheckpoint(checkpoint, logIndex.get());
     }
-    deleteDirectory(directory.resolve("working"));
+    deleteDirectory(directory.resolve("full"));
     return checkpoint;
   }
 
-  private ControlResponse applyCommand(ControlState state, ControlRequest.Builder request) {
-    request.setRequestId(
-        ByteString.copyFromUtf8(new UUID(random.nextLong(), random.nextLong()).toString()));
+  private Path createPart(int part) {
+    Path working = directory.resolve("working-" + part);
+    Path checkpoint = directory.resolve("part-" + part);
+    try {
+      try (ControlState state = new ControlState(working, () -> {})) {
+        state.loadCheckpoint(null, 0);
+        LedgerLoad load = createLoad(state, new AtomicLong(getEndIndex(part - 1)));
+        load.createProjects();
+        Random partRandom = new Random(100 + part);
+        for (long count = 0; count < RESULT_COUNT / PART_COUNT; count++) {
+          load.releaseQuery(partRandom);
+        }
+        state.createCheckpoint(checkpoint, getEndIndex(part));
+      }
+      deleteDirectory(working);
+      return checkpoint;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static long getEndIndex(int part) {
+    return (part + 1) * (3 * RESULT_COUNT / PART_COUNT + 10_000);
+  }
+
+  private static void mergeParts(List<Path> parts, Path merged)
+      throws IOException, RocksDBException {
+    try (var filter = new BloomFilter(10);
+        Options options =
+            new Options()
+                .setCreateIfMissing(true)
+                .setCompressionType(CompressionType.LZ4_COMPRESSION)
+                .setBottommostCompressionType(CompressionType.ZSTD_COMPRESSION)
+                .setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(filter))
+                .setMaxSubcompactions(PART_COUNT)
+                .setMaxBackgroundJobs(PART_COUNT);
+        WriteOptions write = new WriteOptions().setDisableWAL(true);
+        RocksDB target = RocksDB.open(options, merged.toString())) {
+      for (Path part : parts) {
+        try (RocksDB source = RocksDB.openReadOnly(part.toString());
+            RocksIterator entries = source.newIterator()) {
+          for (entries.seekToFirst(); entries.isValid(); entries.next()) {
+            target.put(write, entries.key(), entries.value());
+          }
+        }
+        deleteDirectory(part);
+      }
+      target.compactRange();
+    }
+  }
+
+  private Duration measureCpu(ControlState state) {
+    LedgerLoad load = createLoad(state, logIndex);
+    long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    for (int count = 0; count < MEASURED_QUERY_COUNT; count++) {
+      load.releaseQuery(random);
+    }
+    return Duration.ofNanos(
+        (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos)
+            / MEASURED_QUERY_COUNT);
+  }
+
+  private static LedgerLoad createLoad(ControlState state, AtomicLong index) {
+    return new LedgerLoad(request -> applyCommand(state, request, index.incrementAndGet()));
+  }
+
+  /** Returns the fastest of three scans, which the leader makes every second. */
+  private static Duration measureScan(ControlState state) {
+    return Stream.generate(
+            () -> {
+              Stopwatch watch = Stopwatch.createStarted();
+              state.executeRead(
+                  ControlRequest.newBuilder()
+                      .setListOpenQueries(ControlEmpty.getDefaultInstance())
+                      .build());
+              return watch.elapsed();
+            })
+        .limit(3)
+        .min(Comparator.naturalOrder())
+        .orElseThrow();
+  }
+
+  private static ControlResponse applyCommand(
+      ControlState state, ControlRequest.Builder request, long index) {
+    request.setRequestId(ByteString.copyFromUtf8(UUID.randomUUID().toString()));
     ControlLogEntry entry =
         ControlLogEntry.newBuilder()
             .setFormatVersion(ControlState.FORMAT_VERSION)
@@ -135,7 +247,7 @@ class ControlGrowthBenchmark {
             .setCallerName("gateway-1")
             .setTimeMillis(System.currentTimeMillis())
             .build();
-    ControlResponse response = state.applyEntry(entry, ++logIndex);
+    ControlResponse response = state.applyEntry(entry, index);
     if (response.hasError()) {
       throw new ControlException(response.getError());
     }

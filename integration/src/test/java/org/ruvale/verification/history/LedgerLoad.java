@@ -26,7 +26,7 @@ import org.ruvale.protocol.wire.ControlStoreResult;
 /** The commands of released queries, with texts and results of the size of a small count's. */
 record LedgerLoad(Function<ControlRequest.Builder, ControlResponse> control) {
   private static final int PROJECT_COUNT = 300;
-  private static final int RESULT_BYTES = 400;
+  private static final int RESULT_BYTES = 300;
   private static final List<String> SITES =
       IntStream.rangeClosed(1, 17).mapToObj("hospital-%02d"::formatted).toList();
   private static final String TEXT =
