@@ -273,7 +273,7 @@ class IncrementalLinkageTest {
   void relinkMixesRowsRegardlessOfTheirPositionInTheLog() throws Exception {
     appendRows(new Random(16), 3000, 1_000_000, 0);
     try (TestLinkage linkage = new TestLinkage(directory, sites, 2, 300)) {
-      RowRange range = new RowRange(Generation.createEmpty(1, 1), sites.getRowCounts());
+      RowRange range = sites.getRange(Generation.createEmpty(1, 1));
       RecordLedger ledger = linkage.builder.mixer().remixRows(range, _ -> true).ledger();
       // Each site has about 1,000 rows. Mixes in the order of the logs would start with a mean of
       // 50.
@@ -302,7 +302,7 @@ class IncrementalLinkageTest {
       }
       sites.appendRow(3, null);
       sites.appendRow(2, null);
-      assertThat(new RowRange(linkage.generation, sites.getRowCounts()).countRecords(sites))
+      assertThat(sites.getRange(linkage.generation).countRecords(sites))
           .isEqualTo(new RowRange.Composition(List.of(0L, 1L, 0L), List.of(2L, 1L, 0L)));
     }
   }
