@@ -29,19 +29,12 @@ record LedgerLoad(Function<ControlRequest.Builder, ControlResponse> control) {
   private static final int RESULT_BYTES = 300;
   private static final List<String> SITES =
       IntStream.rangeClosed(1, 17).mapToObj("hospital-%02d"::formatted).toList();
-  private static final String TEXT =
-      """
-      {"index":{"select":"first","where":"has_code(principal_diagnosis, 'I%d')"},\
-      "variables":{"age":{"aggregate":"index","value":"age"},"earlier":{"aggregate":"exists",\
-      "where":"has_code(diagnoses, 'E%d')","window":{"anchor":"start_date","from":-%d,"to":0}}},\
-      "cohort":"age >= 18 AND earlier","measure":{"type":"count"},"epsilon":0.5}\
-      """;
 
   /** Publishes an epoch and creates the projects, with any role's rights. */
   void createProjects() {
     var epoch = ControlEpoch.newBuilder().setNumber(1);
     for (String site : SITES) {
-      control.apply(
+      executeRequest(
           ControlRequest.newBuilder()
               .setCommitBatch(
                   ControlBatch.newBuilder()
@@ -52,26 +45,25 @@ record LedgerLoad(Function<ControlRequest.Builder, ControlResponse> control) {
       epoch.addWatermarksBuilder().setSite(site).setBatchCount(1);
     }
     long token =
-        control
-            .apply(
+        executeRequest(
                 ControlRequest.newBuilder()
                     .setAcquireLease(ControlAcquireLease.newBuilder().setDurationMillis(1000)))
             .getLease()
             .getToken();
-    control.apply(
+    executeRequest(
         ControlRequest.newBuilder()
             .setPublishEpoch(
                 ControlPublishEpoch.newBuilder().setLeaseToken(token).setEpoch(epoch)));
     for (int index = 0; index < PROJECT_COUNT; index++) {
       ControlCredential credential = createCredential(index);
       var total = ControlBudget.newBuilder().setEpsilon("1e9").setDelta("0.5");
-      control.apply(
+      executeRequest(
           ControlRequest.newBuilder()
               .setCreateProject(
                   ControlSetBudget.newBuilder()
                       .setProject(credential.getProject())
                       .setTotal(total)));
-      control.apply(
+      executeRequest(
           ControlRequest.newBuilder()
               .setAddToken(
                   ControlAddToken.newBuilder()
@@ -86,7 +78,14 @@ record LedgerLoad(Function<ControlRequest.Builder, ControlResponse> control) {
         ControlQuery.newBuilder()
             .setPlanDigest(createBytes(random, 32))
             .setIdentityDigest(createBytes(random, 32))
-            .setText(TEXT.formatted(random.nextInt(100), random.nextInt(100), random.nextInt(1000)))
+            .setText(
+                """
+                {"index":{"select":"first","where":"has_code(principal_diagnosis, 'I%d')"},\
+                "variables":{"age":{"aggregate":"index","value":"age"},"earlier":{"aggregate":"exists",\
+                "where":"has_code(diagnoses, 'E%d')","window":{"anchor":"start_date","from":-%d,"to":0}}},\
+                "cohort":"age >= 18 AND earlier","measure":{"type":"count"},"epsilon":0.5}\
+                """
+                    .formatted(random.nextInt(100), random.nextInt(100), random.nextInt(1000)))
             .setCost(ControlBudget.newBuilder().setEpsilon("0.5").setDelta("1e-9"))
             .addAllSites(SITES);
     var admit =
@@ -95,19 +94,23 @@ record LedgerLoad(Function<ControlRequest.Builder, ControlResponse> control) {
             .setQuery(query)
             .setTimeoutMillis(60_000);
     ControlQuery admitted =
-        control.apply(ControlRequest.newBuilder().setAdmitQuery(admit)).getQueries(0);
-    control.apply(
+        executeRequest(ControlRequest.newBuilder().setAdmitQuery(admit)).getQueries(0);
+    executeRequest(
         ControlRequest.newBuilder()
             .setDebitQuery(
                 ControlAttempt.newBuilder()
                     .setQueryId(admitted.getId())
                     .setAttempt(admitted.getAttempt())));
-    control.apply(
+    executeRequest(
         ControlRequest.newBuilder()
             .setStoreResult(
                 ControlStoreResult.newBuilder()
                     .setQueryId(admitted.getId())
                     .setResult(createBytes(random, RESULT_BYTES))));
+  }
+
+  private ControlResponse executeRequest(ControlRequest.Builder request) {
+    return control.apply(request);
   }
 
   private static ControlCredential createCredential(int projectIndex) {
