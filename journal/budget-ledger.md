@@ -18,8 +18,8 @@ Only the last was built; the others were rejected on paper.
 
 ## Decisions
 
-- **The id is a digest of project, plan and epoch.** An idempotency key from the client would let two
-  keys pay twice for one answer. The plan's digest includes epsilon, so two epsilons never share noise.
+- **The id is a digest of project, query and epoch.** An idempotency key from the client would let two
+  keys pay twice for one answer. The query was at first its plan; see [query-identity.md](query-identity.md).
 - **A debited query is never refunded.** Noise repeats for the same plan and epoch, so any gateway can
   rerun it without a new privacy loss, and the first stored result is final.
 - **Amounts are exact decimals.** In doubles, 0.1 + 0.2 exceeds 0.3, and the second query of such a

@@ -29,6 +29,9 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
   /** Below this many slots, a query is fast even on a worker that has just started. */
   private static final long LARGE_LAYOUT_SLOT_COUNT = 2_000_000;
 
+  /** The exact count would show gateways the effect of single batches on linkage. */
+  private static final long SLOT_COUNT_STEP = 16_000_000;
+
   private final NodeContext context;
   private final Worker worker;
   private final BooleanSupplier isReady;
@@ -128,7 +131,9 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
     return AggregatorLoad.newBuilder()
         .setReady(isReady.getAsBoolean())
         .setWeight(weight.sum())
-        .setSlotCount(worker.taskLoader().layouts().countLatestSlots())
+        .setSlotCount(
+            SLOT_COUNT_STEP
+                * Math.ceilDiv(worker.taskLoader().layouts().countLatestSlots(), SLOT_COUNT_STEP))
         .setCold(isCold())
         .setBytesPerSecond(worker.throughputMeter().getBytesPerSecond())
         .build();
