@@ -3,16 +3,21 @@ package org.ruvale.site;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SiteSecretsTest {
   @Test
   void reorderedOperatorsGetOtherMasksButTheSameRecordTokens() {
-    SiteSecrets before = SiteSecrets.derive(x -> x.getBytes(UTF_8), List.of("a", "b", "c"));
-    SiteSecrets after = SiteSecrets.derive(x -> x.getBytes(UTF_8), List.of("a", "c", "b"));
+    SiteSecrets before = SiteSecrets.derive(SiteSecretsTest::deriveKey, List.of("a", "b", "c"));
+    SiteSecrets after = SiteSecrets.derive(SiteSecretsTest::deriveKey, List.of("a", "c", "b"));
 
     assertThat(after.columnMasks().hashInt(1)).isNotEqualTo(before.columnMasks().hashInt(1));
     assertThat(after.recordTokens().hashInt(1)).isEqualTo(before.recordTokens().hashInt(1));
+  }
+
+  private static byte[] deriveKey(String purpose) {
+    return Hashing.sha256().hashString(purpose, UTF_8).asBytes();
   }
 }
