@@ -1,5 +1,7 @@
 # Cover and the mix delay
 
+These rules were replaced by [epochs on a schedule](epoch-schedule.md).
+
 ## Problem
 
 Every site's mix delay was 0 unless it set one. A batch that arrived alone was a mix of one site, so a
@@ -11,8 +13,7 @@ acknowledgement: cover cannot arrive faster than other sites' batches.
 
 The description has a delay for every site without its own: 24 hours from `network init`, and 0 from
 `cluster init`, where one user holds all keys and the target is measured. Rows go on as soon as they are
-covered, so the bound matters only in a quiet network. [Epochs](../docs/epochs.md#when-rows-are-mixed)
-has the rules. That first version had a deadline by default; [required cover](#required-cover) replaced it.
+covered, so the bound matters only in a quiet network. That first version had a deadline by default; [required cover](#required-cover) replaced it.
 
 A description without the field gets 24 hours, or 0 if all nodes are on loopback. Always 24 hours would
 have stalled every stored local cluster; always 0 would have left upgraded networks exposed. An earlier

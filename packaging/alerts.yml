@@ -57,12 +57,14 @@ groups:
         annotations:
           summary: "The linkage is implausible; see /health of {{ $labels.instance }}"
       - alert: RuvaleEpochPostponed
-        expr: ruvale_shuffler_postponed_seconds > 3600
+        expr: ruvale_site_overdue_seconds > 4 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "An epoch is postponed; /v1/status says why"
+          summary: "A batch of {{ $labels.instance }} is four days overdue; see postponement in /v1/status"
       - alert: RuvaleBatchOverdue
-        expr: ruvale_site_overdue_seconds > 900
+        expr: >-
+          ruvale_site_overdue_seconds > 900
+          unless on () (ruvale_shuffler_postponed + ruvale_shuffler_deferred_sites > 0)
         labels: {severity: warning}
         annotations:
           summary: "A batch of {{ $labels.instance }} is overdue"

@@ -1,8 +1,8 @@
 package org.ruvale.integration;
 
+import java.time.temporal.ChronoUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.integration.TestCluster.waitUntil;
-
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
@@ -131,6 +131,20 @@ class EpochScheduleTest {
       cluster.startNodes("hospital-1", "hospital-2", holder);
     }
     assertThat(waitForEpoch("hospital", batch)).isEqualTo(epoch + 1);
+  }
+
+  @Test
+  void resultSaysWhenItsEpochWasCutAndWhenEachSiteContributed() throws Exception {
+    Thread.sleep(Duration.ofSeconds(1));
+    Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+    commitBatch("hospital", 100);
+    commitBatch("clinic", 100);
+    cluster.admin.waitUntilPublished(TIMEOUT);
+    JsonNode freshness = researcher.runQuery("{variables: {seen: {aggregate: exists}}, cohort: seen, measure: {type: count}, epsilon: 1}").parseBody().path("freshness");
+    Instant cutAt = Instant.parse(freshness.path("cut_at").asString());
+    assertThat(cutAt).isBetween(start, Instant.now());
+    assertThat(Instant.parse(freshness.at("/last_batch_at/clinic").asString())).isBetween(start, cutAt);
+    assertThat(Instant.parse(freshness.at("/last_batch_at/registry").asString())).isBefore(start);
   }
 
   @Test

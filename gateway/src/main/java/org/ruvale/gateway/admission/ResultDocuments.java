@@ -1,8 +1,12 @@
 package org.ruvale.gateway.admission;
 
+import org.ruvale.protocol.wire.ControlEpoch;
+import org.ruvale.protocol.wire.ControlWatermark;
+import java.time.Instant;
+import java.util.List;
+import org.ruvale.protocol.control.NetworkState;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
-
 import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.QueryStates;
@@ -20,11 +24,26 @@ final class ResultDocuments {
 
   private ResultDocuments() {}
 
-  static byte[] buildResult(CompiledQuery compiled, ControlQuery query, long[] output) {
+  static byte[] buildResult(CompiledQuery compiled, ControlQuery query, ControlEpoch epoch, long[] output) {
     ObjectNode result =
         JSON.readTree(ResultBuilder.buildResult(compiled, query.getId(), query.getEpoch(), output))
             .asObject();
+    result.set("freshness", describeFreshness(epoch, query.getSitesList()));
     return JSON.writeValueAsBytes(result.putPOJO("sites", query.getSitesList()));
+  }
+
+  /** Says when the epoch was cut, and when each of {@code sites} committed its last batch in it. */
+  private static ObjectNode describeFreshness(ControlEpoch epoch, List<String> sites) {
+    long cutMillis = epoch.getCutAtMillis() == 0 ? epoch.getPublishedAtMillis() : epoch.getCutAtMillis();
+    ObjectNode freshness = JSON.createObjectNode().put("cut_at", Instant.ofEpochSecond(cutMillis / 1000).toString());
+    ObjectNode lastBatches = freshness.putObject("last_batch_at");
+    for (String site : sites) {
+      ControlWatermark watermark = NetworkState.getWatermark(epoch, site);
+      if (watermark.getBatchCount() > 0) {
+        lastBatches.put(site, Instant.ofEpochSecond(watermark.getCommittedAtMillis() / 1000).toString());
+      }
+    }
+    return freshness;
   }
 
   /** {@code preview} is the entry that a submission would now find or add. */
