@@ -21,16 +21,6 @@
     </dependency>
     <dependency>
       <groupId>org.ruvale</groupId>
-      <artifactId>ruvale-synthetic</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.ruvale</groupId>
-      <artifactId>ruvale-verification</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>org.ruvale</groupId>
       <artifactId>ruvale-site</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -81,19 +71,6 @@
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.11.0</version>
-        <executions>
-          <execution>
-            <phase>package</phase>
-            <goals>
-              <goal>copy-dependencies</goal>
-            </goals>
-            <configuration>
-              <includeScope>runtime</includeScope>
-              <outputDirectory>${project.build.directory}/lib</outputDirectory>
-            </configuration>
-          </execution>
-        </executions>
       </plugin>
     </plugins>
   </build>

@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>org.ruvale</groupId>
-      <artifactId>ruvale-cli</artifactId>
+      <artifactId>ruvale-tools</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

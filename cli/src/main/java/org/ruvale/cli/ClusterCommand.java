@@ -20,7 +20,7 @@ import tools.jackson.databind.JsonNode;
 @Command(
     description = "Run a whole network as processes on this machine.",
     subcommands = ClusterInitCommand.class)
-final class ClusterCommand {
+public final class ClusterCommand {
   private static final List<String> LINKAGE_DETAILS =
       List.of(
           "blocking_site_count",
@@ -101,7 +101,7 @@ final class ClusterCommand {
     reportChange(cluster, nodes, output, "Stopped");
   }
 
-  static void startWithProgress(LocalCluster cluster, List<NodeProcess> nodes)
+  public static void startWithProgress(LocalCluster cluster, List<NodeProcess> nodes)
       throws IOException, InterruptedException {
     try (ProgressBar progress =
         ProgressBars.createBuilder("Starting nodes", nodes.size()).build()) {

@@ -7,12 +7,10 @@ import java.nio.file.NoSuchFileException;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.ServiceLoader;
 import java.util.function.Supplier;
 import org.ruvale.client.RefusalException;
 import org.ruvale.protocol.Versions;
-import org.ruvale.verification.bench.BenchCommand;
-import org.ruvale.verification.evaluation.EvaluateCommand;
-import org.ruvale.verification.history.VerifyCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;
@@ -38,22 +36,19 @@ public final class Main {
   /** Loads only the named subcommand, because reflection over all of them dominates start-up. */
   static CommandLine createCommandLine(String[] arguments) {
     Map<String, Supplier<Object>> commands = new LinkedHashMap<>();
-    commands.put("demo", () -> new DemoCommand());
-    commands.put("generate", () -> new GenerateCommand());
     commands.put("cluster", () -> new ClusterCommand());
     commands.put("ingest", () -> new IngestCommand());
     commands.put("epoch", () -> new EpochCommand());
     commands.put("project", () -> new ProjectCommand());
     commands.put("query", () -> new QueryCommand());
-    commands.put("evaluate", () -> new EvaluateCommand());
-    commands.put("bench", () -> new BenchCommand());
-    commands.put("verify", () -> new VerifyCommand());
     commands.put("site", () -> new SiteCommand());
     commands.put("node", () -> new NodeCommand());
     commands.put("network", () -> new NetworkCommand());
     commands.put("restore", () -> new RestoreCommand());
     commands.put("organization", () -> new OrganizationCommand());
     commands.put("profile", () -> new ProfileCommand());
+    ServiceLoader.load(CommandProvider.class)
+        .forEach(provider -> commands.putAll(provider.listCommands()));
     if (arguments.length > 0 && commands.containsKey(arguments[0])) {
       commands.keySet().removeIf(name -> !name.equals(arguments[0]));
     }

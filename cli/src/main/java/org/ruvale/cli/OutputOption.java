@@ -7,7 +7,7 @@ import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Chooses between JSON and readable text on standard output. */
-final class OutputOption {
+public final class OutputOption {
   private static final JsonMapper MAPPER =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -18,7 +18,7 @@ final class OutputOption {
   boolean json;
 
   /** Prints a map, a record or a JSON tree. */
-  void printDocument(Object document) {
+  public void printDocument(Object document) {
     System.out.println(
         json
             ? MAPPER.writeValueAsString(document)

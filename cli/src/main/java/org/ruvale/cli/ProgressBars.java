@@ -5,13 +5,13 @@ import me.tongfei.progressbar.ProgressBarBuilder;
 import me.tongfei.progressbar.ProgressBarStyle;
 
 /** Progress bars on standard error. They are drawn only in a terminal. */
-final class ProgressBars {
+public final class ProgressBars {
   private static final int WIDTH = 79;
 
   private ProgressBars() {}
 
   @SuppressWarnings("SystemConsoleNull") // JDK 25 returns null again without a terminal.
-  static ProgressBarBuilder createBuilder(String taskName, long total) {
+  public static ProgressBarBuilder createBuilder(String taskName, long total) {
     boolean isTerminal = System.console() != null;
     return new ProgressBarBuilder()
         .setTaskName(taskName)

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** Formats JSON documents as aligned text for terminals. */
-final class Tables {
+public final class Tables {
   private static final MathContext DISPLAY_PRECISION = new MathContext(5);
 
   private Tables() {}
@@ -40,7 +40,7 @@ final class Tables {
   }
 
   /** Formats one line for each object; numeric columns are right-aligned. */
-  static String formatTable(List<? extends JsonNode> rows) {
+  public static String formatTable(List<? extends JsonNode> rows) {
     return formatTable(listColumns(rows), rows);
   }
 

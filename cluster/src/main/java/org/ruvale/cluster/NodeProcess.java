@@ -76,7 +76,8 @@ public final class NodeProcess {
       return;
     }
     List<String> options = JvmOptions.prepareOptions(node.role(), machine, directory.path());
-    options.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    String classPath = System.getProperty("java.class.path");
+    options.addAll(List.of("-cp", System.getProperty("ruvale.nodeClassPath", classPath)));
     options.add("-Druvale.log.target=System.out");
     options.addAll(extraJvmOptions);
     List<String> lines =

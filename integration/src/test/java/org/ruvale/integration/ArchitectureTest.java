@@ -65,8 +65,8 @@ class ArchitectureTest {
 
   @Test
   void noNodeUsesTestTooling() {
-    checkUsers("verification", "cli");
-    checkUsers("synthetic", "cli", "verification");
+    checkUsers("verification", "tools");
+    checkUsers("synthetic", "tools", "verification");
   }
 
   @Test

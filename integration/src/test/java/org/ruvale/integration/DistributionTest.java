@@ -18,10 +18,29 @@ class DistributionTest {
 
     runProgram("clone/scripts/release", directory.toString());
     runProgram("rm", "-rf", "clone");
+    unpackArchive("ruvale-tools-*.tar.gz", "tools");
+    assertThat(runDemo("tools")).contains("heart failure");
+
+    unpackArchive("ruvale-[0-9]*.tar.gz", "server");
+    assertThat(directory.resolve("server/packaging/ruvale@.service")).exists();
+    assertThat(runProgram("find", "server/lib"))
+        .contains("ruvale-site")
+        .doesNotContain("verification", "synthetic", "tools");
+    assertThat(
+            runProgram(
+                "sh",
+                "-c",
+                "cat server/lib/*/*.jar | grep -aoE '[a-z0-9_-]+[.](dll|dylib|jnilib)PK' || true"))
+        .isEmpty();
+    assertThat(runProgram("server/ruvale", "--help")).contains("ingest").doesNotContain("bench");
+    assertThat(runProgram("sh", "-c", "server/ruvale demo || true")).contains("ruvale-tools");
+  }
+
+  private void unpackArchive(String pattern, String target) throws Exception {
     runProgram(
-        "sh", "-c", "mkdir release && tar -xzf ruvale-*.tar.gz -C release --strip-components=1");
-    assertThat(directory.resolve("release/packaging/ruvale@.service")).exists();
-    assertThat(runDemo("release")).contains("heart failure");
+        "sh",
+        "-c",
+        "mkdir %2$s && tar -xzf %1$s -C %2$s --strip-components=1".formatted(pattern, target));
   }
 
   private String runDemo(String installation) throws Exception {

@@ -1,8 +1,8 @@
 package org.ruvale.integration;
 
-import java.time.temporal.ChronoUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.integration.TestCluster.waitUntil;
+
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -140,10 +141,16 @@ class EpochScheduleTest {
     commitBatch("hospital", 100);
     commitBatch("clinic", 100);
     cluster.admin.waitUntilPublished(TIMEOUT);
-    JsonNode freshness = researcher.runQuery("{variables: {seen: {aggregate: exists}}, cohort: seen, measure: {type: count}, epsilon: 1}").parseBody().path("freshness");
+    JsonNode freshness =
+        researcher
+            .runQuery(
+                "{variables: {seen: {aggregate: exists}}, cohort: seen, measure: {type: count}, epsilon: 1}")
+            .parseBody()
+            .path("freshness");
     Instant cutAt = Instant.parse(freshness.path("cut_at").asString());
     assertThat(cutAt).isBetween(start, Instant.now());
-    assertThat(Instant.parse(freshness.at("/last_batch_at/clinic").asString())).isBetween(start, cutAt);
+    assertThat(Instant.parse(freshness.at("/last_batch_at/clinic").asString()))
+        .isBetween(start, cutAt);
     assertThat(Instant.parse(freshness.at("/last_batch_at/registry").asString())).isBefore(start);
   }
 

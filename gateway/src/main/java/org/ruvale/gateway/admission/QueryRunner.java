@@ -209,7 +209,10 @@ public final class QueryRunner {
     long[] output = awaitOutput(query, executor.execute(request, committer));
     Failpoints.hit("gateway.reconstructed");
     ControlResponse response =
-        ledger.storeResult(query, ResultDocuments.buildResult(compiled, query, ledger.control().getEpoch(query.getEpoch()), output));
+        ledger.storeResult(
+            query,
+            ResultDocuments.buildResult(
+                compiled, query, ledger.control().getEpoch(query.getEpoch()), output));
     Failpoints.hit("gateway.stored");
     return response;
   }

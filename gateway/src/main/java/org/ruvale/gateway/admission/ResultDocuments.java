@@ -1,16 +1,17 @@
 package org.ruvale.gateway.admission;
 
-import org.ruvale.protocol.wire.ControlEpoch;
-import org.ruvale.protocol.wire.ControlWatermark;
-import java.time.Instant;
-import java.util.List;
-import org.ruvale.protocol.control.NetworkState;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
+
+import java.time.Instant;
+import java.util.List;
 import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.control.QueryStates;
+import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.ControlQuery;
+import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.result.ResultBuilder;
 import tools.jackson.databind.DeserializationFeature;
@@ -24,7 +25,8 @@ final class ResultDocuments {
 
   private ResultDocuments() {}
 
-  static byte[] buildResult(CompiledQuery compiled, ControlQuery query, ControlEpoch epoch, long[] output) {
+  static byte[] buildResult(
+      CompiledQuery compiled, ControlQuery query, ControlEpoch epoch, long[] output) {
     ObjectNode result =
         JSON.readTree(ResultBuilder.buildResult(compiled, query.getId(), query.getEpoch(), output))
             .asObject();
@@ -34,13 +36,16 @@ final class ResultDocuments {
 
   /** Says when the epoch was cut, and when each of {@code sites} committed its last batch in it. */
   private static ObjectNode describeFreshness(ControlEpoch epoch, List<String> sites) {
-    long cutMillis = epoch.getCutAtMillis() == 0 ? epoch.getPublishedAtMillis() : epoch.getCutAtMillis();
-    ObjectNode freshness = JSON.createObjectNode().put("cut_at", Instant.ofEpochSecond(cutMillis / 1000).toString());
+    long cutMillis =
+        epoch.getCutAtMillis() == 0 ? epoch.getPublishedAtMillis() : epoch.getCutAtMillis();
+    ObjectNode freshness =
+        JSON.createObjectNode().put("cut_at", Instant.ofEpochSecond(cutMillis / 1000).toString());
     ObjectNode lastBatches = freshness.putObject("last_batch_at");
     for (String site : sites) {
       ControlWatermark watermark = NetworkState.getWatermark(epoch, site);
       if (watermark.getBatchCount() > 0) {
-        lastBatches.put(site, Instant.ofEpochSecond(watermark.getCommittedAtMillis() / 1000).toString());
+        lastBatches.put(
+            site, Instant.ofEpochSecond(watermark.getCommittedAtMillis() / 1000).toString());
       }
     }
     return freshness;

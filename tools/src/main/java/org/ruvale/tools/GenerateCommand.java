@@ -1,4 +1,4 @@
-package org.ruvale.cli;
+package org.ruvale.tools;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.cli.OutputOption;
 import org.ruvale.synthetic.NameFrequencies;
 import org.ruvale.synthetic.Population;
 import org.ruvale.synthetic.PopulationWriter;

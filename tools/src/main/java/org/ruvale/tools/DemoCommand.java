@@ -1,4 +1,4 @@
-package org.ruvale.cli;
+package org.ruvale.tools;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -22,6 +22,9 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import me.tongfei.progressbar.ProgressBar;
+import org.ruvale.cli.ClusterCommand;
+import org.ruvale.cli.ProgressBars;
+import org.ruvale.cli.Tables;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.HttpsClients;
 import org.ruvale.client.IngestOptions;
