@@ -73,6 +73,10 @@ public final class ClusterOptions {
   }
 
   /** Sets the node count of {@code role}; for sites and aggregators, that of each organization. */
+  public int getNodeCount(Role role) {
+    return nodeCounts.getOrDefault(role, 0);
+  }
+
   public ClusterOptions setNodeCount(Role role, int count) {
     nodeCounts.put(role, count);
     return this;

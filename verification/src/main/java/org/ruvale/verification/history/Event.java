@@ -1,6 +1,7 @@
 package org.ruvale.verification.history;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.Map;
 import java.math.BigDecimal;
 import java.util.List;
 import org.ruvale.protocol.config.Role;
@@ -94,6 +95,9 @@ sealed interface Event {
 
   /** The ids of a project's debited queries, once none is running, with its final budget. */
   record Audit(String project, List<String> debitedIds, JsonNode document) implements Event {}
+
+  /** The chunks that workers evaluated on each compaction route while faults occurred. */
+  record Routes(Map<String, Long> chunkCounts) implements Event {}
 
   /** An injected fault, from its start until it was undone. */
   record Injection(long start, long end, String name, List<String> nodes, String detail)

@@ -77,8 +77,7 @@ final class FaultInjection {
       case DELAY -> {
         Duration delay = Duration.ofMillis(random.nextInt(20, 900));
         addRule(
-            new LinkProxy.Rule(
-                getDescriptors(targets), Set.copyOf(cluster.getNetwork().nodes()), delay));
+new LinkProxy.Rule(getDescriptors(targets), listProvisionedNodes(), delay));
         detail = delay.toMillis() + " ms";
       }
       case WIPE, WIPE_ROLE, ROLLBACK, CORRUPT -> {
@@ -110,6 +109,12 @@ final class FaultInjection {
         }
       }
       case ROTATE_KEY -> rotateKey();
+      case ADD_NODE -> {
+        for (NodeProcess node : targets) {
+          Files.createDirectories(getBackupDirectory(node));
+        }
+        testbed.addNodes(targets);
+      }
       case FAILPOINT -> crashAtFailpoint();
     }
     clients.history().printProgress(fault.getName() + " " + listNames(targets) + " " + detail);
@@ -138,6 +143,11 @@ final class FaultInjection {
       case SITE_OUTAGE -> selectOrganization(cluster.getNodes(Role.SITE));
       case ROLE_OUTAGE, WIPE_ROLE -> selectOrganization(nodes);
       case ROTATE_KEY, FAILPOINT -> List.of();
+      // One worker alone leaves its operator with more workers than the others.
+      case ADD_NODE ->
+          testbed.listSpareNodes(fault.role()).stream()
+              .limit(random.nextBoolean() ? 1 : Long.MAX_VALUE)
+              .toList();
       default -> {
         NodeProcess anyNode = pickElement(nodes);
         yield List.of(
@@ -174,13 +184,17 @@ final class FaultInjection {
   private void cutLinks(boolean outgoing, boolean incoming) {
     Set<NodeDescriptor> inside = getDescriptors(targets);
     Set<NodeDescriptor> outside =
-        Set.copyOf(Sets.difference(Set.copyOf(cluster.getNetwork().nodes()), inside));
+        Set.copyOf(Sets.difference(listProvisionedNodes(), inside));
     if (outgoing) {
       addRule(new LinkProxy.Rule(inside, outside, null));
     }
     if (incoming) {
       addRule(new LinkProxy.Rule(outside, inside, null));
     }
+  }
+
+  private Set<NodeDescriptor> listProvisionedNodes() {
+    return getDescriptors(testbed.getProvisionedCluster().getNodes());
   }
 
   private void addRule(LinkProxy.Rule rule) {

@@ -23,6 +23,7 @@ enum FaultKind {
   WIPE_ROLE,
   RESTART_ALL,
   ROTATE_KEY,
+  ADD_NODE,
   FAILPOINT;
 
   /** Whether the fault destroys stored data, so that the other copies must be complete first. */
@@ -38,6 +39,7 @@ enum FaultKind {
       case PARTITION, SITE_OUTAGE, RESTART_ALL, ROTATE_KEY, FAILPOINT -> List.of();
       // All state of these roles can be recomputed.
       case WIPE_ROLE -> List.of(Role.LINKER, Role.AGGREGATOR, Role.GATEWAY);
+      case ADD_NODE -> List.of(Role.AGGREGATOR, Role.SHUFFLER, Role.LINKER);
       default -> List.copyOf(EnumSet.complementOf(EnumSet.of(Role.ADMIN)));
     };
   }

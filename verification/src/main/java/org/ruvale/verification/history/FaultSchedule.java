@@ -90,6 +90,9 @@ final class FaultSchedule {
     if (enabledKinds.contains(FaultKind.FAILPOINT)) {
       weightedKinds.addAll(Collections.nCopies(3, FaultKind.FAILPOINT));
     }
+    if (enabledKinds.contains(FaultKind.ADD_NODE)) {
+      weightedKinds.addAll(Collections.nCopies(2, FaultKind.ADD_NODE));
+    }
     kinds = drawWithoutReplacement(weightedKinds);
     failpoints = drawWithoutReplacement(FAILPOINTS);
   }

@@ -1,5 +1,7 @@
 package org.ruvale.verification.history;
 
+import org.ruvale.verification.bench.CohortQueryClass;
+import org.ruvale.verification.bench.CohortQueryFactory;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -13,23 +15,28 @@ import org.ruvale.verification.bench.QueryFactory;
 /** Creates distinct queries: the benchmark's, and two kinds that expose particular violations. */
 final class QueryGenerator {
   private final QueryFactory factory;
+  private final CohortQueryFactory cohortFactory;
   private final RandomGenerator random;
   private final List<String> sites;
   private int queryCount;
 
   QueryGenerator(long seed, List<String> sites) {
     factory = new QueryFactory(seed);
+    cohortFactory = new CohortQueryFactory(seed, sites.size());
     random = new SplittableRandom(~seed);
     this.sites = sites;
   }
 
   String createQuery(BigDecimal epsilon) {
     String query =
-        switch (random.nextInt(10)) {
+        switch (random.nextInt(14)) {
           case 0, 1, 2, 3 -> createCensus(epsilon);
           case 4, 5 -> createSmallCells(epsilon);
           case 6 -> factory.createQuery(QueryClass.COUNT, epsilon);
           case 7 -> factory.createQuery(QueryClass.READMISSION, epsilon);
+          case 8, 9, 10, 11 ->
+              cohortFactory.createQuery(
+                  CohortQueryClass.values()[random.nextInt(CohortQueryClass.values().length)], epsilon);
           default ->
               factory.createQuery(
                   QueryClass.values()[random.nextInt(QueryClass.values().length)], epsilon);

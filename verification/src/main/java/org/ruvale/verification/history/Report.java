@@ -34,6 +34,7 @@ record Report(
     long repeatedResultCount,
     Map<String, Long> queryOutcomes,
     Map<String, Long> batchOutcomes,
+    Map<String, Long> chunksByRoute,
     Map<String, String> queryWaits,
     List<String> markerSightings,
     List<Violation> violations) {
@@ -71,6 +72,7 @@ record Report(
         results.size() - resultCount,
         countValues(history.listEvents(Event.Answer.class).stream().map(Event.Answer::outcome)),
         countValues(history.listEvents(Event.Receipt.class).stream().map(Event.Receipt::outcome)),
+        history.listEvents(Event.Routes.class).stream().map(Event.Routes::chunkCounts).findFirst().orElse(Map.of()),
         summarizeWaits(history),
         summarizeSightings(sightings),
         violations);

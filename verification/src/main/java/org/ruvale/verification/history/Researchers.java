@@ -31,6 +31,8 @@ final class Researchers {
   /** Above the sum of all budgets that a run grants. */
   static final BigDecimal PERIOD_EPSILON_CAP = new BigDecimal("1e23");
 
+  static final Duration BURST_INTERVAL = Duration.ofMinutes(1);
+
   private static final String EXACT_PROJECT = "exact";
   private static final String NOISY_PROJECT = "noisy";
   private static final BigDecimal SMALL_QUERY_EPSILON = new BigDecimal("0.7");
@@ -78,10 +80,15 @@ final class Researchers {
         LocalCluster.START_TIMEOUT);
   }
 
-  void submitQueries(double arrivalsPerSecond, BooleanSupplier isRunning)
+  void submitQueries(double arrivalsPerSecond, int burstArrivalCount, BooleanSupplier isRunning)
       throws InterruptedException {
+    long burstTime = history.getTime() + BURST_INTERVAL.toMillis();
     while (isRunning.getAsBoolean()) {
       startArrival();
+      if (burstArrivalCount > 0 && history.getTime() >= burstTime) {
+        startBurst(burstArrivalCount);
+        burstTime = history.getTime() + BURST_INTERVAL.toMillis();
+      }
       Thread.sleep((long) (1000 * random.nextExponential() / arrivalsPerSecond));
     }
   }
@@ -116,6 +123,14 @@ final class Researchers {
         return;
       }
     }
+  }
+
+  private void startBurst(int arrivalCount) {
+    long start = history.getTime();
+    for (int count = 0; count < arrivalCount; count++) {
+      startArrival();
+    }
+    history.appendEvent(new Event.Injection(start, history.getTime(), "burst", List.of(), ""));
   }
 
   private void startArrival() {

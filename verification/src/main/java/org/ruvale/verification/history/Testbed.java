@@ -1,5 +1,7 @@
 package org.ruvale.verification.history;
 
+import org.ruvale.cluster.provision.Profiles;
+import org.ruvale.protocol.config.NodeDescriptor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -29,8 +31,10 @@ final class Testbed implements AutoCloseable {
   private final LinkProxy proxy;
   private final Path failpointDirectory;
   private final Set<String> skewedNodes = new HashSet<>();
+  private final Set<NodeDescriptor> spareNodes = new HashSet<>();
   private final boolean isSmall;
   private final Thread shutdownHook;
+  private volatile LocalCluster describedCluster;
 
   Testbed(Path directory, ClusterOptions options, Markers markers, long personCount)
       throws IOException {
@@ -41,6 +45,7 @@ final class Testbed implements AutoCloseable {
       }
     }
     cluster = LocalCluster.initialize(directory, options);
+    describedCluster = cluster;
     proxy = new LinkProxy(cluster, markers);
     failpointDirectory = Files.createDirectory(cluster.getDirectory().resolve("failpoints"));
     for (NodeProcess node : cluster.getNodes()) {
@@ -78,8 +83,37 @@ final class Testbed implements AutoCloseable {
         .findFirst();
   }
 
+  /** Returns the nodes of the current network description. */
   LocalCluster getCluster() {
+    return describedCluster;
+  }
+
+  /** Returns the spare nodes too. */
+  LocalCluster getProvisionedCluster() {
     return cluster;
+  }
+
+  /** Removes each organization's last node of {@code role} from the description, before a start. */
+  void reserveSpareNodes(Role role) throws IOException {
+    for (NodeDescriptor node : cluster.getNetwork().getNodes(role)) {
+      spareNodes.add(cluster.getNetwork().getNodes(role, node.organization()).getLast());
+    }
+    writeDescription();
+  }
+
+  List<NodeProcess> listSpareNodes(Role role) {
+    return cluster.getNodes(role).stream()
+        .filter(node -> spareNodes.contains(node.getDescriptor()))
+        .toList();
+  }
+
+  /** Adds spare {@code nodes} to the description that all nodes read, and starts them. */
+  void addNodes(List<NodeProcess> nodes) throws IOException {
+    nodes.forEach(node -> spareNodes.remove(node.getDescriptor()));
+    writeDescription();
+    for (NodeProcess node : nodes) {
+      startNode(node);
+    }
   }
 
   LinkProxy getProxy() {
@@ -130,6 +164,18 @@ final class Testbed implements AutoCloseable {
     }
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
     proxy.close();
+  }
+
+  private void writeDescription() throws IOException {
+    List<NodeDescriptor> nodes =
+        cluster.getNetwork().nodes().stream().filter(node -> !spareNodes.contains(node)).toList();
+    ConfigFiles.write(
+        cluster.getDirectory().resolve(Profiles.NETWORK_FILE),
+        ConfigFiles.convertToTree(cluster.getNetwork())
+            .asObject()
+            .put("version", describedCluster.getNetwork().version() + 1)
+            .set("nodes", ConfigFiles.convertToTree(nodes)));
+    describedCluster = LocalCluster.open(cluster.getDirectory());
   }
 
   private void startProcess(NodeProcess node, List<String> commandPrefix) throws IOException {

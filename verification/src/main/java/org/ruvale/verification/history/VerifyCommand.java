@@ -68,6 +68,12 @@ public final class VerifyCommand implements Callable<Integer> {
   double queryRate = 1;
 
   @Option(
+      names = "--burst",
+      paramLabel = "N",
+      description = "Further arrivals at once, after each minute (default: 100).")
+  int burstArrivalCount = 100;
+
+  @Option(
       names = "--batch-seconds",
       paramLabel = "S",
       description = "The mean time between a site's batches (default: 4).")
@@ -86,7 +92,7 @@ public final class VerifyCommand implements Callable<Integer> {
       paramLabel = "KIND",
       converter = KindConverter.class,
       description =
-          "kill, pause, isolate, one-way, partition, delay, wipe, rollback, corrupt, disk-full, clock, site-outage, role-outage, wipe-role, restart-all, rotate-key, failpoint (default: all).")
+          "kill, pause, isolate, one-way, partition, delay, wipe, rollback, corrupt, disk-full, clock, site-outage, role-outage, wipe-role, restart-all, rotate-key, add-node, failpoint (default: all).")
   List<FaultKind> faultKinds = List.of(FaultKind.values());
 
   @Option(
@@ -143,6 +149,7 @@ public final class VerifyCommand implements Callable<Integer> {
             || !faultKinds.contains(FaultKind.CLOCK)
             || Testbed.findFaketimeLibrary().isPresent(),
         "the fault 'clock' needs libfaketime (Debian: apt-get install libfaketime); install it, or select other --faults");
+    checkUsage(burstArrivalCount >= 0, "--burst must not be negative");
     Path directory =
         (outputDirectory == null
                 ? Files.createTempDirectory("ruvale-verify-")
@@ -218,18 +225,24 @@ public final class VerifyCommand implements Callable<Integer> {
             .setPeriodEpsilonCap(Researchers.PERIOD_EPSILON_CAP)
             .setNetworkSetting(Role.CONTROL, "snapshot_entry_count", SNAPSHOT_ENTRY_COUNT);
     population.sites().subList(0, standbySiteCount).forEach(options::enableStandbyShares);
+    List<Role> growingRoles =
+        faultKinds.contains(FaultKind.ADD_NODE) ? FaultKind.ADD_NODE.listRoles() : List.of();
+    growingRoles.forEach(role -> options.setNodeCount(role, options.getNodeCount(role) + 1));
     try (HistoryWriter history = new HistoryWriter(directory, population)) {
       Markers markers = new Markers(planted, history::appendEvent);
-      LocalCluster cluster;
+      Path testbedDirectory = directory.resolve("cluster");
       try (Testbed testbed =
-          new Testbed(directory.resolve("cluster"), options, markers, personCount)) {
-        cluster = testbed.getCluster();
+          new Testbed(testbedDirectory, options, markers, personCount)) {
+        for (Role role : growingRoles) {
+          testbed.reserveSpareNodes(role);
+        }
+        LocalCluster cluster = testbed.getCluster();
         history.printProgress("starting " + cluster.getNodes().size() + " nodes in " + directory);
         for (NodeProcess node : cluster.getNodes()) {
           testbed.startNode(node);
         }
         cluster.waitUntilReady(cluster.getNodes(), LocalCluster.START_TIMEOUT, _ -> {});
-        createWorkload(cluster, population, history)
+        createWorkload(testbed.getProvisionedCluster(), population, history)
             .recordHistory(
                 planted,
                 () -> {
@@ -241,6 +254,7 @@ public final class VerifyCommand implements Callable<Integer> {
                 new FaultRunner(
                     testbed, new FaultSchedule(seed, faultKinds, maxFaultCount), markers, history));
       }
+      LocalCluster cluster = LocalCluster.open(testbedDirectory);
       // A key rotation replaces all encodings. A linker's last write may be incomplete.
       Retries.testOnce(() -> {
         markers.addEncodings(cluster.getNodes(Role.LINKER));
@@ -277,6 +291,7 @@ public final class VerifyCommand implements Callable<Integer> {
         history,
         Duration.ofSeconds(seconds),
         queryRate,
+        burstArrivalCount,
         Duration.ofSeconds(batchSeconds));
   }
 

@@ -22,6 +22,7 @@ record Workload(
     HistoryWriter history,
     Duration duration,
     double queryRate,
+    int burstArrivalCount,
     Duration batchInterval) {
   /** How long after the last fault a node may take to serve, and a request to succeed. */
   static final Duration RECOVERY_TIMEOUT = Duration.ofMinutes(2);
@@ -43,7 +44,7 @@ record Workload(
       Clients clients = new Clients(profile, HttpsClients.create(profile), admin, history, tasks);
       List<SiteStaff> staff = loadPopulation(clients);
       Researchers researchers = new Researchers(clients, population);
-      researchers.createProjects((long) (queryRate * duration.toSeconds()));
+      researchers.createProjects((long) (queryRate * duration.toSeconds()) + burstArrivalCount * duration.dividedBy(Researchers.BURST_INTERVAL));
       afterLoad.runAction();
 
       history.printProgress("recording for " + duration.toSeconds() + " s");
@@ -54,9 +55,10 @@ record Workload(
           Thread.sleep(500);
         }
       });
+      observerTask.startTask(() -> new RouteObserver(cluster, history).recordRoutes(running::get));
       staff.forEach(
           site -> tasks.startTask(() -> site.uploadBatches(planted, batchInterval, running::get)));
-      tasks.startTask(() -> researchers.submitQueries(queryRate, running::get));
+      tasks.startTask(() -> researchers.submitQueries(queryRate, burstArrivalCount, running::get));
       try {
         faults.injectFaults(duration, clients);
       } finally {
@@ -64,7 +66,7 @@ record Workload(
       }
 
       history.printProgress("repeating every request on the recovered network");
-      waitUntilReady(cluster, history);
+      waitUntilReady(LocalCluster.open(cluster.getDirectory()), history);
       tasks.awaitTasks();
       observerTask.awaitTasks();
       staff.forEach(site -> tasks.startTask(() -> site.finishUploads(RECOVERY_TIMEOUT)));
