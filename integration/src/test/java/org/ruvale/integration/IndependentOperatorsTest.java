@@ -290,7 +290,8 @@ class IndependentOperatorsTest {
         "--timeout",
         "120",
         Files.write(profile.resolve("batch.csv"), lines));
-    runSuccessfully("epoch", "wait", "--profile", root.resolve("admin"), "--timeout", "120");
+    runSuccessfully(
+        "epoch", "wait", "--profile", root.resolve("coordinator/profile"), "--timeout", "120");
   }
 
   private static int countPersons(Path profile) throws Exception {

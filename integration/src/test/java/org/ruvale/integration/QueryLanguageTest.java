@@ -2,6 +2,7 @@ package org.ruvale.integration;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.integration.CheckedCluster.EXACT_EPSILON;
 import static org.ruvale.integration.CheckedCluster.countReleasedCells;
 
@@ -104,10 +105,10 @@ class QueryLanguageTest {
   }
 
   @Test
-  void emptySiteReleasesNothing() throws Exception {
-    JsonNode result =
-        checked.checkQuery("measure: {type: count}\nsites: [hospital-04]\nepsilon: 1e15", epoch);
-    assertThat(countReleasedCells(result)).isZero();
+  void emptySiteIsRefusedByName() {
+    String query = "measure: {type: count}\nsites: [hospital-04]\nepsilon: 1e15";
+    assertThatThrownBy(() -> checked.checkQuery(query, epoch))
+        .hasMessageContainingAll("site_without_data", "hospital-04");
   }
 
   /** Returns whether a cell was released. Generated products may exceed the documented width. */

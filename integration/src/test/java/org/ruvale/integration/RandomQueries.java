@@ -72,12 +72,7 @@ final class RandomQueries {
     variables.forEach((name, definition) -> query.append("  " + name + ": " + definition + "\n"));
     query.append(
         records.pickText(
-            "",
-            "",
-            "",
-            "",
-            "sites: [hospital-02, hospital-01]\n",
-            "sites: [hospital-03, hospital-04]\n"));
+            "", "", "", "", "sites: [hospital-02, hospital-01]\n", "sites: [hospital-03]\n"));
     return query.append(usage).append("epsilon: " + epsilon + "\n").toString();
   }
 

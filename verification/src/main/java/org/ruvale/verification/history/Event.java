@@ -1,9 +1,9 @@
 package org.ruvale.verification.history;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import java.util.Map;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 import org.ruvale.protocol.config.Role;
 import tools.jackson.databind.JsonNode;
 

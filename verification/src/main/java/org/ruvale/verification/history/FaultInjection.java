@@ -76,8 +76,7 @@ final class FaultInjection {
       }
       case DELAY -> {
         Duration delay = Duration.ofMillis(random.nextInt(20, 900));
-        addRule(
-new LinkProxy.Rule(getDescriptors(targets), listProvisionedNodes(), delay));
+        addRule(new LinkProxy.Rule(getDescriptors(targets), listProvisionedNodes(), delay));
         detail = delay.toMillis() + " ms";
       }
       case WIPE, WIPE_ROLE, ROLLBACK, CORRUPT -> {
@@ -183,8 +182,7 @@ new LinkProxy.Rule(getDescriptors(targets), listProvisionedNodes(), delay));
 
   private void cutLinks(boolean outgoing, boolean incoming) {
     Set<NodeDescriptor> inside = getDescriptors(targets);
-    Set<NodeDescriptor> outside =
-        Set.copyOf(Sets.difference(listProvisionedNodes(), inside));
+    Set<NodeDescriptor> outside = Set.copyOf(Sets.difference(listProvisionedNodes(), inside));
     if (outgoing) {
       addRule(new LinkProxy.Rule(inside, outside, null));
     }

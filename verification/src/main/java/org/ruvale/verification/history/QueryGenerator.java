@@ -1,7 +1,5 @@
 package org.ruvale.verification.history;
 
-import org.ruvale.verification.bench.CohortQueryClass;
-import org.ruvale.verification.bench.CohortQueryFactory;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -9,6 +7,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import org.ruvale.synthetic.Population;
+import org.ruvale.verification.bench.CohortQueryClass;
+import org.ruvale.verification.bench.CohortQueryFactory;
 import org.ruvale.verification.bench.QueryClass;
 import org.ruvale.verification.bench.QueryFactory;
 
@@ -36,7 +36,8 @@ final class QueryGenerator {
           case 7 -> factory.createQuery(QueryClass.READMISSION, epsilon);
           case 8, 9, 10, 11 ->
               cohortFactory.createQuery(
-                  CohortQueryClass.values()[random.nextInt(CohortQueryClass.values().length)], epsilon);
+                  CohortQueryClass.values()[random.nextInt(CohortQueryClass.values().length)],
+                  epsilon);
           default ->
               factory.createQuery(
                   QueryClass.values()[random.nextInt(QueryClass.values().length)], epsilon);

@@ -72,7 +72,10 @@ record Report(
         results.size() - resultCount,
         countValues(history.listEvents(Event.Answer.class).stream().map(Event.Answer::outcome)),
         countValues(history.listEvents(Event.Receipt.class).stream().map(Event.Receipt::outcome)),
-        history.listEvents(Event.Routes.class).stream().map(Event.Routes::chunkCounts).findFirst().orElse(Map.of()),
+        history.listEvents(Event.Routes.class).stream()
+            .map(Event.Routes::chunkCounts)
+            .findFirst()
+            .orElse(Map.of()),
         summarizeWaits(history),
         summarizeSightings(sightings),
         violations);

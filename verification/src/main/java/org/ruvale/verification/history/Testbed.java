@@ -1,7 +1,5 @@
 package org.ruvale.verification.history;
 
-import org.ruvale.cluster.provision.Profiles;
-import org.ruvale.protocol.config.NodeDescriptor;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -17,7 +15,9 @@ import java.util.stream.Stream;
 import org.ruvale.cluster.ClusterOptions;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.NodeProcess;
+import org.ruvale.cluster.provision.Profiles;
 import org.ruvale.protocol.config.ConfigFiles;
+import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.node.Failpoints;
 import tools.jackson.databind.node.ObjectNode;

@@ -231,8 +231,7 @@ public final class VerifyCommand implements Callable<Integer> {
     try (HistoryWriter history = new HistoryWriter(directory, population)) {
       Markers markers = new Markers(planted, history::appendEvent);
       Path testbedDirectory = directory.resolve("cluster");
-      try (Testbed testbed =
-          new Testbed(testbedDirectory, options, markers, personCount)) {
+      try (Testbed testbed = new Testbed(testbedDirectory, options, markers, personCount)) {
         for (Role role : growingRoles) {
           testbed.reserveSpareNodes(role);
         }

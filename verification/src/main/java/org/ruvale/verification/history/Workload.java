@@ -44,7 +44,9 @@ record Workload(
       Clients clients = new Clients(profile, HttpsClients.create(profile), admin, history, tasks);
       List<SiteStaff> staff = loadPopulation(clients);
       Researchers researchers = new Researchers(clients, population);
-      researchers.createProjects((long) (queryRate * duration.toSeconds()) + burstArrivalCount * duration.dividedBy(Researchers.BURST_INTERVAL));
+      researchers.createProjects(
+          (long) (queryRate * duration.toSeconds())
+              + burstArrivalCount * duration.dividedBy(Researchers.BURST_INTERVAL));
       afterLoad.runAction();
 
       history.printProgress("recording for " + duration.toSeconds() + " s");
