@@ -21,6 +21,7 @@ records$end <- as.Date(
   ifelse(is.na(records$end_date), records$start_date, records$end_date)
 )
 birth <- as.Date(records$birth_date, format = "%Y-%m-%d")
+birth[birth %in% as.Date(c("1970-01-01", "2000-01-01"))] <- NA
 years <- as.integer(format(records$start, "%Y")) -
   as.integer(format(birth, "%Y")) -
   (format(records$start, "%m%d") < format(birth, "%m%d"))
@@ -74,14 +75,16 @@ death_day <- find_first_day(
 )
 last_day <- as.numeric(as.Date("2025-12-31") - cases$start)
 time <- ifelse(is.na(death_day), last_day, death_day)
-cases$event <- !is.na(death_day) & time < 730
-cases$interval <- findInterval(time, c(0, 365))
+cases$event <- !is.na(death_day)
+cases$time <- time
 adults <- cases[which(time >= 0 & cases$age >= 18), ]
 curves <- lapply(split(adults, adults$age >= 70), \(x) {
-  fit <- survival::survfit(survival::Surv(interval, event) ~ 1, data = x)
+  fit <- survival::survfit(survival::Surv(time, event) ~ 1, data = x)
+  ends <- summary(fit, times = c(364.5, 729.5))
   list(
-    at_risk = fit$n.risk, events = fit$n.event, censored = fit$n.censor,
-    survival = fit$surv, lower = fit$lower, upper = fit$upper
+    at_risk = c(nrow(x), ends$n.risk[1]), events = ends$n.event,
+    censored = ends$n.censor, survival = ends$surv,
+    lower = ends$lower, upper = ends$upper
   )
 })
 

@@ -218,3 +218,52 @@ measure:
   outcome: returned
   covariates: {elderly: age >= 65, male: male, long_stay: long_stay, winter: winter, heart: heart,
     lung: lung, metabolic: metabolic, kidney: kidney, cancer: cancer, emergency: emergency}
+---
+# Several measures with nulls, in groups, after attrition, for several stays of each person.
+index: {select: all, limit: 2, where: record_type = 'inpatient'}
+variables:
+  age: {aggregate: index, value: age}
+  male: {aggregate: index, value: sex = 'male'}
+  pressure: {aggregate: max, value: systolic_bp}
+  stay: {aggregate: index, value: end_date - start_date}
+  returned: {aggregate: exists, where: "has_code(diagnoses, 'I00.x-I99.x', 'E11*')", window: {anchor: end_date, from: 1, to: 90}}
+cohort: stay >= 1
+attrition: {adult: age >= 18, plausible: stay < 10000, short: stay <= 10}
+group_by: {male: male}
+measures:
+  stays: {type: count}
+  pressure: {type: mean, value: pressure, min: 80, max: 200}
+  stay: {type: quantiles, value: stay, bins: [1, 2, 3, 4, 7, 11], probabilities: [0.25, 0.5]}
+  score: {type: mean, value: 'LEAST(stay, 4)', min: 0, max: 4}
+  model: {type: linear_regression, outcome: {value: pressure, min: 80, max: 200}, covariates: {old: age >= 65}}
+  returned:
+    type: rate
+    event: returned
+    standardize: {by: {age: {value: age, bins: [18, 65, 91]}, long: stay > 3}, weights: [4, 3, 2, 1]}
+---
+# Poisson and Cox models of death, one of them with a number as a term.
+index: {select: first, where: record_type = 'inpatient'}
+variables:
+  entry: {aggregate: index, value: start_date}
+  age: {aggregate: index, value: age}
+  male: {aggregate: index, value: sex = 'male'}
+  death: {aggregate: min, value: start_date, where: record_type = 'death'}
+measures:
+  poisson:
+    type: poisson_regression
+    time: COALESCE(death, '2025-12-31') - entry
+    event: death IS NOT NULL
+    max: 365.25
+    covariates: {age: {value: age, bins: [0, 65, 80, 91]}, male: male}
+  cox:
+    type: cox_regression
+    time: COALESCE(death, '2025-12-31') - entry
+    event: death IS NOT NULL
+    bins: [0, 30, 180, 730]
+    covariates: {old: age >= 75, male: male}
+  cox_with_number:
+    type: cox_regression
+    time: COALESCE(death, '2025-12-31') - entry
+    event: death IS NOT NULL
+    bins: [0, 365, 730]
+    covariates: {age: {value: age, min: 40, max: 90}}

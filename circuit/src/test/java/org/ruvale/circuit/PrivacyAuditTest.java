@@ -39,6 +39,9 @@ class PrivacyAuditTest {
         "{type: incidence, time: age, event: died, max: 90}",
         "{type: survival, time: age, event: died, bins: [0, 40, 90]}",
         "{type: linear_regression, outcome: {value: age, min: 0, max: 90}, covariates: {m: male}}",
+        "{type: rate, event: died, standardize: {by: {m: male}, weights: [1, 2]}}",
+        "{type: poisson_regression, time: age, event: died, max: 90, covariates: {m: male}}",
+        "{type: cox_regression, time: age, event: died, bins: [0, 40, 90], covariates: {m: male}}",
         "{type: logistic_regression, outcome: died, covariates: {m: male}}"
       })
   void auditPassesAtThePlannedNoiseAndFailsAtHalfOfIt(String measure) {
@@ -54,7 +57,7 @@ class PrivacyAuditTest {
   private static Plan compilePlan(String measure, int unitLimit) {
     return SampleQuery.compilePlan(
         """
-        index: {select: all, limit: %d}
+        index: {select: %s}
         variables:
           age: {aggregate: index, value: age}
           cost: {aggregate: index, value: cost}
@@ -63,7 +66,7 @@ class PrivacyAuditTest {
         measure: %s
         epsilon: %s
         """
-            .formatted(unitLimit, measure, EPSILON));
+            .formatted(unitLimit == 1 ? "first" : "all, limit: " + unitLimit, measure, EPSILON));
   }
 
   /** Returns the totals of a person whose records are equal, and at the ends of their ranges. */
@@ -75,7 +78,7 @@ class PrivacyAuditTest {
                 .mapToLong(range -> random.nextBoolean() ? range.min() : range.max())
                 .toArray())
         .limit(200)
-        .map(record -> Stream.generate(record::clone).limit(unitLimit).toList())
+        .map(record -> Stream.generate(record::clone).limit(5L * unitLimit).toList())
         .map(records -> ReferenceEvaluator.computePersonTotals(plan, records))
         .max(
             Comparator.comparingDouble(totals ->

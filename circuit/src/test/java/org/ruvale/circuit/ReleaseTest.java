@@ -58,6 +58,21 @@ class ReleaseTest {
     }
   }
 
+  @Test
+  void flagTestsThePrecedingStatisticsAndPooledReleaseSumsAllGroups() {
+    List<Gate> gates = List.of(new Gate(FIRST_TOTAL, 10, List.of(0), List.of(), 12));
+    List<Statistic> statistics = List.of(new Statistic(FIRST_TOTAL, NO_NOISE));
+    List<Release> releases =
+        List.of(
+            new Release(statistics, gates, true),
+            new Release(statistics, List.of()),
+            new Release(List.of(), gates));
+
+    long[] output = release(releases, index -> index / 2 % 2 == 0 ? 11 : 12, KEY_BYTES, 0);
+
+    assertThat(output).startsWith(1, 23L * GROUP_COUNT / 2, 1, 11, 0, 0, 0, 1, 12, 1);
+  }
+
   @ParameterizedTest
   @ValueSource(doubles = {0.01, 1, 25})
   void releasesNoCountBelowTen(double epsilon) {

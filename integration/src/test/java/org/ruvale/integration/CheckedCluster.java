@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.QueryOptions;
 import org.ruvale.client.QueryResponse;
@@ -66,12 +68,15 @@ final class CheckedCluster implements AutoCloseable {
     return response.parseBody();
   }
 
+  /** Returns the cells of all of a result's measures. */
+  static List<JsonNode> listCells(JsonNode result) {
+    return Stream.concat(Stream.of(result.path("cells")), result.path("measures").valueStream())
+        .flatMap(JsonNode::valueStream)
+        .toList();
+  }
+
   static long countReleasedCells(JsonNode result) {
-    return result
-        .path("cells")
-        .valueStream()
-        .filter(cell -> !cell.path("suppressed").asBoolean())
-        .count();
+    return listCells(result).stream().filter(cell -> !cell.path("suppressed").asBoolean()).count();
   }
 
   @Override

@@ -75,11 +75,11 @@ class QueryLanguageTest {
     String query =
         """
         variables: {n: {aggregate: count}}
-        measure: {type: mean, value: 'CASE WHEN n > 500 THEN n ELSE 0 END', min: 0, max: 2000}
+        measure: {type: mean, value: 'CASE WHEN n > 500 THEN n ELSE 500 END', min: 0, max: 2000}
         epsilon: 1e15
         """;
     JsonNode cell = checked.checkQuery(query, epoch).path("cells").path(0);
-    assertThat(Math.round(cell.path("mean").asDouble() * cell.path("count").asLong()))
+    assertThat(Math.round((cell.path("mean").asDouble() - 500) * cell.path("count").asLong()) + 500)
         .isEqualTo(1000);
   }
 

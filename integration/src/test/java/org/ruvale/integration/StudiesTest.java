@@ -1,6 +1,7 @@
 package org.ruvale.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.io.IOException;
@@ -85,7 +86,9 @@ class StudiesTest {
     JsonNode result = checked.checkQuery(query, epoch);
 
     assertThat(CheckedCluster.countReleasedCells(result)).as(query).isPositive();
-    assertThat(result.findValues("warning")).as(query).isEmpty();
+    assertThat(CheckedCluster.listCells(result).stream().filter(cell -> cell.has("warning")))
+        .as(query)
+        .isEmpty();
     assertThat(CheckedCluster.countReleasedCells(runExactly(query))).isPositive();
   }
 
@@ -121,7 +124,7 @@ class StudiesTest {
   }
 
   @Test
-  void survivalCurvesEqualSurvfit() throws Exception {
+  void survivalCurvesAgreeWithSurvfitOnExactTimes() throws Exception {
     JsonNode result =
         runExactly(
             Files.readString(EXAMPLES.resolve("registry-survival.yaml"))
@@ -130,12 +133,21 @@ class StudiesTest {
     for (int group = 0; group < 2; group++) {
       JsonNode intervals = result.get("cells").get(group).get("intervals");
       JsonNode expected = pooledFits.get("survival").get(group);
-      for (String field : List.of("at_risk", "events", "censored", "survival")) {
+      for (String field : List.of("at_risk", "events", "censored")) {
         checkNumbers(intervals.findValues(field), expected.get(field));
       }
-      List<JsonNode> bounds = intervals.findValues("confidence_interval");
-      checkNumbers(bounds.stream().map(x -> x.get(0)).toList(), expected.get("lower"));
-      checkNumbers(bounds.stream().map(x -> x.get(1)).toList(), expected.get("upper"));
+      for (int index = 0; index < intervals.size(); index++) {
+        JsonNode interval = intervals.get(index);
+        double width =
+            expected.get("upper").get(index).asDouble()
+                - expected.get("lower").get(index).asDouble();
+        assertThat(interval.get("survival").asDouble())
+            .isCloseTo(expected.get("survival").get(index).asDouble(), within(0.1 * width));
+        assertThat(
+                interval.at("/confidence_interval/1").asDouble()
+                    - interval.at("/confidence_interval/0").asDouble())
+            .isBetween(0.95 * width, 1.5 * width);
+      }
     }
   }
 

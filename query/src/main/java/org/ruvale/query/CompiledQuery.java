@@ -4,7 +4,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.OptionalLong;
 import org.ruvale.query.measure.Dimension;
-import org.ruvale.query.measure.Measure;
+import org.ruvale.query.measure.Study;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.privacy.CapacityBudget;
 import org.ruvale.query.privacy.Mechanism;
@@ -27,5 +27,5 @@ public record CompiledQuery(
     Plan plan,
     long estimatedGatesPerRecord,
     List<Dimension> dimensions,
-    Measure measure,
+    Study study,
     Mechanism mechanism) {}

@@ -12,6 +12,10 @@ public final class QueryLimits {
   public static final int MAX_BINS = 4_096;
   public static final int MAX_PROBABILITIES = 100;
   public static final int MAX_COEFFICIENTS = 32;
+  public static final int MAX_BASELINE_INTERVALS = 32;
+  public static final int MAX_MEASURES = 32;
+  public static final int MAX_ATTRITION_STEPS = 32;
+  public static final int MAX_STRATA = 256;
 
   /** Characters of a text label of a group or a regression term. */
   public static final int MAX_LABEL_LENGTH = 256;

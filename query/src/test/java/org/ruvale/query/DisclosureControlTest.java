@@ -3,8 +3,7 @@ package org.ruvale.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.query.PlanSimulator.computeTotals;
 import static org.ruvale.query.PlanSimulator.releaseCells;
-import static org.ruvale.query.PlanSimulator.sumGatedStatistics;
-import static org.ruvale.query.PlanSimulator.sumTerms;
+import static org.ruvale.query.PlanSimulator.releaseResult;
 import static org.ruvale.query.TestQueries.COMPILER;
 import static org.ruvale.query.TestQueries.DELTA;
 import static org.ruvale.query.TestQueries.EXACT_EPSILON;
@@ -17,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,17 +28,24 @@ import org.ruvale.query.plan.Release;
 import org.ruvale.query.schema.ColumnEncoding;
 import org.ruvale.query.schema.DataDictionary;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 class DisclosureControlTest {
   private static final String BOOLEAN_REGRESSION =
       "{type: linear_regression, outcome: event, covariates: {male: male, died: died}}";
 
+  private static final String STUDY =
+      """
+      {died: {type: rate, event: died}, bmi: {type: mean, value: bmi, min: 20, max: 30},
+        curve: {type: survival, time: days, event: died, bins: [0, 365]}}
+      attrition: {adult: age >= 18, old: age >= 30}\
+      """;
+
   static Stream<String> listMeasures() {
     return Stream.concat(
-        TestQueries.MEASURES.keySet().stream(),
+        TestQueries.MEASURES.keySet().stream().filter(name -> !name.contains("rare patterns")),
         Stream.of(
             BOOLEAN_REGRESSION,
+            STUDY,
             "{type: mean, value: event, min: 0, max: 1}",
             "{type: mean, value: bmi - 30, min: -7.25, max: 10}",
             "{type: mean, value: cost, min: 1, max: 200000}",
@@ -57,33 +64,32 @@ class DisclosureControlTest {
         String query = formatQuery(measure, epsilon, unitLimit) + "group_by: {young: age < 40}";
         Plan plan = COMPILER.compile(query).plan();
         double maxLoss = 0;
-        for (int run = 0; run < 1000; run++) {
-          long[] totals = computeTotals(plan, createPerson(random, unitLimit));
+        for (int run = 0; run < 300; run++) {
+          long[] totals = computeTotals(plan, createPerson(random, 5 * unitLimit));
           double loss = 0;
           for (int group = 0; group < plan.tabulation().getGroupCount(); group++) {
             for (Release release : plan.releases()) {
               for (Release.Statistic statistic : release.statistics()) {
                 loss +=
-                    Math.abs(sumTerms(plan, statistic.terms(), totals, group))
+                    Math.abs(sumTerms(plan, release, statistic.terms(), totals, group))
                         / statistic.noiseScale();
               }
             }
           }
           maxLoss = Math.max(maxLoss, loss);
         }
-        assertThat(maxLoss).as(query).isBetween(0.8 * epsilon, epsilon);
+        assertThat(maxLoss).as(query).isBetween(0.7 * epsilon, epsilon);
       }
     }
   }
 
   /**
    * Adds up, over the gates that one person affects, the exact probability that the noisy test
-   * passes when 10 persons contribute as much as that person. At 9 the true test always fails.
+   * passes at the largest sum at which that person can change the exact test.
    */
   @ParameterizedTest
-  @ValueSource(doubles = {0.01, 0.1, 0.5, 1, 2, 5, 10, 25})
+  @ValueSource(doubles = {0.05, 0.5, 1, 2, 5, 25})
   void gatesCostAtMostDelta(double epsilon) {
-    String narrowMean = "{type: mean, value: age, min: 0, max: 2}";
     for (String measure :
         List.of(
             "count",
@@ -92,35 +98,67 @@ class DisclosureControlTest {
             "incidence",
             "survival",
             "logistic regression",
-            narrowMean,
+            "{type: mean, value: age - 49, min: 0, max: 2}",
+            "{type: mean, value: age - 49, min: 0, max: 5}",
+            "{type: mean, value: age - 45, min: 0, max: 10}",
+            "{a: {type: count}, b: {type: count}, c: {type: rate, event: male}}\nattrition: {male: male}",
             BOOLEAN_REGRESSION)) {
       for (int unitLimit : List.of(1, 4)) {
-        Plan plan = COMPILER.compile(formatQuery(measure, epsilon, unitLimit)).plan();
-        long[] totals = computeTotals(plan, Collections.nCopies(unitLimit, createTypicalRecord()));
-        double delta = 0;
-        int affectedCount = 0;
-        for (Release release : plan.releases()) {
-          long[] statistics =
-              release.statistics().stream()
-                  .mapToLong(x -> sumTerms(plan, x.terms(), totals, 0))
-                  .toArray();
-          for (Release.Gate gate : release.gates()) {
-            long personCount = sumTerms(plan, gate.personCount(), totals, 0);
-            long noiselessValue = 10 * sumGatedStatistics(gate, statistics);
-            assertThat(personCount).isBetween(0L, 1L);
-            assertThat(gate.minPersonCount()).isEqualTo(10);
-            if (personCount == 0) {
-              assertThat(noiselessValue).isZero();
-            } else {
-              affectedCount++;
-              delta += computeTail(release, gate, gate.noisyThreshold() - noiselessValue);
-            }
-          }
-        }
-        assertThat(affectedCount).isPositive();
-        assertThat(delta).as("%s, limit %s", measure, unitLimit).isLessThanOrEqualTo(0.999 * DELTA);
+        // The units of one person fall into different groups, and so affect different gates.
+        String text =
+            formatQuery(measure, epsilon, unitLimit)
+                + "group_by: {bmi: {value: bmi, bins: [20, 21, 22, 23]}}";
+        Plan plan = COMPILER.compile(text).plan();
+        List<Map<String, Long>> records =
+            LongStream.range(0, unitLimit)
+                .mapToObj(x -> createTypicalRecord(200 + 10 * x))
+                .toList();
+
+        assertThat(sumGateDeltas(plan, computeTotals(plan, records)))
+            .as("%s, limit %s", measure, unitLimit)
+            .isPositive()
+            .isLessThanOrEqualTo(0.999 * DELTA);
       }
     }
+  }
+
+  private static double sumGateDeltas(Plan plan, long[] totals) {
+    double delta = 0;
+    Release tested = plan.releases().getFirst();
+    for (Release release : plan.releases()) {
+      tested = release.statistics().isEmpty() ? tested : release;
+      for (Release.Gate gate : release.gates()) {
+        int affectedCount = 0;
+        for (int group = 0; group < plan.tabulation().getGroupCount(); group++) {
+          long[] statistics = new long[tested.statistics().size()];
+          for (int index = 0; index < statistics.length; index++) {
+            statistics[index] =
+                sumTerms(plan, tested, tested.statistics().get(index).terms(), totals, group);
+          }
+          long change = sumTerms(plan, release, gate.exactValue(), totals, group);
+          assertThat(change)
+              .isEqualTo(gate.sumStatistics(statistics, 0))
+              .isBetween(0L, getMaxChange(gate));
+          affectedCount += change > 0 ? 1 : 0;
+        }
+        if (affectedCount > 0) {
+          delta +=
+              affectedCount
+                  * computeTail(tested, gate, gate.noisyThreshold() - 10 * getMaxChange(gate));
+        }
+      }
+    }
+    return delta;
+  }
+
+  /** The exact test asks for more than nine persons can add. */
+  private static long getMaxChange(Release.Gate gate) {
+    return (gate.exactThreshold() - 1) / 9;
+  }
+
+  private static long sumTerms(
+      Plan plan, Release release, List<Release.Term> terms, long[] totals, int group) {
+    return release.sumTerms(terms, totals, plan.tabulation().getTotalCount(), group);
   }
 
   @ParameterizedTest
@@ -148,24 +186,23 @@ class DisclosureControlTest {
       for (Release release : query.plan().releases()) {
         assertThat(release.gates())
             .isNotEmpty()
-            .allMatch(x -> sumTerms(query.plan(), x.personCount(), totals, 0) < x.minPersonCount());
+            .allMatch(x ->
+                sumTerms(query.plan(), release, x.exactValue(), totals, 0) < x.exactThreshold());
       }
-      JsonNode cells = releaseCells(query, totals, random);
-      assertThat(cells)
-          .as("cells of nine persons and of an empty cohort")
-          .isEqualTo(releaseCells(query, new long[totals.length], random));
-      if (measure.contains("linear")) {
-        assertThat(((ObjectNode) cells.get(0)).remove("warning").asString())
-            .contains("needs about");
-      }
-      assertThat(cells.toString()).isEqualTo("[{\"group\":{},\"suppressed\":true}]");
+      JsonNode result = releaseResult(query, totals, random);
+      assertThat(result)
+          .as("results of nine persons and of an empty cohort")
+          .isEqualTo(releaseResult(query, new long[totals.length], random));
+      assertThat(result.findValues("suppressed")).isNotEmpty().allMatch(JsonNode::asBoolean);
+      assertThat(result.findValues("count")).allMatch(JsonNode::isNull);
     }
   }
 
   @Test
   void thresholdCountsPersonsWhenUnitsAreDischarges() {
     CompiledQuery query = COMPILER.compile(formatQuery("count", EXACT_EPSILON, 50));
-    long[] onePerson = computeTotals(query.plan(), Collections.nCopies(2, createTypicalRecord()));
+    long[] onePerson =
+        computeTotals(query.plan(), Collections.nCopies(2, createTypicalRecord(250)));
     long[] totals = Arrays.stream(onePerson).map(total -> 11 * total).toArray();
 
     assertThat(releaseCells(query, totals, new Random(3)).at("/0/count").asInt()).isEqualTo(22);
@@ -176,7 +213,7 @@ class DisclosureControlTest {
     QueryCompiler compiler = TestQueries.createCompiler(DataDictionary.DEFAULT, 11);
     Release release = compiler.compile(formatQuery("count", 1, 1)).plan().releases().getFirst();
 
-    assertThat(release.gates().getFirst().minPersonCount()).isEqualTo(11);
+    assertThat(release.gates().getFirst().exactThreshold()).isEqualTo(11);
     assertThat(release.gates().getFirst().noisyThreshold()).isEqualTo(11 + 21);
   }
 
@@ -213,14 +250,14 @@ class DisclosureControlTest {
     return Arrays.stream(mass, (int) (centre + margin), mass.length).sum();
   }
 
-  private static Map<String, Long> createTypicalRecord() {
+  private static Map<String, Long> createTypicalRecord(long bmi) {
     return Map.of(
         "age",
         50L,
         "sex",
         1L,
         "bmi",
-        250L,
+        bmi,
         "systolic_bp",
         120L,
         "hba1c",

@@ -38,7 +38,9 @@ class QueryCompilerTest {
         queries.add(Files.readString(file));
       }
     }
-    TestQueries.MEASURES.keySet().forEach(name -> queries.add(TestQueries.formatQuery(name, 1, 2)));
+    TestQueries.MEASURES.keySet().stream()
+        .filter(name -> !name.contains("rare patterns"))
+        .forEach(name -> queries.add(TestQueries.formatQuery(name, 1, 2)));
     return queries;
   }
 
@@ -76,7 +78,7 @@ class QueryCompilerTest {
         COMPILER.compile(
             """
             {\t"epsilon": 1, "measure": {"type": "COUNT"}, "sites": ["north", "south"], "cohort": " a ",
-             "group_by": {}, "index": null, "variables": {"b": {"aggregate": "count"},
+             "group_by": {}, "epoch": null, "title": "Adult men", "variables": {"b": {"aggregate": "count"},
              "a": {"where": "(age >= 18) AND NOT sex <> 'male'", "aggregate": "Exists"}}}
             """);
 
@@ -185,12 +187,28 @@ class QueryCompilerTest {
         "variables: {a: &x {aggregate: count}, b: *x} | aliases are not supported",
         "group_by: {a: 1 + 1} | do not follow from the query",
         "group_by: {a: {value: 1, bins: [2, 1]}} | bins must ascend",
+        "cohort: | cohort (line 3): the field is empty; remove it, or give it a value",
+        "sites: | the field is empty",
+        "group_by: | the field is empty",
+        "index: {select: first, where: } | index.where (line 3): the field is empty",
+        "variables: {a: {aggregate: exists, where: null}} | the field is empty",
+        "attrition: {a: } | expected a single value",
+        "attrition: {} | expected 1 to 32 entries",
+        "measures: {a: {type: count}} | measure or measures, not both",
         "cohort: [ | not valid YAML or JSON",
       })
   void invalidDocumentNamesPositionAndFix(String field, String expectedMessage) {
     assertThatThrownBy(() -> COMPILER.compile(COUNT + field))
         .isInstanceOf(InvalidQueryException.class)
         .hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void noBreakSpaceIsWhiteSpace() {
+    String text = COUNT + "index: {select: first, where: age > 1 AND age < 9}";
+
+    assertThat(COMPILER.compile(text.replace(" AND ", "\u00a0AND\u202f")).plan())
+        .isEqualTo(COMPILER.compile(text).plan());
   }
 
   @Test

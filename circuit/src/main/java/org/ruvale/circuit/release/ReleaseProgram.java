@@ -75,40 +75,29 @@ public final class ReleaseProgram {
       int position = 0;
       for (int group = 0; group < groupCount; group++) {
         int noiseIndex = 0;
+        int firstStatistic = word;
         for (Release release : releases) {
           Arrays.fill(releaseByWord, word, word + 1 + release.statistics().size(), position);
           values[word++] = shareOfOne;
-          int firstStatistic = word;
+          if (!release.statistics().isEmpty()) {
+            firstStatistic = word;
+          }
           for (Release.Statistic statistic : release.statistics()) {
             values[word++] =
-                sumTerms(statistic.terms(), totals, group * totalCount)
+                release.sumTerms(statistic.terms(), totals, totalCount, group)
                     + noise[noiseIndex++][group];
           }
           firstMargins[position++] = margin;
           for (Release.Gate gate : release.gates()) {
             values[margin++] =
-                sumTerms(gate.personCount(), totals, group * totalCount)
-                    - shareOfOne * gate.minPersonCount();
+                release.sumTerms(gate.exactValue(), totals, totalCount, group)
+                    - shareOfOne * gate.exactThreshold();
             values[margin++] =
-                sumValues(gate.statisticIndexes(), firstStatistic)
-                    - sumValues(gate.subtractedIndexes(), firstStatistic)
-                    - shareOfOne * gate.noisyThreshold();
+                gate.sumStatistics(values, firstStatistic) - shareOfOne * gate.noisyThreshold();
           }
         }
       }
       firstMargins[position] = margin;
-    }
-
-    private long sumValues(List<Integer> indexes, int offset) {
-      return indexes.stream().mapToLong(index -> values[offset + index]).sum();
-    }
-
-    private static long sumTerms(List<Release.Term> terms, long[] totals, int offset) {
-      long sum = 0;
-      for (Release.Term term : terms) {
-        sum += term.coefficient() * totals[offset + term.totalIndex()];
-      }
-      return sum;
     }
   }
 

@@ -1,5 +1,6 @@
 package org.ruvale.query.compiler;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static org.ruvale.query.QueryLimits.MAX_BINS;
 
 import java.math.BigDecimal;
@@ -45,15 +46,29 @@ record Bins(SqlValue value, List<BigDecimal> edges, List<String> labels) {
     return labels.size();
   }
 
+  /** Returns the least integer value, in steps of the value's precision, at or above each edge. */
+  List<Long> listScaledEdges() {
+    return edges.stream()
+        .map(edge -> edge.movePointRight(value.scale()).setScale(0, RoundingMode.CEILING))
+        .map(BigDecimal::longValueExact)
+        .toList();
+  }
+
+  /** Returns the number of values in each bin, and refuses a bin that has none. */
+  List<Long> listWidths() {
+    List<Long> scaled = listScaledEdges();
+    var widths = new ArrayList<Long>();
+    for (int bin = 0; bin < getCount(); bin++) {
+      widths.add(Math.subtractExact(scaled.get(bin + 1), scaled.get(bin)));
+      checkArgument(widths.getLast() > 0, "no value is in the bin %s; widen it", labels.get(bin));
+    }
+    return widths;
+  }
+
   /** Applies {@code mapping} to the bin's index: -1 below the bins and {@link #getCount} above. */
   Expression mapBin(LongUnaryOperator mapping) {
-    List<Long> scaledEdges =
-        edges.stream()
-            .map(edge -> edge.movePointRight(value.scale()).setScale(0, RoundingMode.CEILING))
-            .map(BigDecimal::longValueExact)
-            .toList();
     List<Long> results = LongStream.rangeClosed(-1, getCount()).map(mapping).boxed().toList();
-    return Expressions.step(value.value(), scaledEdges, results);
+    return Expressions.step(value.value(), listScaledEdges(), results);
   }
 
   /** Returns the bin's index, with values outside the bins in the nearest one. */

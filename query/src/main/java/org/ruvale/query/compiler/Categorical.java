@@ -112,7 +112,7 @@ record Categorical(Expression level, Expression present, List<JsonNode> labels, 
     if (literals.isEmpty()) {
       throw node.createError(
           "the values of this expression do not follow from the query; write {value: ..., bins:"
-              + " [...]}, or in a linear regression {value: ..., min: ..., max: ...}");
+              + " [...]}, or in a regression {value: ..., min: ..., max: ...}");
     }
     Expression level =
         step(

@@ -1,11 +1,13 @@
 package org.ruvale.query.compiler;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static org.ruvale.query.expression.CodePatterns.parsePattern;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.ruvale.query.expression.CodeRange;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.query.syntax.DocumentNode;
@@ -19,7 +21,9 @@ final class CodeLists {
   static final int MAX_PATTERN_COUNT = 10_000;
   private static final int MAX_EXPANDED_PATTERN_COUNT = 100_000;
 
-  private final Map<String, List<CodeRange>> definedLists = new TreeMap<>();
+  /** Each list's patterns, as a function of the column that they are matched against. */
+  private final Map<String, Function<String, List<CodeRange>>> definedLists = new TreeMap<>();
+
   private final Map<String, List<CodeRange>> usedLists = new TreeMap<>();
   private int expandedPatternCount;
 
@@ -27,27 +31,37 @@ final class CodeLists {
     dictionary
         .codeLists()
         .forEach((name, patterns) ->
-            definedLists.put(name, patterns.stream().map(CodeRange::parse).toList()));
+            definedLists.put(
+                name, column -> patterns.stream().map(x -> parsePattern(x, column)).toList()));
     definitions
         .map(DocumentNode::readDefinitions)
         .orElse(Map.of())
-        .forEach((name, list) ->
-            definedLists.put(
-                name,
-                list.readList(1, MAX_PATTERN_COUNT).stream()
-                    .map(item -> Errors.locate(item, () -> CodeRange.parse(item.readString())))
-                    .toList()));
+        .forEach((name, list) -> {
+          List<DocumentNode> items = list.readList(1, MAX_PATTERN_COUNT);
+          definedLists.put(
+              name,
+              column ->
+                  items.stream()
+                      .map(item ->
+                          Errors.locate(item, () -> parsePattern(item.readString(), column)))
+                      .toList());
+        });
   }
 
-  List<CodeRange> resolveList(String name) {
-    List<CodeRange> ranges = definedLists.get(name);
-    if (ranges == null) {
+  List<CodeRange> resolveList(String name, String column) {
+    Function<String, List<CodeRange>> list = definedLists.get(name);
+    if (list == null) {
       throw new IllegalArgumentException(
           "unknown code list "
               + name
               + " (a code needs quotes); "
               + Suggestions.suggestName(name, definedLists.keySet()));
     }
+    List<CodeRange> ranges = list.apply(column);
+    checkArgument(
+        usedLists.getOrDefault(name, ranges).equals(ranges),
+        "the code list %s has different meanings in two columns; define one list for each",
+        name);
     expandedPatternCount += ranges.size();
     checkArgument(
         expandedPatternCount <= MAX_EXPANDED_PATTERN_COUNT,

@@ -17,7 +17,7 @@ import org.ruvale.query.syntax.DocumentNode;
  * @param facts simpler equivalents, on an index record, of the inputs of its dates
  */
 record IndexDefinition(
-    Expression filter, boolean last, int limit, Map<Expression, Expression> facts) {
+    Expression filter, boolean last, boolean all, int limit, Map<Expression, Expression> facts) {
 
   static IndexDefinition read(DocumentNode node, RecordScope scope) {
     node.checkFields("select", "where", "limit");
@@ -43,7 +43,7 @@ record IndexDefinition(
             DateBounds.infer(filter, start.value()).narrow(start.value()),
             end.value(),
             DateBounds.infer(filter, end.value()).narrow(end.value()));
-    return new IndexDefinition(filter, select.equals("last"), limit, facts);
+    return new IndexDefinition(filter, select.equals("last"), select.equals("all"), limit, facts);
   }
 
   /** Returns a site expression that equals {@code expression} on every index record. */

@@ -1,9 +1,11 @@
 package org.ruvale.query.compiler;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static org.ruvale.query.QueryLimits.MAX_BASELINE_INTERVALS;
 import static org.ruvale.query.QueryLimits.MAX_COEFFICIENTS;
 import static org.ruvale.query.QueryLimits.MAX_PROBABILITIES;
 import static org.ruvale.query.QueryLimits.MAX_STATISTICS;
+import static org.ruvale.query.QueryLimits.MAX_STRATA;
 import static org.ruvale.query.expression.Expressions.add;
 import static org.ruvale.query.expression.Expressions.and;
 import static org.ruvale.query.expression.Expressions.clamp;
@@ -13,17 +15,22 @@ import static org.ruvale.query.expression.Expressions.subtract;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Interval;
 import org.ruvale.query.measure.BoundedValue;
+import org.ruvale.query.measure.FollowUp;
 import org.ruvale.query.measure.Measure;
+import org.ruvale.query.measure.Measure.Model;
 import org.ruvale.query.measure.RegressionTerm;
+import org.ruvale.query.plan.Tabulation;
 import org.ruvale.query.plan.Tabulation.Factor;
 import org.ruvale.query.syntax.DocumentNode;
 import tools.jackson.databind.JsonNode;
 
-/** Reads the query's {@code measure}, and collects the conditions for a unit to take part in it. */
+/** Reads one measure, and collects the conditions for a unit to take part in it. */
 final class MeasureReader {
   /** The widest range, in steps, whose centred squares fit 64 bits for a million persons. */
   private static final long MAX_EXACT_RANGE = 1 << 23;
@@ -31,14 +38,19 @@ final class MeasureReader {
   /** The range to which a wider one is rounded; it fits 67 million persons. */
   private static final long MAX_ROUNDED_RANGE = 1 << 20;
 
+  /** The widest interval of a Poisson or Cox model, in time steps. */
+  private static final long MAX_FOLLOW_UP_WIDTH = 1 << 24;
+
   private final PersonScope scope;
   private final Expression cohort;
+  private final int groupCount;
   private final List<Expression> conditions = new ArrayList<>();
 
-  /** {@code cohort} is true for every unit of the query. */
-  MeasureReader(PersonScope scope, Expression cohort) {
+  /** {@code cohort} is true for every unit that the measure describes. */
+  MeasureReader(PersonScope scope, Expression cohort, int groupCount) {
     this.scope = scope;
     this.cohort = cohort;
+    this.groupCount = groupCount;
   }
 
   List<Expression> getConditions() {
@@ -56,20 +68,63 @@ final class MeasureReader {
                 "incidence",
                 "survival",
                 "linear_regression",
-                "logistic_regression");
+                "logistic_regression",
+                "poisson_regression",
+                "cox_regression");
     return switch (type) {
       case "count" -> {
         node.checkFields("type");
         yield new Measure.Count();
       }
-      case "rate" -> new Measure.Rate(readEvent(node.checkFields("type", "event")));
+      case "rate" -> readRate(node.checkFields("type", "event", "standardize"));
       case "mean" -> new Measure.Mean(readBounded(node.checkFields("type", "value", "min", "max")));
       case "quantiles" -> readQuantiles(node.checkFields("type", "value", "bins", "probabilities"));
       case "incidence" -> readIncidence(node.checkFields("type", "time", "event", "max"));
-      case "survival" -> readSurvival(node.checkFields("type", "time", "event", "bins"));
+      case "survival" -> {
+        Bins bins = readTimeBins(node.checkFields("type", "time", "event", "bins"));
+        yield Histograms.createLifeTable(bins, readEvent(node), groupCount);
+      }
       case "linear_regression" -> readLinear(node.checkFields("type", "outcome", "covariates"));
-      default -> readLogistic(node.checkFields("type", "outcome", "covariates"));
+      case "logistic_regression" -> {
+        node.checkFields("type", "outcome", "covariates");
+        Expression event = scope.bindCondition(node.getField("outcome")).value();
+        yield readPatternRegression(node, Model.LOGISTIC, event, null);
+      }
+      case "poisson_regression" ->
+          readPoisson(node.checkFields("type", "time", "event", "max", "covariates"));
+      default -> readCox(node.checkFields("type", "time", "event", "bins", "covariates"));
     };
+  }
+
+  private Measure readRate(DocumentNode node) {
+    if (node.findField("standardize").isEmpty()) {
+      return new Measure.Rate(readEvent(node));
+    }
+    DocumentNode standard = node.getField("standardize").checkFields("by", "weights");
+    var strata = new ArrayList<Factor>();
+    for (DocumentNode field : standard.getField("by").readOrderedFields().values()) {
+      Categorical factor = Categorical.read(field, scope).removeExcludedLevels(cohort);
+      conditions.add(factor.present());
+      strata.add(new Factor(factor.level(), factor.labels().size()));
+      if (Tabulation.countCells(strata) > MAX_STRATA) {
+        throw field.createError("a standardized rate has at most " + MAX_STRATA + " strata");
+      }
+    }
+    var weights = new ArrayList<Double>();
+    for (DocumentNode item : standard.getField("weights").readList(2, MAX_STRATA)) {
+      weights.add(item.readNumber().doubleValue());
+      if (weights.getLast() <= 0) {
+        throw item.createError("expected a positive weight; exclude a stratum with cohort");
+      }
+    }
+    if (weights.size() != Tabulation.countCells(strata)) {
+      throw standard.createError(
+          "by has %d strata but weights has %d values; give one for each, the last entry of by varying fastest"
+              .formatted(Tabulation.countCells(strata), weights.size()));
+    }
+    double total = weights.stream().mapToDouble(Double::doubleValue).sum();
+    return new Measure.StandardizedRate(
+        readEvent(node), List.copyOf(strata), weights.stream().map(x -> x / total).toList());
   }
 
   private Measure readQuantiles(DocumentNode node) {
@@ -82,11 +137,10 @@ final class MeasureReader {
       }
       probabilities.add(probability);
     }
-    return new Measure.Quantiles(
-        new Factor(bins.findNearestBin(), bins.getCount()), bins.edges(), probabilities);
+    return Histograms.createQuantiles(bins, probabilities);
   }
 
-  private Measure readIncidence(DocumentNode node) {
+  private Measure.Incidence readIncidence(DocumentNode node) {
     SqlValue time = readNumber(node.getField("time"));
     BigDecimal max = node.getField("max").readNumber();
     checkArgument(max.signum() > 0, "max must be a positive number of days");
@@ -94,42 +148,69 @@ final class MeasureReader {
     return new Measure.Incidence(bound(time, BigDecimal.ZERO, max), and(readEvent(node), observed));
   }
 
-  private Measure readSurvival(DocumentNode node) {
+  /** Leaves out the units whose time is before the first edge. */
+  private Bins readTimeBins(DocumentNode node) {
     Bins bins = Bins.read(node.getField("bins"), readNumber(node.getField("time")));
     conditions.add(bins.mapBin(bin -> bin >= 0 ? 1 : 0));
-    Expression observed = bins.mapBin(bin -> bin < bins.getCount() ? 1 : 0);
-    return new Measure.Survival(
-        new Factor(bins.findNearestBin(), bins.getCount()),
-        bins.edges(),
-        and(readEvent(node), observed));
+    return bins;
   }
 
   private Measure readLinear(DocumentNode node) {
-    RegressionTerm outcome = readTerm("outcome", node.getField("outcome"), true);
+    RegressionTerm outcome = readTerm("outcome", node.getField("outcome"));
     if (outcome.isMultilevel()) {
       throw node.getField("outcome")
           .createError("expected a Boolean or {value: ..., min: ..., max: ...}");
     }
-    return new Measure.LinearRegression(readCovariates(node.getField("covariates"), true), outcome);
+    return new Measure.LinearRegression(readCovariates(node.getField("covariates")), outcome);
   }
 
-  private Measure readLogistic(DocumentNode node) {
-    SqlValue outcome = scope.bindCondition(node.getField("outcome"));
-    conditions.add(outcome.present());
-    List<RegressionTerm> covariates = readCovariates(node.getField("covariates"), false);
+  private Measure readPoisson(DocumentNode node) {
+    Measure.Incidence incidence = readIncidence(node);
+    BoundedValue days = incidence.days();
+    var followUp =
+        new FollowUp(
+            new Factor(constant(0), 1),
+            add(days.steps(), constant(days.offset())),
+            List.of(days.offset() + days.range()),
+            days.getStepSize());
+    return readPatternRegression(node, Model.POISSON, incidence.event(), followUp);
+  }
+
+  private Measure readCox(DocumentNode node) {
+    Bins bins = readTimeBins(node);
     checkArgument(
-        covariates.stream().mapToDouble(x -> x.toFactor().levelCount()).reduce(2, (a, b) -> a * b)
-            <= MAX_STATISTICS,
-        "the covariates' levels and the outcome form more than %s cells; use fewer levels",
-        MAX_STATISTICS);
-    return new Measure.LogisticRegression(covariates, outcome.value());
+        bins.getCount() <= MAX_BASELINE_INTERVALS,
+        "a Cox model has at most %s bins",
+        MAX_BASELINE_INTERVALS);
+    Expression observed = bins.mapBin(bin -> bin < bins.getCount() ? 1 : 0);
+    return readPatternRegression(
+        node, Model.COX, and(readEvent(node), observed), Histograms.createFollowUp(bins));
   }
 
-  private List<RegressionTerm> readCovariates(DocumentNode node, boolean allowsNumbers) {
+  private Measure readPatternRegression(
+      DocumentNode node, Model model, Expression event, @Nullable FollowUp followUp) {
+    List<RegressionTerm> covariates = readCovariates(node.getField("covariates"));
+    double statisticCount =
+        covariates.stream()
+            .mapToDouble(x -> x.toFactor().levelCount())
+            .reduce(followUp == null ? 2 : 4 * followUp.widths().size(), (a, b) -> a * b);
+    checkArgument(
+        statisticCount <= MAX_STATISTICS,
+        "the covariates' levels and the outcome form more than %s cells; use fewer levels or bins"
+            + " (a number counts as up to 16 levels)",
+        MAX_STATISTICS);
+    checkArgument(
+        followUp == null || Collections.max(followUp.widths()) <= MAX_FOLLOW_UP_WIDTH,
+        "an interval has more than %s time steps; shorten it, or use fewer decimals",
+        MAX_FOLLOW_UP_WIDTH);
+    return new Measure.PatternRegression(model, covariates, event, followUp);
+  }
+
+  private List<RegressionTerm> readCovariates(DocumentNode node) {
     var terms = new ArrayList<RegressionTerm>();
     int coefficientCount = 1;
     for (var entry : node.readOrderedFields().entrySet()) {
-      terms.add(readTerm(entry.getKey(), entry.getValue(), allowsNumbers));
+      terms.add(readTerm(entry.getKey(), entry.getValue()));
       coefficientCount += terms.getLast().listCoefficientNames().size();
       if (coefficientCount > MAX_COEFFICIENTS) {
         throw node.createError("a regression has at most " + MAX_COEFFICIENTS + " coefficients");
@@ -141,11 +222,8 @@ final class MeasureReader {
     return List.copyOf(terms);
   }
 
-  private RegressionTerm readTerm(String name, DocumentNode node, boolean allowsNumbers) {
+  private RegressionTerm readTerm(String name, DocumentNode node) {
     if (node.isMapping() && node.findField("min").or(() -> node.findField("max")).isPresent()) {
-      if (!allowsNumbers) {
-        throw node.createError("a logistic covariate needs bins in place of min and max");
-      }
       return new RegressionTerm(
           name, readBounded(node.checkFields("value", "min", "max")), List.of());
     }

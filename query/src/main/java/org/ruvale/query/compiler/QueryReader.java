@@ -16,10 +16,9 @@ import java.util.TreeMap;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.QuerySettings;
 import org.ruvale.query.expression.Expression;
-import org.ruvale.query.expression.Expressions;
 import org.ruvale.query.expression.RecordExpression;
 import org.ruvale.query.measure.Dimension;
-import org.ruvale.query.measure.Measure;
+import org.ruvale.query.measure.Study;
 import org.ruvale.query.plan.CostModel;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.PlanDigest;
@@ -48,12 +47,15 @@ public final class QueryReader {
     this.settings = settings;
     this.root =
         root.checkFields(
+            "title",
             "code_lists",
             "index",
             "variables",
             "cohort",
             "group_by",
+            "attrition",
             "measure",
+            "measures",
             "epsilon",
             "sites",
             "epoch");
@@ -66,25 +68,20 @@ public final class QueryReader {
         root.findField("index").map(node -> IndexDefinition.read(node, records));
     var variables = new Variables(records, index);
     PersonScope persons = variables.readScope(root.findField("variables"));
-    var conditions = new ArrayList<Expression>();
-    root.findField("cohort").ifPresent(node -> conditions.add(persons.bindCondition(node).value()));
+    root.findNonNullField("title").ifPresent(DocumentNode::readString);
     List<Dimension> dimensions = readDimensions(persons);
     List<Factor> groups = dimensions.stream().map(Dimension::factor).toList();
-    DocumentNode measureNode = root.getField("measure");
-    var measureReader =
-        new MeasureReader(
-            persons,
-            Expressions.and(
-                Expressions.andAll(conditions),
-                index.map(IndexDefinition::filter).orElse(Expressions.TRUE)));
-    Measure measure = Errors.locate(measureNode, () -> measureReader.readMeasure(measureNode));
-    conditions.addAll(measureReader.getConditions());
+    var studyReader = new StudyReader(root, persons, index, Tabulation.countCells(groups));
+    Study study = studyReader.readStudy(variables);
+    DocumentNode measureNode = studyReader.getMeasureNode();
     BigDecimal epsilon = readEpsilon();
     List<String> sites = readSites();
     OptionalLong epoch =
-        root.findField("epoch").stream().mapToLong(x -> x.readInteger(0, Long.MAX_VALUE)).findAny();
+        root.findNonNullField("epoch").stream()
+            .mapToLong(x -> x.readInteger(0, Long.MAX_VALUE))
+            .findAny();
 
-    Expression filter = Expressions.andAll(conditions);
+    Expression filter = studyReader.getFilter();
     List<List<Expression>> selection =
         new SelectionReader(index, variables).listConditions(filter, Tabulation.countCells(groups));
     CapacityBudget capacityBudget =
@@ -99,8 +96,8 @@ public final class QueryReader {
             index.map(IndexDefinition::limit).orElse(1),
             Tabulation.countCells(groups));
     Mechanism mechanism =
-        Errors.locate(measureNode, () -> DisclosureControl.protectMeasure(measure, parameters));
-    checkResultSize(mechanism, parameters.groupCount());
+        Errors.locate(measureNode, () -> DisclosureControl.protectStudy(study, parameters));
+    checkResultSize(mechanism, measureNode);
 
     var planner = new Planner(index, variables, records.resolveName("start_date").value());
     var tabulation = new Tabulation(filter, groups, mechanism.tallies());
@@ -117,7 +114,7 @@ public final class QueryReader {
         plan,
         checkCost(plan),
         dimensions,
-        measure,
+        study,
         mechanism);
   }
 
@@ -205,6 +202,7 @@ public final class QueryReader {
     Map<String, JsonNode> fields = new TreeMap<>();
     root.toCanonicalJson().forEachEntry(fields::put);
     fields.remove("epoch");
+    fields.remove("title");
     fields.remove("code_lists");
     JsonNode usedLists = codeLists.toCanonicalJson();
     if (!usedLists.isEmpty()) {
@@ -216,17 +214,20 @@ public final class QueryReader {
     return DocumentNode.formatCanonical(JSON.objectNode().setAll(fields));
   }
 
-  private void checkResultSize(Mechanism mechanism, int groupCount) {
+  private void checkResultSize(Mechanism mechanism, DocumentNode measureNode) {
     long statisticCount =
-        groupCount * mechanism.releases().stream().mapToLong(x -> x.statistics().size()).sum();
+        mechanism.releases().stream()
+            .mapToLong(x ->
+                (x.pooled() ? 1L : mechanism.parameters().groupCount()) * x.statistics().size())
+            .sum();
     if (statisticCount > MAX_STATISTICS) {
       throw root.createError(
           "the result has %d statistics, more than %d; use fewer groups, bins or covariates"
               .formatted(statisticCount, MAX_STATISTICS));
     }
     if (mechanism.maxPersonCount() < MIN_SUPPORTED_POPULATION) {
-      throw root.getField("measure")
-          .createError("the sums do not fit in 64 bits; narrow min and max, or use fewer decimals");
+      throw measureNode.createError(
+          "the sums do not fit in 64 bits; narrow min and max, or use fewer decimals");
     }
   }
 

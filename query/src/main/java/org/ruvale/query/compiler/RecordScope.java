@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.ruvale.query.QuerySettings;
+import org.ruvale.query.expression.CodePatterns;
 import org.ruvale.query.expression.CodeRange;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Expressions;
@@ -85,7 +86,8 @@ final class RecordScope extends Scope {
     Column column = getColumn(arguments.getFirst().text());
     var ranges = new ArrayList<CodeRange>();
     for (Syntax pattern : arguments.stream().skip(1).toList()) {
-      ranges.addAll(Errors.locate(source, pattern.offset(), () -> bindPattern(pattern)));
+      ranges.addAll(
+          Errors.locate(source, pattern.offset(), () -> bindPattern(pattern, column.name())));
       checkArgument(
           ranges.size() <= CodeLists.MAX_PATTERN_COUNT,
           "has_code has more than %s patterns",
@@ -94,10 +96,10 @@ final class RecordScope extends Scope {
     return SqlValue.ofBoolean(ColumnEncoding.createHasCodeInput(column, ranges), TRUE);
   }
 
-  private List<CodeRange> bindPattern(Syntax pattern) {
+  private List<CodeRange> bindPattern(Syntax pattern, String column) {
     return switch (pattern.kind()) {
-      case STRING -> List.of(CodeRange.parse(pattern.text()));
-      case NAME -> codeLists.resolveList(pattern.text());
+      case STRING -> List.of(CodePatterns.parsePattern(pattern.text(), column));
+      case NAME -> codeLists.resolveList(pattern.text(), column);
       default -> throw new IllegalArgumentException("expected a quoted code or a code list's name");
     };
   }

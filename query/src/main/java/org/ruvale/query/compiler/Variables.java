@@ -69,6 +69,15 @@ final class Variables {
                 x -> x.aggregate == Aggregate.EXISTS && x.window.isEmpty() && !x.excludeIndex);
   }
 
+  /** Returns the number of the person's records that qualify as index records. */
+  Expression countIndexRecords() {
+    Expression filter = index.orElseThrow().filter();
+    return addReduction(
+        new Reduction(Aggregate.EXISTS, filter, Optional.empty(), false, TRUE, Interval.BOOLEAN),
+        Aggregate.COUNT,
+        TRUE);
+  }
+
   private SqlValue readVariable(DocumentNode node) {
     String keyword =
         node.getField("aggregate")

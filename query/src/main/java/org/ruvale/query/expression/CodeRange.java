@@ -13,22 +13,20 @@ public record CodeRange(String first, String last) implements Comparable<CodeRan
   public CodeRange {
     checkArgument(
         first.compareTo(last) <= 0 || first.startsWith(last),
-        "the code range starts at %s, after its end %s",
+        "the code range starts at %s, after its end %s; write both ends in full, or one code without its hyphen",
         first,
         last);
   }
 
   /**
-   * Parses {@code I50} or {@code J12-J18}.
+   * Parses the result of {@link #toString}. {@link CodePatterns} reads what users write.
    *
-   * @throws IllegalArgumentException if the pattern is malformed
+   * @throws IllegalArgumentException if the text is malformed
    */
-  public static CodeRange parse(String pattern) {
-    String[] parts = pattern.split("-", -1);
-    checkArgument(parts.length <= 2, "a code pattern has at most one hyphen, as in 'J12-J18'");
+  public static CodeRange parse(String text) {
+    String[] ends = text.split("-", 2);
     return new CodeRange(
-        ColumnEncoding.normalizeCode(parts[0]),
-        ColumnEncoding.normalizeCode(parts[parts.length - 1]));
+        ColumnEncoding.normalizeCode(ends[0]), ColumnEncoding.normalizeCode(ends[ends.length - 1]));
   }
 
   /** Tests a code that {@link ColumnEncoding#normalizeCode} has returned. */

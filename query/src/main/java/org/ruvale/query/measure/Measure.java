@@ -2,6 +2,7 @@ package org.ruvale.query.measure;
 
 import java.math.BigDecimal;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.plan.Tabulation.Factor;
 
@@ -11,17 +12,51 @@ public sealed interface Measure {
 
   record Rate(Expression event) implements Measure {}
 
+  /** {@code weights} has one positive element for each cell of {@code strata}, and sums to 1. */
+  record StandardizedRate(Expression event, List<Factor> strata, List<Double> weights)
+      implements Measure {}
+
   record Mean(BoundedValue value) implements Measure {}
 
-  record Quantiles(Factor bin, List<BigDecimal> edges, List<BigDecimal> probabilities)
+  /**
+   * Quantiles of a histogram that covers the value's whole range.
+   *
+   * @param ranges one for each level of {@code bin}
+   * @param scale a range's values are integer multiples of 10^-scale
+   */
+  record Quantiles(Factor bin, List<BinRange> ranges, int scale, List<BigDecimal> probabilities)
       implements Measure {}
+
+  /** The inclusive values of a bin. An end is open if it lies outside the query's bins. */
+  record BinRange(long min, long max, boolean openBelow, boolean openAbove) {}
 
   record Incidence(BoundedValue days, Expression event) implements Measure {}
 
-  record Survival(Factor interval, List<BigDecimal> edges, Expression event) implements Measure {}
+  /**
+   * A life table on subintervals of the query's intervals.
+   *
+   * @param slot for each interval, one level for each subinterval and one for the interval's last
+   *     time step; then one level for all later times
+   * @param widths for each interval, the time steps of each subinterval
+   */
+  record Survival(Factor slot, List<List<Long>> widths, List<BigDecimal> edges, Expression event)
+      implements Measure {}
 
   record LinearRegression(List<RegressionTerm> covariates, RegressionTerm outcome)
       implements Measure {}
 
-  record LogisticRegression(List<RegressionTerm> covariates, Expression event) implements Measure {}
+  /**
+   * A model that is fitted to the table of covariate patterns.
+   *
+   * @param followUp null for a logistic model
+   */
+  record PatternRegression(
+      Model model, List<RegressionTerm> covariates, Expression event, @Nullable FollowUp followUp)
+      implements Measure {}
+
+  enum Model {
+    LOGISTIC,
+    POISSON,
+    COX
+  }
 }

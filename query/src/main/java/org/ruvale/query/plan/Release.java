@@ -4,9 +4,17 @@ import java.util.List;
 
 /**
  * Noisy statistics of one group that are output together, and only if all {@code gates} pass. Only
- * the conjunction of the gates is output.
+ * the conjunction of the gates is output. A release without statistics is a <i>flag</i>: its gates
+ * test the statistics of the last release before it that has some.
+ *
+ * @param pooled whether the first group's release has the totals of all groups together; the other
+ *     groups' totals are then zero
  */
-public record Release(List<Statistic> statistics, List<Gate> gates) {
+public record Release(List<Statistic> statistics, List<Gate> gates, boolean pooled) {
+  public Release(List<Statistic> statistics, List<Gate> gates) {
+    this(statistics, gates, false);
+  }
+
   /** The total at {@code totalIndex} of the group's totals, times {@code coefficient}. */
   public record Term(int totalIndex, long coefficient) {}
 
@@ -17,16 +25,38 @@ public record Release(List<Statistic> statistics, List<Gate> gates) {
   public record Statistic(List<Term> terms, double noiseScale) {}
 
   /**
-   * Passes if {@code personCount >= minPersonCount} and the sum of this release's noisy statistics
-   * at {@code statisticIndexes}, minus those at {@code subtractedIndexes}, is at least {@code
+   * Passes if {@code exactValue >= exactThreshold} and the sum of the noisy statistics at {@code
+   * statisticIndexes}, minus those at {@code subtractedIndexes}, is at least {@code
    * noisyThreshold}.
    *
-   * @param personCount the true count, without noise
+   * @param exactValue a sum without noise; too few persons cannot reach {@code exactThreshold}
    */
   public record Gate(
-      List<Term> personCount,
-      int minPersonCount,
+      List<Term> exactValue,
+      long exactThreshold,
       List<Integer> statisticIndexes,
       List<Integer> subtractedIndexes,
-      long noisyThreshold) {}
+      long noisyThreshold) {
+    /** Returns the tested sum, given the statistics in {@code values} from {@code offset} on. */
+    public long sumStatistics(long[] values, int offset) {
+      return statisticIndexes.stream().mapToLong(index -> values[offset + index]).sum()
+          - subtractedIndexes.stream().mapToLong(index -> values[offset + index]).sum();
+    }
+  }
+
+  /**
+   * Returns the value of {@code terms} in {@code group}. It is linear, so it applies to shares too.
+   *
+   * @param totals in (group, total) order, with {@code totalCount} totals in each group
+   */
+  public long sumTerms(List<Term> terms, long[] totals, int totalCount, int group) {
+    int end = !pooled ? (group + 1) * totalCount : group == 0 ? totals.length : 0;
+    long sum = 0;
+    for (int offset = group * totalCount; offset < end; offset += totalCount) {
+      for (Term term : terms) {
+        sum += term.coefficient * totals[offset + term.totalIndex];
+      }
+    }
+    return sum;
+  }
 }

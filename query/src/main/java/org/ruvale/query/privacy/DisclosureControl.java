@@ -1,36 +1,42 @@
 package org.ruvale.query.privacy;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableSortedMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
-import org.ruvale.query.measure.Measure;
+import org.ruvale.query.measure.Study;
 import org.ruvale.query.plan.Release;
 import org.ruvale.query.plan.Release.Gate;
 import org.ruvale.query.plan.Release.Statistic;
 import org.ruvale.query.plan.Release.Term;
-import org.ruvale.query.plan.Tabulation;
+import org.ruvale.query.plan.Tabulation.Factor;
 import org.ruvale.query.plan.Tabulation.Histogram;
 import org.ruvale.query.plan.Tabulation.Tally;
 import org.ruvale.query.privacy.Mechanism.Allocation;
+import org.ruvale.query.privacy.Mechanism.Part;
 import org.ruvale.query.privacy.Section.Block;
 import org.ruvale.query.privacy.Section.GatedCount;
 import org.ruvale.query.privacy.Section.Row;
+import org.ruvale.query.privacy.StudyStatistics.Component;
 
 /**
- * Turns a measure's sections into (epsilon, delta)-differentially private releases.
+ * Turns a study's sections into (epsilon, delta)-differentially private releases.
  *
  * <p>The noisy statistics are epsilon-private: the blocks' shares add up to epsilon, and each
- * block's noise scale is its sensitivity for one person divided by its share. A gate also tests a
- * true count, and one person changes that test only between {@code minCellSize - 1} and {@code
- * minCellSize}. The noisy threshold is so high that such a count passes with probability at most
- * delta / k, where k is the number of gates that one person affects.
+ * block's noise scale is its sensitivity for one person divided by its share. A gate also tests
+ * that its sum without noise exceeds what {@code minCellSize - 1} persons can add. One person
+ * changes that test only for a sum of at most what {@code minCellSize} persons can add. The noisy
+ * threshold is so high that such a sum passes with probability at most delta / k, where k is the
+ * number of gates that one person affects.
  */
 public final class DisclosureControl {
   /** The part of delta that covers the sampler's distance of 2^-120 from the ideal distribution. */
@@ -54,112 +60,151 @@ public final class DisclosureControl {
       double epsilon, double delta, int minCellSize, int unitLimit, int groupCount) {}
 
   private final Parameters parameters;
-  private final List<Section> sections;
+  private final List<Component> components;
   private final boolean noisesPersonCounts;
   private final long affectedGateCount;
+  private final Block personCounts = new Block("gated person counts", 1, 0);
   private final Map<Block, Allocation> allocations = new LinkedHashMap<>();
   private final Map<Tally, Integer> firstTotalIndexes = new LinkedHashMap<>();
-  private final Map<List<Double>, long[]> marginsByScales = new HashMap<>();
+  private final Map<ImmutableSortedMultiset<Double>, long[]> marginsByScales = new HashMap<>();
+  private final List<Release> releases = new ArrayList<>();
   private int totalCount;
   private double maxPersonCount = 0x1p62;
-  private long maxThreshold;
-  private long likelyReleasedCount;
+
+  /** A gate, and the smallest count that passes it in 95% of runs. */
+  private record SizedGate(Gate gate, long likelyReleasedCount) {}
 
   private DisclosureControl(
-      Parameters parameters, List<Section> sections, boolean noisesPersonCounts) {
+      Parameters parameters, List<Component> components, boolean noisesPersonCounts) {
     this.parameters = parameters;
-    this.sections = sections;
+    this.components = components;
     this.noisesPersonCounts = noisesPersonCounts;
-    // A unit is in one cell of each gated table, in one group.
-    this.affectedGateCount =
-        sections.stream()
-            .flatMap(section -> section.gatedCounts().stream())
-            .filter(count -> count.cell() == 0)
-            .mapToLong(count -> (long) parameters.groupCount * Tabulation.countCells(count.table()))
-            .map(cellCount -> Math.min(cellCount, parameters.unitLimit))
-            .sum();
+    this.affectedGateCount = components.stream().mapToLong(this::countAffectedGates).sum();
   }
 
   /**
-   * Returns the noise and gates of a measure.
+   * Returns the noise and gates of a study.
    *
    * @throws IllegalArgumentException if the noise does not fit in 64 bits
    */
-  public static Mechanism protectMeasure(Measure measure, Parameters parameters) {
-    List<Section> sections = MeasureStatistics.listSections(measure);
-    Mechanism onUnits = new DisclosureControl(parameters, sections, false).buildMechanism();
+  public static Mechanism protectStudy(Study study, Parameters parameters) {
+    List<Component> components = StudyStatistics.listComponents(study);
+    Mechanism onUnits = new DisclosureControl(parameters, components, false).buildMechanism();
     if (parameters.unitLimit == 1) {
       return onUnits;
     }
     // A count of units proves enough persons only when it is unitLimit times as large.
-    Mechanism onPersons = new DisclosureControl(parameters, sections, true).buildMechanism();
-    return onPersons.likelyReleasedCount() < 0.75 * onUnits.likelyReleasedCount()
+    Mechanism onPersons = new DisclosureControl(parameters, components, true).buildMechanism();
+    ToLongFunction<Mechanism> sumLikelyCounts =
+        x ->
+            x.parts().stream()
+                .limit(study.entries().size())
+                .mapToLong(Part::likelyReleasedCount)
+                .sum();
+    return sumLikelyCounts.applyAsLong(onPersons) < 0.75 * sumLikelyCounts.applyAsLong(onUnits)
         ? onPersons
         : onUnits;
   }
 
-  private Mechanism buildMechanism() {
-    List<Block> blocks =
-        sections.stream().flatMap(x -> x.rows().stream()).map(Row::block).distinct().toList();
-    double totalWeight = blocks.stream().mapToDouble(block -> block.weight).sum();
-    double share = noisesPersonCounts ? 1 - PERSON_COUNT_SHARE : 1;
-    for (Block block : blocks) {
-      allocateEpsilon(block, parameters.unitLimit, share * block.weight / totalWeight);
+  /** A unit is in one group, and in one cell of each table, which several gates may test. */
+  private long countAffectedGates(Component component) {
+    long groupCount = component.pooled() ? 1 : parameters.groupCount;
+    long gateCount = 0;
+    Map<List<Factor>, Multiset<Integer>> cellsByTable = new HashMap<>();
+    for (GatedCount count : component.section().streamAllGatedCounts().toList()) {
+      if (count.table() == null) {
+        gateCount += Math.min(groupCount, parameters.unitLimit);
+      } else {
+        cellsByTable.computeIfAbsent(count.table(), _ -> HashMultiset.create()).add(count.cell());
+      }
     }
-    var personCounts = new Block("gated person counts", 1, 0);
-    if (noisesPersonCounts) {
-      allocateEpsilon(personCounts, affectedGateCount, PERSON_COUNT_SHARE);
+    for (Multiset<Integer> cells : cellsByTable.values()) {
+      int gatesPerCell = cells.entrySet().stream().mapToInt(x -> x.getCount()).max().orElseThrow();
+      gateCount +=
+          gatesPerCell * Math.min(groupCount * cells.elementSet().size(), parameters.unitLimit);
     }
-    List<Release> releases = sections.stream().map(x -> buildRelease(x, personCounts)).toList();
-    return new Mechanism(
-        List.copyOf(firstTotalIndexes.keySet()),
-        releases,
-        List.copyOf(allocations.values()),
-        // A larger population is refused for free, so a finer limit would reveal its exact size.
-        Long.highestOneBit((long) Math.max(0, maxPersonCount)),
-        maxThreshold * (noisesPersonCounts ? parameters.unitLimit : 1),
-        likelyReleasedCount);
+    return gateCount;
   }
 
-  private void allocateEpsilon(Block block, long contributionCount, double share) {
+  private Mechanism buildMechanism() {
+    double share = noisesPersonCounts ? 1 - PERSON_COUNT_SHARE : 1;
+    for (Component component : components) {
+      List<Block> blocks = component.section().rows().stream().map(Row::block).distinct().toList();
+      double totalWeight = blocks.stream().mapToDouble(block -> block.weight).sum();
+      for (Block block : blocks) {
+        double blockShare = share * component.share() * block.weight / totalWeight;
+        allocateEpsilon(component.prefix(), block, parameters.unitLimit, blockShare);
+      }
+    }
+    if (noisesPersonCounts) {
+      allocateEpsilon("", personCounts, affectedGateCount, PERSON_COUNT_SHARE);
+    }
+    List<Part> parts = components.stream().map(this::addReleases).toList();
+    return new Mechanism(
+        parameters,
+        List.copyOf(firstTotalIndexes.keySet()),
+        List.copyOf(releases),
+        parts,
+        List.copyOf(allocations.values()),
+        // A larger population is refused for free, so a finer limit would reveal its exact size.
+        Long.highestOneBit((long) Math.max(0, maxPersonCount)));
+  }
+
+  private void allocateEpsilon(String prefix, Block block, long contributionCount, double share) {
     double epsilon = parameters.epsilon * share;
     double sensitivity = (double) block.sensitivity * contributionCount;
     double scale = ROUNDING_FACTOR * sensitivity / epsilon;
     checkArgument(
         scale <= MAX_NOISE_SCALE,
         "the noise of '%s' does not fit in 64 bits; narrow min and max, or raise epsilon",
-        block.name);
-    allocations.put(block, new Allocation(block.name, epsilon, block.sensitivity, scale));
+        prefix + block.name);
+    allocations.put(block, new Allocation(prefix + block.name, epsilon, block.sensitivity, scale));
     limitPopulation(sensitivity, MAX_NOISE_RATIO * scale);
   }
 
-  private Release buildRelease(Section section, Block personCounts) {
+  private Part addReleases(Component component) {
+    Section section = component.section();
     var rows = new ArrayList<>(section.rows());
-    var gates = new ArrayList<Gate>();
-    for (GatedCount count : section.gatedCounts()) {
-      LinearForm persons =
-          parameters.unitLimit == 1
-              ? countUnits(count, rows)
-              : LinearForm.of(new Histogram(count.table(), true), count.cell());
-      if (noisesPersonCounts) {
-        var noisy = GatedCount.ofRow(count.table(), count.cell(), rows.size());
-        rows.add(new Row(personCounts, persons));
-        gates.add(buildGate(persons, noisy, rows, 1));
-      } else {
-        gates.add(buildGate(persons, count, rows, parameters.unitLimit));
-      }
-    }
-    return new Release(
-        rows.stream().map(row -> new Statistic(toTerms(row.value()), getScale(row))).toList(),
-        List.copyOf(gates));
+    List<SizedGate> gates = buildGates(section.gatedCounts(), rows);
+    List<List<SizedGate>> flags = section.flags().stream().map(x -> buildGates(x, rows)).toList();
+    List<Statistic> statistics =
+        rows.stream().map(row -> new Statistic(toTerms(row.value()), getScale(row))).toList();
+    releases.add(new Release(statistics, listGates(gates), component.pooled()));
+    flags.forEach(
+        flag -> releases.add(new Release(List.of(), listGates(flag), component.pooled())));
+    return new Part(
+        section.rows().size(),
+        flags.size(),
+        rows.getFirst().block().sensitivity,
+        gates.stream().mapToLong(SizedGate::likelyReleasedCount).max().orElseThrow());
   }
 
-  /** One person adds at most {@code countPerPerson} to the {@code noisy} count. */
-  private Gate buildGate(LinearForm persons, GatedCount noisy, List<Row> rows, int countPerPerson) {
-    List<Double> scales =
-        Stream.concat(noisy.added().stream(), noisy.subtracted().stream())
-            .map(index -> getScale(rows.get(index)))
-            .toList();
+  private static List<Gate> listGates(List<SizedGate> gates) {
+    return gates.stream().map(SizedGate::gate).toList();
+  }
+
+  /** Appends to {@code rows} the noisy person counts that the gates test, if any. */
+  private List<SizedGate> buildGates(List<GatedCount> counts, List<Row> rows) {
+    var gates = new ArrayList<SizedGate>();
+    for (GatedCount count : counts) {
+      List<Factor> table = count.table();
+      if (noisesPersonCounts && table != null) {
+        rows.add(new Row(personCounts, LinearForm.of(new Histogram(table, true), count.cell())));
+        gates.add(buildGate(GatedCount.ofRow(table, count.cell(), rows.size() - 1), rows, 1));
+      } else {
+        gates.add(buildGate(count, rows, parameters.unitLimit));
+      }
+    }
+    return gates;
+  }
+
+  /** One person adds at most {@code countPerPerson} to {@code count}. */
+  private SizedGate buildGate(GatedCount count, List<Row> rows, int countPerPerson) {
+    ImmutableSortedMultiset<Double> scales =
+        ImmutableSortedMultiset.copyOf(
+            Stream.concat(count.added().stream(), count.subtracted().stream())
+                .map(index -> getScale(rows.get(index)))
+                .toList());
     double gateDelta = parameters.delta * (1 - SAMPLER_DELTA_SHARE) / affectedGateCount;
     long[] margins =
         marginsByScales.computeIfAbsent(
@@ -168,23 +213,22 @@ public final class DisclosureControl {
                 new long[] {
                   LaplaceTail.findMargin(scales, gateDelta), LaplaceTail.findMargin(scales, 0.05)
                 });
-    long perPerson = Math.multiplyExact(noisy.multiple(), countPerPerson);
-    long threshold =
-        Math.addExact(Math.multiplyExact(perPerson, parameters.minCellSize), margins[0]);
-    maxThreshold = Math.max(maxThreshold, Math.ceilDiv(threshold, noisy.multiple()));
-    likelyReleasedCount =
-        Math.max(likelyReleasedCount, Math.ceilDiv(threshold + margins[1] - 1, noisy.multiple()));
+    long perPerson = Math.multiplyExact(count.multiple(), countPerPerson);
+    long minimum = Math.multiplyExact(perPerson, parameters.minCellSize);
+    long threshold = Math.addExact(minimum, margins[0]);
     double maxNoise = MAX_NOISE_RATIO * scales.stream().mapToDouble(Double::doubleValue).sum();
     limitPopulation((double) perPerson, maxNoise + threshold);
-    return new Gate(
-        toTerms(persons),
-        parameters.minCellSize,
-        List.copyOf(noisy.added()),
-        List.copyOf(noisy.subtracted()),
-        threshold);
+    return new SizedGate(
+        new Gate(
+            toTerms(sumRows(count, rows)),
+            minimum - perPerson + 1,
+            List.copyOf(count.added()),
+            List.copyOf(count.subtracted()),
+            threshold),
+        Math.ceilDiv(threshold + margins[1] - 1, count.multiple()));
   }
 
-  private static LinearForm countUnits(GatedCount count, List<Row> rows) {
+  private static LinearForm sumRows(GatedCount count, List<Row> rows) {
     var coefficients = new LinkedHashMap<LinearForm.Total, Long>();
     for (int sign : List.of(1, -1)) {
       for (int index : sign > 0 ? count.added() : count.subtracted()) {
@@ -195,8 +239,6 @@ public final class DisclosureControl {
       }
     }
     coefficients.values().removeIf(value -> value == 0);
-    verify(coefficients.values().stream().allMatch(value -> value % count.multiple() == 0));
-    coefficients.replaceAll((_, value) -> value / count.multiple());
     return new LinearForm(coefficients);
   }
 

@@ -6,7 +6,6 @@ import static java.lang.StrictMath.log;
 import static java.lang.StrictMath.log1p;
 
 import com.google.common.collect.ImmutableSortedMultiset;
-import java.util.List;
 
 /** The discrete Laplace distribution, with P(x) proportional to {@code exp(-|x| / scale)}. */
 public final class LaplaceTail {
@@ -23,11 +22,10 @@ public final class LaplaceTail {
    * reaches m with at most {@code probability}. For one sample it is the smallest such margin; for
    * several it is a Chernoff bound. The result is the same on every JVM.
    */
-  static long findMargin(List<Double> scales, double probability) {
-    var scaleCounts = ImmutableSortedMultiset.copyOf(scales);
+  static long findMargin(ImmutableSortedMultiset<Double> scaleCounts, double probability) {
     double maxScale = scaleCounts.elementSet().last();
     double margin = maxScale * (-log(probability) - log1p(exp(-1 / maxScale)));
-    if (scales.size() > 1) {
+    if (scaleCounts.size() > 1) {
       margin = Double.POSITIVE_INFINITY;
       for (int step = 1; step < CHERNOFF_STEP_COUNT; step++) {
         double t = step / (CHERNOFF_STEP_COUNT * maxScale);

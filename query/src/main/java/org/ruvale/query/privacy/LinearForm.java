@@ -2,12 +2,15 @@ package org.ruvale.query.privacy;
 
 import static org.ruvale.query.expression.Expressions.FALSE;
 import static org.ruvale.query.expression.Expressions.TRUE;
+import static org.ruvale.query.expression.Expressions.select;
 
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Interval;
+import org.ruvale.query.plan.Tabulation.Factor;
 import org.ruvale.query.plan.Tabulation.Histogram;
 import org.ruvale.query.plan.Tabulation.ProductSum;
 import org.ruvale.query.plan.Tabulation.Tally;
@@ -38,6 +41,29 @@ record LinearForm(Map<Total, Long> coefficients) {
     }
     boolean idempotent = left.equals(right) && Interval.BOOLEAN.contains(left.getRange());
     return of(new ProductSum(left, idempotent ? TRUE : right), 0);
+  }
+
+  /** Returns the same combination over the units for which {@code condition} holds. */
+  LinearForm restrictTo(Expression condition) {
+    var restricted = new LinkedHashMap<Total, Long>();
+    coefficients.forEach((total, value) -> {
+      Total replacement =
+          switch (total.tally) {
+            case Histogram(List<Factor> factors, boolean countsPersons) ->
+                new Total(
+                    new Histogram(appendCondition(factors, condition), countsPersons),
+                    2 * total.cell + 1);
+            case ProductSum(Expression left, Expression right) ->
+                new Total(new ProductSum(select(condition, left, FALSE), right), 0);
+          };
+      restricted.merge(replacement, value, Math::addExact);
+    });
+    return new LinearForm(restricted);
+  }
+
+  /** Cell c of {@code factors} is cell 2c + 1 of the result where {@code condition} holds. */
+  static List<Factor> appendCondition(List<Factor> factors, Expression condition) {
+    return Stream.concat(factors.stream(), Stream.of(new Factor(condition, 2))).toList();
   }
 
   LinearForm times(long factor) {

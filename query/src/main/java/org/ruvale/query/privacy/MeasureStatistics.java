@@ -1,15 +1,22 @@
 package org.ruvale.query.privacy;
 
 import static org.ruvale.query.expression.Expressions.TRUE;
+import static org.ruvale.query.expression.Expressions.divide;
+import static org.ruvale.query.expression.Expressions.remainder;
+import static org.ruvale.query.expression.Expressions.step;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.ruvale.query.expression.Expression;
+import org.ruvale.query.expression.PossibleValues;
 import org.ruvale.query.measure.BoundedValue;
+import org.ruvale.query.measure.FollowUp;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.RegressionTerm;
+import org.ruvale.query.plan.Tabulation;
 import org.ruvale.query.plan.Tabulation.Factor;
 import org.ruvale.query.plan.Tabulation.Histogram;
 import org.ruvale.query.privacy.Section.Block;
@@ -18,35 +25,49 @@ import org.ruvale.query.privacy.Section.Row;
 
 /** The noised statistics, sensitivities, shares of epsilon and gated counts of each measure. */
 public final class MeasureStatistics {
-  private static final Block COUNTS = new Block("counts", 1, 3);
-
   /** The largest range whose square, summed over 2^28 units, fits in a signed 64-bit integer. */
   private static final long MAX_BERNSTEIN_RANGE = 1 << 17;
 
+  /** The count, mean and variance determine the count of each of this many values. */
+  private static final int MOMENT_COUNT = 3;
+
+  /** Times are summed in each cell as histograms of their digits in this base. */
+  private static final int DIGIT_BASE = 4;
+
   private MeasureStatistics() {}
 
-  static List<Section> listSections(Measure measure) {
+  static Section specifyMeasure(Measure measure) {
     return switch (measure) {
-      case Measure.Count() -> gateEachCell(List.of());
-      case Measure.Rate(Expression event) -> List.of(gateEventAndComplement(event, List.of()));
-      case Measure.Mean(BoundedValue value) -> List.of(specifyMean(value));
-      case Measure.Quantiles quantiles -> List.of(specifyQuantiles(quantiles.bin()));
+      case Measure.Count() -> gateTotal(countCells(List.of()), List.of());
+      case Measure.Rate(Expression event) -> gateEventAndComplement(List.of(), event, List.of());
+      case Measure.StandardizedRate rate ->
+          gateEventAndComplement(rate.strata(), rate.event(), List.of());
+      case Measure.Mean(BoundedValue value) -> specifyMean(value);
+      case Measure.Quantiles x -> gateTotal(countCells(List.of(x.bin())), List.of());
       case Measure.Incidence(BoundedValue days, Expression event) -> {
         var block = new Block("person time", days.getRadius(), 1);
         LinearForm centredTime = combineMoments(days, -days.getRadius(), days.getSlope(), 0);
-        yield List.of(gateEventAndComplement(event, List.of(new Row(block, centredTime))));
+        yield gateEventAndComplement(List.of(), event, List.of(new Row(block, centredTime)));
       }
-      case Measure.Survival survival ->
-          gateEachCell(List.of(survival.interval(), new Factor(survival.event(), 2)));
-      case Measure.LinearRegression regression ->
-          List.of(new RegressionMoments(regression).toSection());
-      case Measure.LogisticRegression(List<RegressionTerm> covariates, Expression event) ->
-          gateEachCell(
-              Stream.concat(
-                      covariates.stream().map(RegressionTerm::toFactor),
-                      Stream.of(new Factor(event, 2)))
-                  .toList());
+      case Measure.Survival survival -> specifySurvival(survival);
+      case Measure.LinearRegression regression -> new RegressionMoments(regression).toSection();
+      case Measure.PatternRegression(
+              var _,
+              var covariates,
+              Expression event,
+              FollowUp followUp) -> {
+        List<Factor> factors = covariates.stream().map(RegressionTerm::toFactor).toList();
+        yield followUp == null
+            ? gateEventAndComplement(factors, event, List.of())
+            : specifyFollowUp(factors, event, followUp);
+      }
     };
+  }
+
+  /** Returns the values whose counts are the statistics of a mean, or none if moments are. */
+  public static List<Long> listCountedValues(BoundedValue value) {
+    List<Long> values = PossibleValues.listValues(value.steps());
+    return values.size() < 2 ? List.of() : values;
   }
 
   /**
@@ -65,7 +86,12 @@ public final class MeasureStatistics {
     return new long[][] {{range, -1, 0}, {0, 1, 0}, {square - square / 2, -2 * radius, 1}};
   }
 
+  /** If all but a few units are at one bound, the mean counts those few, so each side is gated. */
   private static Section specifyMean(BoundedValue value) {
+    List<Long> values = listCountedValues(value);
+    if (!values.isEmpty()) {
+      return specifyDiscreteMean(value.steps(), values);
+    }
     long[][] coefficients = getMeanCoefficients(value);
     boolean bernstein = value.range() <= MAX_BERNSTEIN_RANGE;
     var main = new Block(bernstein ? "moments" : "count and sum", coefficients[0][0], 3);
@@ -74,44 +100,128 @@ public final class MeasureStatistics {
     for (long[] row : coefficients) {
       rows.add(new Row(rows.size() < 2 ? main : square, combineMoments(value, row)));
     }
-    if (value.range() == 1) {
-      // The mean of two values is a rate, so both of its counts are gated.
-      List<Factor> table = List.of(new Factor(value.steps(), 2));
-      return new Section(
-          rows, List.of(GatedCount.ofRow(table, 0, 0), GatedCount.ofRow(table, 1, 2)));
+    return new Section(
+        rows,
+        List.of(
+            GatedCount.ofSum(bernstein ? List.of(0, 1) : List.of(0), main.sensitivity),
+            GatedCount.ofSum(bernstein ? List.of(1, 2) : List.of(1), main.sensitivity)));
+  }
+
+  /** Gates the units with each value if the result determines them, else those without it. */
+  private static Section specifyDiscreteMean(Expression steps, List<Long> values) {
+    int count = values.size();
+    Expression level =
+        step(steps, values.subList(1, count), LongStream.range(0, count).boxed().toList());
+    List<Factor> table = List.of(new Factor(level, count));
+    var gates = new ArrayList<GatedCount>();
+    for (Integer row : listIndexes(0, count)) {
+      gates.add(
+          count <= MOMENT_COUNT
+              ? GatedCount.ofRow(table, row, row)
+              : GatedCount.ofSum(
+                  listIndexes(0, count).stream().filter(x -> !x.equals(row)).toList(), 1));
     }
-    List<Integer> countRows = bernstein ? List.of(0, 1, 2) : List.of(0, 1);
-    return new Section(
-        rows, List.of(new GatedCount(List.of(), 0, countRows, List.of(), main.sensitivity)));
+    return new Section(countCells(table), gates);
   }
 
-  private static Section specifyQuantiles(Factor bin) {
-    List<Integer> allRows = IntStream.range(0, bin.levelCount()).boxed().toList();
-    return new Section(
-        countCells(List.of(bin)), List.of(new GatedCount(List.of(), 0, allRows, List.of(), 1)));
+  /**
+   * Rows of each interval: the events of each subinterval, the censorings of each subinterval, and
+   * the censorings of the last time step. The last row has the units that outlast all intervals.
+   * Flags: the events and the censorings of each interval.
+   */
+  private static Section specifySurvival(Measure.Survival survival) {
+    List<Row> cells = countCells(List.of(survival.slot(), new Factor(survival.event(), 2)));
+    var rows = new ArrayList<Row>();
+    var flags = new ArrayList<List<GatedCount>>();
+    int slot = 0;
+    for (List<Long> widths : survival.widths()) {
+      int first = rows.size();
+      int count = widths.size();
+      for (int index = slot; index < slot + count; index++) {
+        rows.add(cells.get(2 * index + 1));
+      }
+      rows.add(addRows(rows.removeLast(), cells.get(2 * (slot + count) + 1)));
+      for (int index = slot; index <= slot + count; index++) {
+        rows.add(cells.get(2 * index));
+      }
+      flags.add(List.of(GatedCount.ofSum(listIndexes(first, first + count), 1)));
+      flags.add(List.of(GatedCount.ofSum(listIndexes(first + count, rows.size()), 1)));
+      slot += count + 1;
+    }
+    rows.add(addRows(cells.get(2 * slot), cells.get(2 * slot + 1)));
+    return gateTotal(rows, flags);
   }
 
-  /** Rows: non-events, events, then {@code extraRows}. */
-  private static Section gateEventAndComplement(Expression event, List<Row> extraRows) {
-    List<Factor> table = List.of(new Factor(event, 2));
-    return new Section(
-        Stream.concat(countCells(table).stream(), extraRows.stream()).toList(),
-        List.of(GatedCount.ofRow(table, 0, 0), GatedCount.ofRow(table, 1, 1)));
+  /**
+   * Rows of each pattern, interval of exit and event value: the unit weight minus the elapsed time,
+   * and the elapsed time. They add up to the unit weight, so events and times share all of epsilon.
+   */
+  private static Section specifyFollowUp(
+      List<Factor> factors, Expression event, FollowUp followUp) {
+    var table = new ArrayList<>(factors);
+    table.addAll(List.of(followUp.interval(), new Factor(event, 2)));
+    var digits = new ArrayList<Histogram>();
+    for (long place = 1;
+        place == 1 || place <= followUp.offset().getRange().max();
+        place *= DIGIT_BASE) {
+      var digit = new Factor(remainder(divide(followUp.offset(), place), DIGIT_BASE), DIGIT_BASE);
+      digits.add(new Histogram(Stream.concat(table.stream(), Stream.of(digit)).toList(), false));
+    }
+    var block = new Block("events and person time", followUp.getUnitWeight(), 1);
+    var rows = new ArrayList<Row>();
+    var eventRows = new ArrayList<Integer>();
+    for (int cell = 0, cellCount = Tabulation.countCells(table); cell < cellCount; cell++) {
+      LinearForm weight = LinearForm.ZERO;
+      LinearForm elapsed = LinearForm.ZERO;
+      for (int value = 0; value < DIGIT_BASE; value++) {
+        int digitCell = cell * DIGIT_BASE + value;
+        weight = weight.plus(LinearForm.of(digits.getFirst(), digitCell), block.sensitivity);
+        long coefficient = value * followUp.getStepWeight(cell / 2 % followUp.widths().size());
+        for (Histogram digit : digits) {
+          elapsed = elapsed.plus(LinearForm.of(digit, digitCell), coefficient);
+          coefficient *= DIGIT_BASE;
+        }
+      }
+      rows.addAll(List.of(new Row(block, weight.plus(elapsed, -1)), new Row(block, elapsed)));
+      if (cell % 2 == 1) {
+        eventRows.addAll(listIndexes(rows.size() - 2, rows.size()));
+      }
+    }
+    return new Section(rows, List.of(GatedCount.ofSum(eventRows, block.sensitivity)));
   }
 
-  /** One section for each cell of {@code table}, so that a small cell is suppressed by itself. */
-  private static List<Section> gateEachCell(List<Factor> table) {
-    List<Row> rows = countCells(table);
-    return IntStream.range(0, rows.size())
-        .mapToObj(i -> new Section(List.of(rows.get(i)), List.of(GatedCount.ofRow(table, i, 0))))
-        .toList();
+  private static Section gateTotal(List<Row> rows, List<List<GatedCount>> flags) {
+    var total = new GatedCount(List.of(), 0, listIndexes(0, rows.size()), List.of(), 1);
+    return new Section(rows, List.of(total), flags);
   }
 
-  private static List<Row> countCells(List<Factor> table) {
+  /** Rows: the non-events and the events of each stratum, then {@code extraRows}. */
+  private static Section gateEventAndComplement(
+      List<Factor> strata, Expression event, List<Row> extraRows) {
+    List<Row> cells = countCells(LinearForm.appendCondition(strata, event));
+    var gates = new ArrayList<GatedCount>();
+    for (int value = 0; value < 2; value++) {
+      List<Integer> rows =
+          IntStream.iterate(value, x -> x < cells.size(), x -> x + 2).boxed().toList();
+      gates.add(new GatedCount(List.of(new Factor(event, 2)), value, rows, List.of(), 1));
+    }
+    return new Section(Stream.concat(cells.stream(), extraRows.stream()).toList(), gates);
+  }
+
+  static List<Row> countCells(List<Factor> table) {
     var histogram = new Histogram(table, false);
+    var block = new Block("counts", 1, 3);
     return IntStream.range(0, histogram.getCellCount())
-        .mapToObj(cell -> new Row(COUNTS, LinearForm.of(histogram, cell)))
+        .mapToObj(cell -> new Row(block, LinearForm.of(histogram, cell)))
         .toList();
+  }
+
+  static List<Integer> listIndexes(int from, int to) {
+    return IntStream.range(from, to).boxed().toList();
+  }
+
+  private static Row addRows(Row left, Row right) {
+    return new Row(left.block(), left.value().plus(right.value(), 1));
   }
 
   private static LinearForm combineMoments(BoundedValue value, long... coefficients) {

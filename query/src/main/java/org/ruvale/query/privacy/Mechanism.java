@@ -5,20 +5,29 @@ import org.ruvale.query.plan.Release;
 import org.ruvale.query.plan.Tabulation.Tally;
 
 /**
- * A measure with its noise and gates.
+ * A study with its noise and gates.
  *
- * @param releases the measure's statistics, followed in each release by any noisy person counts
+ * @param releases for each of {@code parts}, its statistics followed by any noisy person counts,
+ *     and then its flags
+ * @param parts one for each measure, then one for any attrition table, then one for any truncation
  * @param maxPersonCount the largest power of two of persons for which no statistic overflows
- * @param maxSuppressedCount a bound on the units of a suppressed count, apart from noise
- * @param likelyReleasedCount the smallest gated count that passes its gate in 95% of runs
  */
 public record Mechanism(
+    DisclosureControl.Parameters parameters,
     List<Tally> tallies,
     List<Release> releases,
+    List<Part> parts,
     List<Allocation> allocations,
-    long maxPersonCount,
-    long maxSuppressedCount,
-    long likelyReleasedCount) {
+    long maxPersonCount) {
+
+  /**
+   * The layout of one section's releases.
+   *
+   * @param unitWeight what one unit adds to a count in the section's first block
+   * @param likelyReleasedCount the smallest gated count that passes its gate in 95% of runs
+   */
+  public record Part(
+      int statisticCount, int flagCount, long unitWeight, long likelyReleasedCount) {}
 
   /**
    * A block of statistics and its part of epsilon.

@@ -23,7 +23,8 @@ import org.ruvale.query.privacy.Section.Row;
  * The statistics of a linear regression: the sums of products of <i>contrasts</i>. The contrast of
  * the intercept is 1, that of a number or Boolean is its centred value, and a multilevel term has
  * one indicator for each level. Each pair of terms is one block, whose sensitivity is the product
- * of the two radii. Every cell of every table of two discrete terms is gated.
+ * of the two radii. The count is gated, and one flag gates every cell of every table of two
+ * discrete terms.
  */
 public final class RegressionMoments {
   /** The weight of the blocks with the intercept or the outcome, on which the fit depends most. */
@@ -89,7 +90,7 @@ public final class RegressionMoments {
         gateTable(discrete.get(i), discrete.get(j), counts);
       }
     }
-    return new Section(rows, counts);
+    return new Section(rows, List.of(GatedCount.ofRow(List.of(), 0, 0)), List.of(counts));
   }
 
   /** Returns the largest L1 norm of a term's contrasts on one unit. */
@@ -185,7 +186,8 @@ public final class RegressionMoments {
     return indicators;
   }
 
-  private int getRowIndex(Contrast left, Contrast right) {
+  /** Returns the index of the statistic that sums {@code left * right}. */
+  public int getRowIndex(Contrast left, Contrast right) {
     return requireNonNull(
         rowIndexes.get(left.term <= right.term ? List.of(left, right) : List.of(right, left)));
   }

@@ -5,10 +5,14 @@ import static java.math.BigDecimal.ZERO;
 import static org.hipparchus.linear.MatrixUtils.createRealMatrix;
 import static org.ruvale.query.result.Estimates.formatExact;
 
+import com.google.common.collect.ImmutableSortedMultiset;
+import com.google.common.primitives.Booleans;
+import com.google.common.primitives.Ints;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.hipparchus.linear.EigenDecompositionSymmetric;
 import org.hipparchus.linear.RealMatrix;
 import org.ruvale.query.measure.BoundedValue;
@@ -35,17 +39,27 @@ final class LinearEstimator {
   /** Statistic {@code statistic} adds to the Gram matrix at (row, column) with this coefficient. */
   private record Entry(int row, int column, int statistic, long coefficient) {}
 
+  /** Whether a column has enough units to be fitted, and to show its coefficient. */
+  private enum Support {
+    NONE,
+    ESTIMABLE,
+    RELEASABLE
+  }
+
   private final Measure.LinearRegression measure;
+  private final RegressionMoments moments;
+  private final List<RegressionTerm> terms;
   private final List<Column> columns = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>();
   private final int size;
 
   LinearEstimator(Measure.LinearRegression measure) {
     this.measure = measure;
-    var moments = new RegressionMoments(measure);
+    moments = new RegressionMoments(measure);
+    terms = moments.getTerms();
     columns.add(new Column(new Contrast(0, 0), 1, ONE, ZERO));
-    for (int index = 1; index < moments.getTerms().size(); index++) {
-      addColumns(index, moments.getTerms().get(index));
+    for (int index = 1; index < terms.size(); index++) {
+      addColumns(index, terms.get(index));
     }
     size = columns.size() - 1;
     for (int row = 0; row <= size; row++) {
@@ -70,8 +84,85 @@ final class LinearEstimator {
       gram[entry.row][entry.column] = gram[entry.row][entry.column].add(value);
       scaled.addToEntry(entry.row, entry.column, value.doubleValue() / getScale(entry));
     }
-    cell.put("count", released.values()[0]);
-    cell.set("terms", RegressionFit.formatTerms(measure.covariates()));
+    cell.put("count", released.values()[0]).set("terms", RegressionFit.formatTerms(measure));
+    boolean[] isShown = new boolean[size + 1];
+    var fitted = new ArrayList<>(List.of(0));
+    boolean hasReferences = true;
+    boolean omitsNumber = false;
+    for (int first = 1, end; first <= size; first = end) {
+      int term = columns.get(first).contrast.term();
+      end = first + (terms.get(term).isMultilevel() ? terms.get(term).levels().size() - 1 : 1);
+      Support reference = measureSupport(new Contrast(term, 0), true, released);
+      hasReferences &= reference == Support.RELEASABLE;
+      boolean needsReference = reference == Support.NONE;
+      for (int column = first; column < end; column++) {
+        Support support = measureSupport(columns.get(column).contrast, false, released);
+        isShown[column] = reference == Support.RELEASABLE && support == Support.RELEASABLE;
+        if (support != Support.NONE && !needsReference && column < size) {
+          fitted.add(column);
+        }
+        // Only an indicator's sum bounds how much the fit changes without its column.
+        omitsNumber |= !terms.get(term).isDiscrete() && !fitted.contains(column) && column < size;
+        needsReference &= support == Support.NONE;
+      }
+    }
+    isShown[0] = hasReferences;
+    boolean showsMoments = released.flags().getFirst() && Booleans.countTrue(isShown) == size + 1;
+    cell.putNull("xtx").putNull("xty").putNull("yty");
+    if (showsMoments) {
+      writeMoments(gram, cell);
+    }
+    int[] indexes = Ints.toArray(fitted);
+    var decomposition = new EigenDecompositionSymmetric(scaled.getSubMatrix(indexes, indexes));
+    if (!isShown[size] || omitsNumber) {
+      RegressionFit.writeNoFit(
+          cell,
+          null,
+          "the cohort is too small for this epsilon: too few values of a term are far from its min or"
+              + " from its max; narrow them");
+    } else if (released.values()[0] <= size || !isStable(decomposition, indexes, released)) {
+      RegressionFit.writeNoFit(cell, null, Estimates.UNSTABLE_FIT);
+    } else {
+      // A column outside the fit has the coefficient 0, which merges its few units with the rest.
+      RealMatrix inverse = createRealMatrix(size, size);
+      RealMatrix partial = decomposition.getSolver().getInverse();
+      for (int row = 0; row < indexes.length; row++) {
+        for (int column = 0; column < indexes.length; column++) {
+          inverse.setEntry(indexes[row], indexes[column], partial.getEntry(row, column));
+        }
+      }
+      int[] shownIndexes =
+          IntStream.range(0, size).map(i -> isShown[i] && fitted.contains(i) ? i : -1).toArray();
+      fitModel(scaled, inverse, fitted.size(), shownIndexes, released).writeFit(cell, null);
+    }
+    if (!showsMoments && !cell.has("warning")) {
+      cell.put("warning", "xtx, xty and yty are null: some pair of levels has too few persons");
+    }
+  }
+
+  /** Judges a level's units, or the distance of a number's values from one of its bounds. */
+  private Support measureSupport(Contrast contrast, boolean isReference, Released released) {
+    RegressionTerm term = terms.get(contrast.term());
+    int row = moments.getRowIndex(new Contrast(0, 0), contrast);
+    double count = (double) released.values()[row];
+    double noise = released.getNoiseVariance(row);
+    boolean isReleasable;
+    if (term.isMultilevel()) {
+      var scales = ImmutableSortedMultiset.of(released.getNoiseScale(row));
+      isReleasable = count >= released.thresholds().getThreshold(scales, 1);
+    } else {
+      long radius = term.value().getRadius();
+      int direction = isReference ? -1 : 1;
+      count = (released.values()[0] + direction * count / radius) / 2;
+      noise = (released.getNoiseVariance(0) + noise / radius / radius) / 4;
+      isReleasable = released.provesDistance(row, direction, radius, 0);
+    }
+    return isReleasable
+        ? Support.RELEASABLE
+        : released.isEstimable(count, noise) ? Support.ESTIMABLE : Support.NONE;
+  }
+
+  private void writeMoments(BigDecimal[][] gram, ObjectNode cell) {
     ArrayNode xtx = cell.putArray("xtx");
     ArrayNode xty = cell.putArray("xty");
     for (int row = 0; row < size; row++) {
@@ -82,13 +173,6 @@ final class LinearEstimator {
       xty.add(formatExact(restoreProduct(gram, row, size)));
     }
     cell.set("yty", formatExact(restoreProduct(gram, size, size)));
-    var decomposition =
-        new EigenDecompositionSymmetric(scaled.getSubMatrix(0, size - 1, 0, size - 1));
-    if (released.values()[0] > size && isStable(decomposition, released)) {
-      fitModel(scaled, decomposition.getSolver().getInverse(), released).writeFit(cell);
-    } else {
-      RegressionFit.writeNoFit(cell, "the noise hides the variation of a covariate");
-    }
   }
 
   private void addColumns(int index, RegressionTerm term) {
@@ -118,9 +202,13 @@ final class LinearEstimator {
         .multiply(left.unit.multiply(right.unit));
   }
 
-  private boolean isStable(EigenDecompositionSymmetric decomposition, Released released) {
-    for (int i = 0; i < size; i++) {
-      double[] direction = Arrays.copyOf(decomposition.getEigenvector(i).toArray(), size + 1);
+  private boolean isStable(
+      EigenDecompositionSymmetric decomposition, int[] indexes, Released released) {
+    for (int i = 0; i < indexes.length; i++) {
+      double[] direction = new double[size + 1];
+      for (int position = 0; position < indexes.length; position++) {
+        direction[indexes[position]] = decomposition.getEigenvector(i).getEntry(position);
+      }
       double[] gradient = new double[released.values().length];
       for (Entry entry : entries) {
         gradient[entry.statistic] +=
@@ -135,7 +223,8 @@ final class LinearEstimator {
     return true;
   }
 
-  private RegressionFit fitModel(RealMatrix gram, RealMatrix inverse, Released released) {
+  private RegressionFit fitModel(
+      RealMatrix gram, RealMatrix inverse, int rank, int[] shownIndexes, Released released) {
     double[] xty = Arrays.copyOf(gram.getColumn(size), size);
     double[] coefficients = inverse.operate(xty);
     double residualSum = gram.getEntry(size, size);
@@ -147,7 +236,7 @@ final class LinearEstimator {
     for (Entry entry : entries) {
       if (entry.row < size) {
         double weight = entry.column == size ? 1 : -coefficients[entry.column];
-        double deviation = Math.sqrt(released.noiseVariances()[entry.statistic]);
+        double deviation = Math.sqrt(released.getNoiseVariance(entry.statistic));
         scoreNoise.addToEntry(
             entry.row, entry.statistic, weight * deviation * entry.coefficient / getScale(entry));
       }
@@ -156,12 +245,15 @@ final class LinearEstimator {
     RealMatrix covariance =
         inverse
             .scalarMultiply(
-                released.designEffect() * Math.max(0, residualSum) / (released.values()[0] - size))
+                released.getDesignEffect()
+                    * Math.max(0, residualSum)
+                    / (released.values()[0] - rank))
             .add(coefficientNoise.multiplyTransposed(coefficientNoise));
-    return restoreUnits(coefficients, covariance);
+    return restoreUnits(coefficients, covariance, shownIndexes);
   }
 
-  private RegressionFit restoreUnits(double[] coefficients, RealMatrix covariance) {
+  private RegressionFit restoreUnits(
+      double[] coefficients, RealMatrix covariance, int[] shownIndexes) {
     Column outcome = columns.getLast();
     double outcomeScale = outcome.unit.doubleValue() * outcome.radius;
     RealMatrix jacobian = createRealMatrix(size, size);
@@ -172,7 +264,8 @@ final class LinearEstimator {
     }
     double[] restored = jacobian.operate(coefficients);
     restored[0] += outcome.unit.multiply(outcome.shift).doubleValue();
-    return new RegressionFit(restored, jacobian.multiply(covariance).multiplyTransposed(jacobian));
+    return new RegressionFit(
+        restored, jacobian.multiply(covariance).multiplyTransposed(jacobian), shownIndexes);
   }
 
   private double getScale(Entry entry) {

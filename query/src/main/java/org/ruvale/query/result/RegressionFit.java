@@ -1,58 +1,75 @@
 package org.ruvale.query.result;
 
 import static org.ruvale.query.result.Estimates.NORMAL_QUANTILE;
+import static org.ruvale.query.result.Estimates.formatNumber;
 import static org.ruvale.query.result.Estimates.formatNumbers;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.hipparchus.linear.MatrixUtils;
 import org.hipparchus.linear.RealMatrix;
+import org.jspecify.annotations.Nullable;
+import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.RegressionTerm;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Coefficients with their covariance, which includes the noise. */
-record RegressionFit(double[] coefficients, RealMatrix covariance) {
-  static ArrayNode formatTerms(List<RegressionTerm> covariates) {
-    ArrayNode names = Estimates.JSON.arrayNode().add("intercept");
+/**
+ * Fitted coefficients with their covariance, which includes the noise.
+ *
+ * @param shownIndexes for each of the result's terms, its index in the fit, or -1 to show null
+ */
+record RegressionFit(double[] coefficients, RealMatrix covariance, int[] shownIndexes) {
+  /** Returns the names of a measure's coefficients, or none if it is no regression. */
+  static ArrayNode formatTerms(Measure measure) {
+    ArrayNode names = Estimates.JSON.arrayNode();
+    List<RegressionTerm> covariates = List.of();
+    if (measure instanceof Measure.LinearRegression regression) {
+      covariates = regression.covariates();
+      names.add("intercept");
+    } else if (measure instanceof Measure.PatternRegression regression) {
+      covariates = regression.covariates();
+      if (regression.model() != Measure.Model.COX) {
+        names.add("intercept");
+      }
+    }
     covariates.forEach(term -> term.listCoefficientNames().forEach(names::add));
     return names;
   }
 
-  static void writeNoFit(ObjectNode cell, String reason) {
+  /** {@code ratioField} names the exponentials of the coefficients, if the model has them. */
+  static void writeNoFit(ObjectNode cell, @Nullable String ratioField, String reason) {
     cell.putNull("coefficients").putNull("standard_errors").putNull("confidence_intervals");
-    cell.put(
-        "warning",
-        "the cohort is too small for this epsilon, or the covariates are collinear: " + reason);
+    if (ratioField != null) {
+      cell.putNull(ratioField);
+    }
+    cell.put("warning", reason);
   }
 
-  /** Moves coefficient i to index {@code columns[i]} of {@code size}; the others are NaN. */
-  RegressionFit expandColumns(int[] columns, int size) {
-    double[] expanded = new double[size];
-    Arrays.fill(expanded, Double.NaN);
-    RealMatrix expandedCovariance = MatrixUtils.createRealMatrix(size, size).scalarAdd(Double.NaN);
-    for (int row = 0; row < columns.length; row++) {
-      expanded[columns[row]] = coefficients[row];
-      for (int column = 0; column < columns.length; column++) {
-        expandedCovariance.setEntry(
-            columns[row], columns[column], covariance.getEntry(row, column));
+  void writeFit(ObjectNode cell, @Nullable String ratioField) {
+    if (IntStream.of(shownIndexes).allMatch(index -> index < 0)) {
+      writeNoFit(cell, ratioField, Estimates.UNSTABLE_FIT);
+      return;
+    }
+    ArrayNode values = cell.putArray("coefficients");
+    ArrayNode errors = cell.putArray("standard_errors");
+    ArrayNode intervals = cell.putArray("confidence_intervals");
+    for (int index : shownIndexes) {
+      double value = index < 0 ? Double.NaN : coefficients[index];
+      double error =
+          index < 0 ? Double.NaN : Math.sqrt(Math.max(0, covariance.getEntry(index, index)));
+      values.add(formatNumber(value));
+      errors.add(formatNumber(error));
+      intervals.add(
+          formatNumbers(value - NORMAL_QUANTILE * error, value + NORMAL_QUANTILE * error));
+      if (ratioField != null) {
+        cell.withArrayProperty(ratioField).add(formatNumber(StrictMath.exp(value)));
       }
     }
-    return new RegressionFit(expanded, expandedCovariance);
-  }
-
-  void writeFit(ObjectNode cell) {
-    double[] errors =
-        IntStream.range(0, coefficients.length)
-            .mapToDouble(i -> Math.sqrt(Math.max(0, covariance.getEntry(i, i))))
-            .toArray();
-    cell.set("coefficients", formatNumbers(coefficients));
-    cell.set("standard_errors", formatNumbers(errors));
-    ArrayNode intervals = cell.putArray("confidence_intervals");
-    for (int i = 0; i < errors.length; i++) {
-      double halfWidth = NORMAL_QUANTILE * errors[i];
-      intervals.add(formatNumbers(coefficients[i] - halfWidth, coefficients[i] + halfWidth));
+    if (IntStream.of(shownIndexes).anyMatch(index -> index < 0)) {
+      cell.put(
+          "warning",
+          "a term with a null coefficient is collinear, or it or its reference level is too rare"
+              + " for this epsilon");
     }
   }
 }

@@ -1,45 +1,112 @@
 package org.ruvale.query.result;
 
+import com.google.common.collect.ImmutableSortedMultiset;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.ruvale.query.plan.Release;
 import org.ruvale.query.privacy.LaplaceTail;
+import org.ruvale.query.privacy.Mechanism;
+import org.ruvale.query.privacy.NoisyThresholds;
 
 /**
- * One release of one group: its noisy statistics, which are 0 unless it {@code passed}.
- *
- * @param designEffect the most units of one person. Their correlation is not released, and at worst
- *     multiplies a sampling variance by this factor.
+ * The noisy statistics of one measure in one group, which are 0 unless they {@code passed}, and
+ * which of its flags passed. Rows of a table may be small counts: an estimator shows a count only
+ * if a gate, a flag or {@link #provesMinimum} vouches for it.
  */
 record Released(
-    Release release, boolean passed, long[] values, double[] noiseVariances, int designEffect) {
+    Release release,
+    Mechanism.Part part,
+    NoisyThresholds thresholds,
+    boolean passed,
+    long[] values,
+    List<Boolean> flags) {
   /** Noise that passes a threshold exceeds it by this many scales in 2.5% of cases: ln(40). */
   private static final double MAX_OVERSHOOT_SCALES = 3.689;
 
-  static double[] computeVariances(Release release) {
-    return release.statistics().stream()
-        .mapToDouble(statistic -> LaplaceTail.getVariance(statistic.noiseScale()))
-        .toArray();
+  /** A count is large enough to fit a parameter if it exceeds the minimum by this much noise. */
+  private static final double MIN_SIGNAL_TO_NOISE = 3;
+
+  /**
+   * Returns the most units of one person. Their correlation is not released, and at worst
+   * multiplies a sampling variance by this factor.
+   */
+  int getDesignEffect() {
+    return thresholds.getUnitLimit();
+  }
+
+  double getNoiseScale(int index) {
+    return release.statistics().get(index).noiseScale();
+  }
+
+  double getNoiseVariance(int index) {
+    return LaplaceTail.getVariance(getNoiseScale(index));
+  }
+
+  long sumValues(int from, int to) {
+    return Arrays.stream(values, from, to).sum();
+  }
+
+  /** Returns the noise variance, in units, of a sum of statistics of the first block. */
+  double getCountVariance(int termCount) {
+    return termCount * getNoiseVariance(0) / part.unitWeight() / part.unitWeight();
+  }
+
+  /** Returns the threshold, in units, of a sum of statistics of the first block. */
+  double getThreshold(int termCount) {
+    var scales = ImmutableSortedMultiset.<Double>naturalOrder();
+    scales.addCopies(getNoiseScale(0), Math.max(1, termCount));
+    return thresholds.getThreshold(scales.build(), (double) part.unitWeight());
+  }
+
+  /** Whether a noisy sum of statistics of the first block, in units, is of enough persons. */
+  boolean provesMinimum(double unitCount, int termCount) {
+    return unitCount >= getThreshold(termCount);
   }
 
   /**
-   * Returns a gated count, or the gate's minimum if noise alone may have carried the count past its
-   * threshold. The overshoot is then independent of the true count, so it gives no lower bound.
+   * Whether enough persons are above each bound of a centred value. Otherwise its sum would count
+   * the few that are not at the bound.
+   *
+   * @param sumIndex the statistic that sums a value from {@code -radius} to {@code radius}
+   * @param direction 1 for the distance from the lower bound, and -1 from the upper one
+   * @param countIndexes the statistics that add up to the units
+   */
+  boolean provesDistance(int sumIndex, int direction, long radius, int... countIndexes) {
+    var scales = ImmutableSortedMultiset.<Double>naturalOrder().add(getNoiseScale(sumIndex));
+    double distance = direction * (double) values[sumIndex];
+    for (int index : countIndexes) {
+      scales.add(radius * getNoiseScale(index));
+      distance += radius * (double) values[index];
+    }
+    return distance / (2 * radius) >= thresholds.getThreshold(scales.build(), 2.0 * radius);
+  }
+
+  /** Whether a noisy count is distinguishable from zero, which is less than being releasable. */
+  boolean isEstimable(double unitCount, double noiseVariance) {
+    return unitCount
+        >= thresholds.getMinCellSize() + MIN_SIGNAL_TO_NOISE * Math.sqrt(noiseVariance);
+  }
+
+  /**
+   * Returns a gated count, or the minimum cell size if noise alone may have carried the count past
+   * its threshold. The overshoot is then independent of the true count, so it gives no lower bound.
    */
   long getLowestPlausibleCount(int index) {
-    double overshoot = MAX_OVERSHOOT_SCALES * release.statistics().get(index).noiseScale();
-    return release.gates().stream()
-        .filter(gate -> gate.statisticIndexes().equals(List.of(index)))
-        .filter(gate -> values[index] - gate.noisyThreshold() + 1 < (long) Math.ceil(overshoot))
-        .mapToLong(Release.Gate::minPersonCount)
-        .findFirst()
-        .orElse(values[index]);
+    double overshoot = MAX_OVERSHOOT_SCALES * getNoiseScale(index);
+    boolean isMarginal =
+        release.gates().stream()
+            .filter(gate -> gate.statisticIndexes().equals(List.of(index)))
+            .anyMatch(
+                gate -> values[index] - gate.noisyThreshold() + 1 < (long) Math.ceil(overshoot));
+    return isMarginal ? thresholds.getMinCellSize() : values[index];
   }
 
   /** Returns the noise variance of a function with this gradient in the first statistics. */
   double propagateNoise(double... gradient) {
     return IntStream.range(0, gradient.length)
-        .mapToDouble(i -> gradient[i] * gradient[i] * noiseVariances[i])
+        .filter(i -> gradient[i] != 0)
+        .mapToDouble(i -> gradient[i] * gradient[i] * getNoiseVariance(i))
         .sum();
   }
 }

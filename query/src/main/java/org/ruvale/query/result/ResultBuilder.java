@@ -1,24 +1,21 @@
 package org.ruvale.query.result;
 
-import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.ruvale.query.expression.Expressions.TRUE;
 import static org.ruvale.query.result.Estimates.JSON;
 import static org.ruvale.query.result.Estimates.formatNumber;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BiConsumer;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.measure.Dimension;
 import org.ruvale.query.measure.Measure;
-import org.ruvale.query.measure.RegressionTerm;
+import org.ruvale.query.measure.Study;
 import org.ruvale.query.plan.CostModel;
 import org.ruvale.query.plan.Plan;
-import org.ruvale.query.plan.Release;
 import org.ruvale.query.privacy.LaplaceTail;
+import org.ruvale.query.privacy.MeasureStatistics;
 import org.ruvale.query.privacy.Mechanism;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -33,51 +30,50 @@ public final class ResultBuilder {
    * @param output the reconstructed output, in the layout that {@link Plan} describes
    */
   public static byte[] buildResult(CompiledQuery query, String queryId, long epoch, long[] output) {
-    Plan plan = query.plan();
-    checkArgument(
-        output.length == plan.getOutputLength(),
-        "output has %s values, expected %s",
-        output.length,
-        plan.getOutputLength());
+    Study study = query.study();
+    List<List<Released>> parts = OutputReader.readParts(query, output);
     ObjectNode result = JSON.objectNode();
     result.put("query_id", queryId).put("status", "released").put("epoch", epoch);
     writeScope(query, result);
-    BiConsumer<List<Released>, ObjectNode> estimator = createEstimator(query);
-    List<double[]> variances = plan.releases().stream().map(Released::computeVariances).toList();
-    int unitLimit = Optional.ofNullable(plan.index()).map(Plan.Index::limit).orElse(1);
-    ArrayNode cells = result.putArray("cells");
-    int offset = 0;
-    for (int group = 0; group < plan.tabulation().getGroupCount(); group++) {
-      var releases = new ArrayList<Released>();
-      for (Release release : plan.releases()) {
-        double[] variance = variances.get(releases.size());
-        long flag = output[offset++];
-        checkArgument(flag == 0 || flag == 1, "output has a gate flag that is not 0 or 1");
-        long[] values = Arrays.copyOfRange(output, offset, offset + variance.length);
-        releases.add(new Released(release, flag == 1, values, variance, unitLimit));
-        offset += variance.length;
-      }
-      boolean released = releases.stream().anyMatch(Released::passed);
-      ObjectNode cell = cells.addObject();
-      cell.set("group", formatGroup(query.dimensions(), group));
-      cell.put("suppressed", !released);
-      if (released) {
-        estimator.accept(releases, cell);
-      } else if (query.measure() instanceof Measure.LinearRegression regression) {
-        cell.put(
-            "warning", describeSuppression(regression, query.mechanism().likelyReleasedCount()));
-      }
+    if (study.truncation() != null) {
+      CohortTables.writeTruncation(study.truncation(), parts.getLast().getFirst(), result);
+    }
+    if (!study.attrition().isEmpty()) {
+      CohortTables.writeAttrition(
+          study.attrition(),
+          !query.dimensions().isEmpty(),
+          parts.get(study.entries().size()).getFirst(),
+          result.putArray("attrition"));
+    }
+    for (int index = 0; index < study.entries().size(); index++) {
+      Study.Entry entry = study.entries().get(index);
+      ArrayNode cells =
+          study.usesNames()
+              ? result.withObjectProperty("measures").putArray(entry.name())
+              : result.putArray("cells");
+      writeCells(entry, query.dimensions(), parts.get(index), cells);
     }
     return result.toString().getBytes(UTF_8);
   }
 
   /** Returns the cost, noise and thresholds of a query as UTF-8 JSON. They depend on no data. */
   public static byte[] buildDryRun(CompiledQuery query) {
+    Study study = query.study();
     ObjectNode summary = JSON.objectNode().put("status", "valid");
     writeScope(query, summary);
     summary.put("group_count", query.plan().tabulation().getGroupCount());
-    summary.put("smallest_likely_cell", query.mechanism().likelyReleasedCount());
-    summary.put("gated_counts", describeGatedCounts(query.measure()));
+    summary.put(
+        "smallest_likely_cell",
+        query.mechanism().parts().stream()
+            .limit(study.entries().size())
+            .mapToLong(Mechanism.Part::likelyReleasedCount)
+            .max()
+            .orElseThrow());
+    summary.put(
+        "gated_counts",
+        study.entries().stream()
+            .map(x -> (study.usesNames() ? x.name() + ": " : "") + describeGatedCounts(x.measure()))
+            .collect(Collectors.joining("; ")));
     ArrayNode noise = summary.putArray("noise");
     for (Mechanism.Allocation allocation : query.mechanism().allocations()) {
       double deviation = Math.sqrt(LaplaceTail.getVariance(allocation.noiseScale()));
@@ -91,34 +87,52 @@ public final class ResultBuilder {
     return summary.toString().getBytes(UTF_8);
   }
 
+  private static void writeCells(
+      Study.Entry entry, List<Dimension> dimensions, List<Released> groups, ArrayNode cells) {
+    BiConsumer<Released, ObjectNode> estimator = createEstimator(entry.measure());
+    for (Released released : groups) {
+      ObjectNode labels = formatGroup(dimensions, cells.size());
+      ObjectNode cell =
+          cells.addObject().set("group", labels).put("suppressed", !released.passed());
+      if (released.passed()) {
+        estimator.accept(released, cell);
+      }
+      if (!cell.get("suppressed").asBoolean() && !entry.complete().equals(TRUE)) {
+        CohortTables.writeMissing(released, cell);
+      }
+    }
+    // The text depends on the query alone: which gate failed never leaves the circuit.
+    boolean isSelfExplanatory =
+        entry.measure() instanceof Measure.Count || entry.measure() instanceof Measure.Rate;
+    if (!isSelfExplanatory && cells.valueStream().allMatch(x -> x.get("suppressed").asBoolean())) {
+      ((ObjectNode) cells.get(0))
+          .put(
+              "warning",
+              "a cell is released from about %d of these: %s; use larger groups or a larger epsilon"
+                  .formatted(
+                      groups.getFirst().part().likelyReleasedCount(),
+                      describeGatedCounts(entry.measure())));
+    }
+  }
+
   /** Names the counts of a group that must each reach {@code smallest_likely_cell}. */
   private static String describeGatedCounts(Measure measure) {
     return switch (measure) {
-      case Measure.Mean mean when mean.value().range() == 1 -> "the persons with each value";
-      case Measure.Count _, Measure.Mean _, Measure.Quantiles _ -> "the persons";
-      case Measure.Rate _, Measure.Incidence _ -> "the events and the non-events";
-      case Measure.Survival _ -> "the events and the censorings of each interval, separately";
-      case Measure.LinearRegression _ ->
-          "the persons at every level, and every pair of levels, of the discrete terms";
-      case Measure.LogisticRegression _ ->
-          "the events and the non-events of each covariate pattern, separately";
+      case Measure.Mean mean ->
+          switch (MeasureStatistics.listCountedValues(mean.value()).size()) {
+            case 0 -> "the sums of the distances from min and from max, in multiples of max - min";
+            case 2, 3 -> "the persons with each value";
+            default -> "the persons without each value";
+          };
+      case Measure.Quantiles _ -> "the persons on each side of some bin edge";
+      case Measure.Count _, Measure.Survival _, Measure.LinearRegression _ -> "the persons";
+      case Measure.PatternRegression model when model.followUp() != null -> "the events";
+      case Measure.Rate _,
+          Measure.StandardizedRate _,
+          Measure.Incidence _,
+          Measure.PatternRegression _ ->
+          "the events and the non-events";
     };
-  }
-
-  /** Depends on the query alone: which gate failed never leaves the circuit. */
-  private static String describeSuppression(Measure.LinearRegression regression, long likelyCount) {
-    List<String> names =
-        Stream.concat(regression.covariates().stream(), Stream.of(regression.outcome()))
-            .filter(RegressionTerm::isDiscrete)
-            .map(RegressionTerm::name)
-            .toList();
-    return names.isEmpty()
-        ? "a regression needs about " + likelyCount + " persons; use a larger cohort or epsilon"
-        : "each level, and each pair of levels, of the discrete terms "
-            + names
-            + " needs about "
-            + likelyCount
-            + " persons, and which has fewer is not disclosed; drop or merge rare levels, or use a larger cohort or epsilon";
   }
 
   /** Describes what the aggregators see of the cohort's size, if anything. */
@@ -137,36 +151,28 @@ public final class ResultBuilder {
     query.plan().sites().forEach(document.putArray("sites")::add);
     document.put("epsilon", query.epsilon().setScale(Math.max(1, query.epsilon().scale())));
     document.put("delta", query.delta().stripTrailingZeros());
-    if (query.measure() instanceof Measure.LinearRegression regression) {
-      document.set("terms", RegressionFit.formatTerms(regression.covariates()));
-    } else if (query.measure() instanceof Measure.LogisticRegression regression) {
-      document.set("terms", RegressionFit.formatTerms(regression.covariates()));
+    ArrayNode terms = RegressionFit.formatTerms(query.study().entries().getFirst().measure());
+    if (!query.study().usesNames() && !terms.isEmpty()) {
+      document.set("terms", terms);
     }
   }
 
-  private static BiConsumer<List<Released>, ObjectNode> createEstimator(CompiledQuery query) {
-    long maxSuppressedCount = query.mechanism().maxSuppressedCount();
-    return switch (query.measure()) {
-      case Measure.Count _ ->
-          (releases, cell) -> cell.put("count", releases.getFirst().values()[0]);
-      case Measure.Rate _ ->
-          (releases, cell) -> SummaryEstimators.writeRate(releases.getFirst(), cell);
-      case Measure.Mean mean ->
-          (releases, cell) -> SummaryEstimators.writeMean(mean.value(), releases.getFirst(), cell);
-      case Measure.Quantiles quantiles ->
-          (releases, cell) ->
-              SummaryEstimators.writeQuantiles(quantiles, releases.getFirst(), cell);
+  private static BiConsumer<Released, ObjectNode> createEstimator(Measure measure) {
+    return switch (measure) {
+      case Measure.Count _ -> (released, cell) -> cell.put("count", released.values()[0]);
+      case Measure.Rate _ -> SummaryEstimators::writeRate;
+      case Measure.StandardizedRate rate ->
+          (released, cell) ->
+              SummaryEstimators.writeStandardizedRate(rate.weights(), released, cell);
+      case Measure.Mean mean -> new MeanEstimator(mean.value())::writeCell;
+      case Measure.Quantiles quantiles -> new QuantileEstimator(quantiles)::writeCell;
       case Measure.Incidence incidence ->
-          (releases, cell) ->
-              SummaryEstimators.writeIncidence(incidence.days(), releases.getFirst(), cell);
+          (released, cell) -> SummaryEstimators.writeIncidence(incidence.days(), released, cell);
       case Measure.Survival survival ->
-          new SurvivalEstimator(survival, maxSuppressedCount)::writeCell;
-      case Measure.LinearRegression regression -> {
-        var estimator = new LinearEstimator(regression);
-        yield (releases, cell) -> estimator.writeCell(releases.getFirst(), cell);
-      }
-      case Measure.LogisticRegression regression ->
-          new LogisticEstimator(regression, maxSuppressedCount)::writeCell;
+          (released, cell) -> new SurvivalEstimator(survival, released).writeCell(cell);
+      case Measure.LinearRegression regression -> new LinearEstimator(regression)::writeCell;
+      case Measure.PatternRegression regression ->
+          (released, cell) -> new PatternEstimator(regression, released).writeCell(cell);
     };
   }
 

@@ -1,91 +1,173 @@
 package org.ruvale.query.result;
 
-import static org.ruvale.query.result.Estimates.computeHalfWidth;
 import static org.ruvale.query.result.Estimates.formatExact;
 import static org.ruvale.query.result.Estimates.formatNumber;
 import static org.ruvale.query.result.Estimates.formatNumbers;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.ruvale.query.measure.Measure;
+import org.ruvale.query.result.CumulativeHazard.Subinterval;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The Kaplan-Meier curve of the released counts. A suppressed count is taken as 0 in the estimate,
- * and as anything up to {@code maxSuppressedCount} in the interval, which adds the noise to
- * Greenwood's variance. From the interval where the suppressed counts could move the estimate by
- * more than both {@link #MAX_SUPPRESSION_BIAS} and its statistical error, there is no estimate.
+ * The life table of one group. No combination of its numbers gives a small count:
+ *
+ * <ul>
+ *   <li>An interval with too few events is pooled with the following ones. {@code survival} is
+ *       shown where the pool has enough, and the pool's {@code events} are not.
+ *   <li>Too few censored units stay in the risk set until their pool has enough. The confidence
+ *       interval allows for them.
+ *   <li>{@code at_risk} is shown only up to the first count that is not.
+ * </ul>
  */
-record SurvivalEstimator(Measure.Survival measure, long maxSuppressedCount) {
-  private static final double MAX_SUPPRESSION_BIAS = 0.01;
+final class SurvivalEstimator {
+  /** The largest part of an interval whose hazard is pooled for want of units at risk. */
+  private static final double MAX_POOLED_SHARE = 0.25;
 
-  /** {@code counts} has the censorings and then the events of each interval. */
-  void writeCell(List<Released> counts, ObjectNode cell) {
-    long atRisk = counts.stream().mapToLong(SurvivalEstimator::getCount).sum();
-    long laterReleasedCount = counts.stream().filter(Released::passed).count();
-    long laterSuppressedCount = counts.size() - laterReleasedCount;
-    cell.put("suppressed_counts", laterSuppressedCount);
-    boolean estimable = true;
-    double survival = 1;
-    double lower = 1;
-    double upper = 1;
-    double greenwoodSum = 0;
-    double earlierGradientSquares = 0;
-    ArrayNode intervals = cell.putArray("intervals");
-    for (int i = 0; i < counts.size() / 2; i++) {
-      Released censored = counts.get(2 * i);
-      Released events = counts.get(2 * i + 1);
-      double survivors = (double) (atRisk - getCount(events));
-      long hiddenEvents = events.passed() ? 0 : maxSuppressedCount;
-      laterSuppressedCount -= events.passed() ? 0 : 1;
-      long hiddenSurvivors = laterSuppressedCount * maxSuppressedCount;
-      survival *= atRisk == 0 ? 1 : survivors / atRisk;
-      lower *= survivors / Math.max(1, atRisk + hiddenEvents);
-      upper *= atRisk == 0 ? 1 : (survivors + hiddenSurvivors) / (atRisk + hiddenSurvivors);
+  /** A count that passes its threshold by fewer standard deviations may owe that to chance. */
+  private static final double MAX_OVERSHOOT_DEVIATIONS = 2;
 
-      // The Greenwood sum is also the derivative of log(survival) in any later count.
-      greenwoodSum += survivors == 0 ? 0 : 1 / survivors - 1.0 / atRisk;
-      if (events.passed()) {
-        double gradient = survivors == 0 ? 0 : greenwoodSum - 1 / survivors;
-        earlierGradientSquares += gradient * gradient;
-        laterReleasedCount--;
-      }
-      double gradientSquares =
-          earlierGradientSquares + laterReleasedCount * greenwoodSum * greenwoodSum;
-      double factor =
-          StrictMath.exp(
-              computeHalfWidth(
-                  greenwoodSum * events.designEffect(),
-                  gradientSquares * events.noiseVariances()[0]));
-      double maxBias = Math.max(survival - lower, upper - survival);
-      estimable &= maxBias <= Math.max(MAX_SUPPRESSION_BIAS, survival * (factor - 1));
+  /** A noisy count, and the number of statistics that it sums. */
+  private record Count(long value, int termCount) {
+    static final Count ZERO = new Count(0, 0);
 
-      ObjectNode interval = intervals.addObject();
-      interval.set("from", formatExact(measure.edges().get(i)));
-      interval.set("to", formatExact(measure.edges().get(i + 1)));
-      interval.put("suppressed", !events.passed() && !censored.passed()).put("at_risk", atRisk);
-      interval.put("events", events.passed() ? (Long) getCount(events) : null);
-      interval.put("censored", censored.passed() ? (Long) getCount(censored) : null);
-      interval.set("survival", formatNumber(estimable ? survival : Double.NaN));
-      interval.set(
-          "confidence_interval", formatNumbers(lower / factor, Math.min(1, upper * factor)));
-
-      if (censored.passed()) {
-        earlierGradientSquares += greenwoodSum * greenwoodSum;
-        laterReleasedCount--;
-      } else {
-        laterSuppressedCount--;
-      }
-      atRisk -= getCount(events) + getCount(censored);
-    }
-    if (!estimable) {
-      cell.put(
-          "warning",
-          "too many counts are suppressed to estimate survival; use wider bins or larger groups");
+    Count plus(Count other) {
+      return new Count(value + other.value, termCount + other.termCount);
     }
   }
 
-  private static long getCount(Released count) {
-    return Math.max(0, count.values()[0]);
+  private final Measure.Survival measure;
+  private final Released released;
+  private final int rowCount;
+  private final CumulativeHazard hazard = new CumulativeHazard();
+  private Count pooledEvents = Count.ZERO;
+  private Count pooledCensored = Count.ZERO;
+  private double shownHazard;
+  private boolean hasFollowUp = true;
+  private int suppressedCount;
+
+  SurvivalEstimator(Measure.Survival measure, Released released) {
+    this.measure = measure;
+    this.released = released;
+    this.rowCount = 1 + measure.widths().stream().mapToInt(widths -> 2 * widths.size() + 1).sum();
+  }
+
+  void writeCell(ObjectNode cell) {
+    ArrayNode intervals = cell.putArray("intervals");
+    int firstRow = 0;
+    for (int index = 0; index < measure.widths().size(); index++) {
+      ObjectNode interval = intervals.addObject();
+      interval.set("from", formatExact(measure.edges().get(index)));
+      interval.set("to", formatExact(measure.edges().get(index + 1)));
+      writeInterval(index, firstRow, interval);
+      firstRow += 2 * measure.widths().get(index).size() + 1;
+    }
+    cell.put("suppressed_counts", suppressedCount);
+    if (intervals.valueStream().anyMatch(interval -> interval.get("survival").isNull())) {
+      cell.put(
+          "warning",
+          "survival is null where too few events occurred since the previous estimate, or too few"
+              + " persons are still followed; use wider bins, an earlier last edge or larger groups");
+    }
+  }
+
+  private void writeInterval(int index, int firstRow, ObjectNode interval) {
+    int size = measure.widths().get(index).size();
+    Count events = sumRows(firstRow, firstRow + size);
+    Count censored = sumRows(firstRow + size, firstRow + 2 * size + 1);
+    Count later = sumRows(firstRow + 2 * size + 1, rowCount);
+    boolean hasEventFree = provesMinimum(later.plus(censored).plus(pooledCensored));
+    boolean startsPool = pooledEvents.termCount == 0;
+    pooledEvents = pooledEvents.plus(events);
+    boolean hasEvents =
+        hasEventFree
+            && (startsPool ? released.flags().get(2 * index) : provesMinimum(pooledEvents));
+
+    boolean hasCensored = released.flags().get(2 * index + 1);
+    boolean removesCensored = hasCensored;
+    if (!hasCensored
+        && pooledCensored.termCount > 0
+        && provesMinimum(pooledCensored.plus(censored))) {
+      removesCensored = true;
+      pooledCensored = Count.ZERO;
+    }
+    long atRisk = events.plus(censored).plus(later).plus(pooledCensored).value;
+    if (!removesCensored) {
+      pooledCensored = pooledCensored.plus(censored);
+    }
+    hasFollowUp =
+        hasFollowUp && addHazard(measure.widths().get(index), firstRow, atRisk, removesCensored);
+
+    boolean showsEvents = hasEvents && startsPool;
+    boolean showsCensored = hasCensored && provesMinimum(later.plus(pooledCensored));
+    interval.put("suppressed", !showsEvents && !showsCensored);
+    interval.put("at_risk", suppressedCount == 0 ? (Long) atRisk : null);
+    interval.put("events", showsEvents ? (Long) events.value : null);
+    interval.put("censored", showsCensored ? (Long) censored.value : null);
+    suppressedCount += (showsEvents ? 0 : 1) + (showsCensored ? 0 : 1);
+    interval.putNull("survival").putNull("confidence_interval");
+    if (hasEvents) {
+      if (hasFollowUp
+          && Double.isFinite(hazard.getEstimate())
+          && hazard.getEstimate() > shownHazard) {
+        writeEstimate(later.termCount, interval);
+      }
+      pooledEvents = Count.ZERO;
+    }
+  }
+
+  /** Returns false if follow-up ends too long before the end of the interval. */
+  private boolean addHazard(List<Long> widths, int firstRow, long atRisk, boolean removesCensored) {
+    double maxSurplus =
+        pooledCensored.termCount == 0 ? 0 : released.getThreshold(pooledCensored.termCount);
+    var subintervals = new ArrayList<Subinterval>();
+    double remaining = (double) atRisk;
+    int followedCount = 0;
+    for (int index = 0; index < widths.size(); index++) {
+      double events = (double) released.values()[firstRow + index];
+      double censored =
+          removesCensored ? (double) released.values()[firstRow + widths.size() + index] : 0;
+      subintervals.add(new Subinterval(widths.get(index), remaining, events, censored, maxSurplus));
+      double noise = released.getCountVariance(rowCount - firstRow - 2 * index);
+      followedCount += followedCount == index && released.isEstimable(remaining, noise) ? 1 : 0;
+      remaining -= events + censored;
+    }
+    if (followedCount < (1 - MAX_POOLED_SHARE) * widths.size()) {
+      return false;
+    }
+    for (int index = 0; index < followedCount; index++) {
+      hazard.addSubintervals(
+          subintervals.subList(index, index + 1 < followedCount ? index + 1 : widths.size()));
+    }
+    return true;
+  }
+
+  private void writeEstimate(int laterTermCount, ObjectNode interval) {
+    double[] bounds = hazard.computeInterval(released, laterTermCount);
+    double overshoot = pooledEvents.value - released.getThreshold(pooledEvents.termCount);
+    double deviation =
+        Math.sqrt(
+            released.getCountVariance(pooledEvents.termCount)
+                + (double) pooledEvents.value * released.getDesignEffect());
+    if (overshoot < MAX_OVERSHOOT_DEVIATIONS * deviation) {
+      double surplusShare =
+          1 - (double) released.thresholds().getMinCellSize() / pooledEvents.value;
+      bounds[0] *= 1 - surplusShare * (1 - shownHazard / hazard.getEstimate());
+    }
+    shownHazard = hazard.getEstimate();
+    interval.set("survival", formatNumber(StrictMath.exp(-shownHazard)));
+    interval.set(
+        "confidence_interval",
+        formatNumbers(StrictMath.exp(-bounds[1]), StrictMath.exp(-bounds[0])));
+  }
+
+  private Count sumRows(int from, int to) {
+    return new Count(released.sumValues(from, to), to - from);
+  }
+
+  private boolean provesMinimum(Count count) {
+    return released.provesMinimum((double) count.value, count.termCount);
   }
 }

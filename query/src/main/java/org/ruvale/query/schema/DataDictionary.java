@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.query.expression.CodeRange;
+import org.ruvale.query.expression.CodePatterns;
 
 /**
  * The stored clinical columns of a network. Derived columns are not listed.
@@ -37,7 +37,10 @@ public record DataDictionary(List<Column> columns, Map<String, List<String>> cod
   public DataDictionary {
     columns = List.copyOf(columns);
     codeLists = ImmutableSortedMap.copyOf(Objects.requireNonNullElse(codeLists, Map.of()));
-    codeLists.values().forEach(patterns -> patterns.forEach(CodeRange::parse));
+    codeLists
+        .values()
+        .forEach(patterns ->
+            patterns.forEach(pattern -> CodePatterns.parsePattern(pattern, "diagnoses")));
   }
 
   public DataDictionary(List<Column> columns) {

@@ -85,8 +85,18 @@ public final class DocumentNode {
     return this;
   }
 
-  /** Finds a field of this mapping. A null field is absent. */
+  /** Finds a field of this mapping. An empty one is refused: it may be an unfinished filter. */
   public Optional<DocumentNode> findField(String name) {
+    DocumentNode field = getFields().get(name);
+    if (field != null && field.token == JsonToken.VALUE_NULL) {
+      throw field.createError(
+          "the field is empty; remove it, or give it a value" + FieldExamples.formatExample(name));
+    }
+    return Optional.ofNullable(field);
+  }
+
+  /** Finds a field that does not change the result, so that an empty one is absent. */
+  public Optional<DocumentNode> findNonNullField(String name) {
     return Optional.ofNullable(getFields().get(name))
         .filter(field -> field.token != JsonToken.VALUE_NULL);
   }

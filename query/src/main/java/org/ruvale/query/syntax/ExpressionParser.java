@@ -22,7 +22,7 @@ final class ExpressionParser {
   private static final Set<String> COMPARISONS = Set.of("=", "<>", "!=", "<", "<=", ">", ">=");
   private static final Pattern TOKEN =
       Pattern.compile(
-          "[A-Za-z_]\\w*+|(?:\\d++(?:\\.\\d*+)?|\\.\\d++)(?:[eE][+-]?\\d(?!\\d))?|(?:'[^']*+')++|<>|!=|<=|>=|--|\\S");
+          "[A-Za-z_]\\w*+|(?:\\d++(?:\\.\\d*+)?|\\.\\d++)(?:[eE][+-]?\\d(?!\\d))?|(?:'[^']*+')++|<>|!=|<=|>=|--|[^\\s\\p{Z}]");
 
   private final DocumentNode source;
   private final List<Token> tokens = new ArrayList<>();

@@ -10,8 +10,11 @@ final class FieldExamples {
       Map.ofEntries(
           entry("aggregate", "exists"),
           entry("anchor", "end_date"),
+          entry("attrition", "{adult: age >= 18}"),
           entry("bins", "[18, 65, 91]"),
+          entry("by", "{age: {value: age, bins: [18, 65, 91]}}"),
           entry("code_lists", "{pneumonia: [J12-J18]}"),
+          entry("cohort", "age >= 18"),
           entry("covariates", "{elderly: age >= 65}"),
           entry("epsilon", "0.1"),
           entry("event", "readmitted"),
@@ -20,6 +23,7 @@ final class FieldExamples {
           entry("limit", "3"),
           entry("max", "200"),
           entry("measure", "{type: count}"),
+          entry("measures", "{persons: {type: count}}"),
           entry("min", "0"),
           entry("outcome", "readmitted"),
           entry("probabilities", "[0.25, 0.5, 0.75]"),
@@ -29,6 +33,8 @@ final class FieldExamples {
           entry("type", "count"),
           entry("value", "age"),
           entry("variables", "{age: {aggregate: max, value: age}}"),
+          entry("weights", "[0.8, 0.2]"),
+          entry("where", "record_type = 'inpatient'"),
           entry("window", "{anchor: end_date, from: 1, to: 30}"));
 
   private FieldExamples() {}

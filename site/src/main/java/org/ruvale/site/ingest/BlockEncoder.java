@@ -178,7 +178,7 @@ final class BlockEncoder {
     }
   }
 
-  /** Fills {@code identity}, and returns the birth date if it is valid. */
+  /** Fills {@code identity}, and returns the birth date if it is valid and no placeholder. */
   private @Nullable LocalDate parseIdentity(Row row, String recordId, String[] identity) {
     for (int index = 0; index < identity.length; index++) {
       identity[index] = parseCell(row, identifiers.get(index), CellParser::parseIdentifier, "");
@@ -190,10 +190,11 @@ final class BlockEncoder {
           createError(row, Identities.BIRTH_DATE, birthDate.failure()));
     }
     int flags = Encoder.inspect(Identities.createIdentity(recordId, Arrays.asList(identity)));
+    boolean isPlaceholder = DataQualityFlag.PLACEHOLDER_BIRTH_DATE.isSet(flags);
     for (; flags != 0; flags &= flags - 1) {
       flagCounts[Integer.numberOfTrailingZeros(flags)]++;
     }
-    return birthDate.date();
+    return isPlaceholder ? null : birthDate.date();
   }
 
   private void parseClinicalCells(Row row, String[] codes, long[] values) {

@@ -272,6 +272,19 @@ class FileFormatsTest {
   }
 
   @Test
+  void derivesNoAgeFromPlaceholderBirthDate() throws Exception {
+    site.ingestText(
+        """
+        record_id,birth_date,start_date
+        r1,1970-01-01,2025-06-01
+        r2,2000-01-01,2025-06-01
+        r3,1900-01-01,1990-06-01
+        r4,1970-01-02,2025-06-01
+        """);
+    assertThat(site.readValues("age")).containsExactly(NULL, NULL, NULL, 55L);
+  }
+
+  @Test
   void keepsFewDefectiveBirthDates() throws Exception {
     String csv =
         "record_id,birth_date\n" + "r,01/02/1980\n".repeat(10) + "r,1980-01-03\n".repeat(50);

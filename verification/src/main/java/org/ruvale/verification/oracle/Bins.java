@@ -9,16 +9,25 @@ record Bins(List<BigDecimal> edges) {
     return edges.size() - 1;
   }
 
+  /** The edges before the first and after the last are infinite. */
   double getEdge(int index) {
-    return edges.get(index).doubleValue();
+    return index < 0 || index > getCount()
+        ? index * Double.POSITIVE_INFINITY
+        : edges.get(index).doubleValue();
   }
 
-  /** Returns SQL for the index of a value's bin; a value outside belongs to the nearest bin. */
+  /** Returns SQL for the index of a value's bin: -1 below the bins, and their count above. */
   String formatIndex(String value) {
     StringBuilder sql = new StringBuilder("CASE");
-    for (int bin = 0; bin < getCount(); bin++) {
-      sql.append(" WHEN %s < %s THEN %d".formatted(value, edges.get(bin + 1).toPlainString(), bin));
+    for (int edge = 0; edge < edges.size(); edge++) {
+      sql.append(
+          " WHEN %s < %s THEN %d".formatted(value, edges.get(edge).toPlainString(), edge - 1));
     }
-    return sql + " ELSE " + (getCount() - 1) + " END";
+    return sql + " ELSE " + getCount() + " END";
+  }
+
+  /** Returns SQL that is null for a time before the first edge. */
+  String formatEntry(String time) {
+    return "nullif(%s >= %s, false)".formatted(time, edges.getFirst().toPlainString());
   }
 }

@@ -1,73 +1,60 @@
 package org.ruvale.verification.oracle;
 
-import java.util.Arrays;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 
-/**
- * Assertions on one part of a released result; each failure adds a line to {@code mismatches}.
- *
- * @param result the whole result document
- */
-record CellCheck(
-    JsonNode result, JsonNode node, String path, NoiseBound noise, List<String> mismatches) {
+/** Assertions on one part of a released result; each failure adds a line to {@code mismatches}. */
+record CellCheck(JsonNode node, String path, NoiseBound noise, List<String> mismatches) {
   static final int MIN_CELL_SIZE = 10;
 
   private static final double RELATIVE_ROUNDING_ERROR = 1e-9;
 
   CellCheck getField(String name) {
-    return new CellCheck(result, node.path(name), path + "." + name, noise, mismatches);
+    return new CellCheck(node.path(name), path + "." + name, noise, mismatches);
   }
 
   CellCheck getElement(int index) {
-    return new CellCheck(result, node.path(index), path + "[" + index + "]", noise, mismatches);
+    return new CellCheck(node.path(index), path + "[" + index + "]", noise, mismatches);
   }
 
   CellCheck splitEpsilon(double divisor) {
-    return new CellCheck(result, node, path, noise.splitEpsilon(divisor), mismatches);
+    return new CellCheck(node, path, noise.splitEpsilon(divisor), mismatches);
   }
 
   void reportMismatch(String message) {
     mismatches.add(path + ": " + message);
   }
 
-  /**
-   * Checks {@code suppressed} against the gated counts, and returns whether the cell has values.
-   */
-  boolean checkSuppression(int noisyTermCount, long... gatedPersonCounts) {
+  /** Checks {@code suppressed} as {@link #checkGate} does, and returns whether there are values. */
+  boolean checkSuppression(int termCount, long personCount, double gatedSum) {
     boolean released = !node.path("suppressed").asBoolean(false);
-    checkGates(released, noisyTermCount, gatedPersonCounts);
+    checkGate(released, termCount, personCount, gatedSum);
     if (!released && node.path("count").isNumber()) {
       reportMismatch("is suppressed, but has a count");
     }
     return released;
   }
 
-  /** Checks that a release happened if all gates surely pass, and only if all of them can. */
-  void checkGates(boolean released, int noisyTermCount, long... gatedPersonCounts) {
-    long smallest = Arrays.stream(gatedPersonCounts).min().orElseThrow();
-    if (released ? !canPassGate(smallest) : mustPassGate(smallest, noisyTermCount)) {
+  /**
+   * Checks that a release describes enough persons, and that it happened if its gates surely pass.
+   *
+   * @param personCount the smallest count that the release would show
+   * @param gatedSum a lower bound of each gated sum of {@code termCount} statistics, in units
+   */
+  void checkGate(boolean released, int termCount, long personCount, double gatedSum) {
+    if (released ? personCount < MIN_CELL_SIZE : gatedSum >= noise.getCertainCount(termCount)) {
       reportMismatch(
           (released ? "is released" : "is suppressed")
               + ", but its smallest gated count is "
-              + smallest);
+              + personCount);
     }
-  }
-
-  boolean canPassGate(long personCount) {
-    return personCount >= MIN_CELL_SIZE;
-  }
-
-  boolean mustPassGate(long personCount, int noisyTermCount) {
-    return personCount
-        >= noise.getThresholdFactor() * MIN_CELL_SIZE
-            + noise.getMargin(noisyTermCount)
-            + Math.floor(noise.getTolerance(noisyTermCount));
   }
 
   /** Expects a sum of {@code termCount} noisy counts. */
   void expectCount(long expected, int termCount) {
-    expectRange(expected - noise.getTolerance(termCount), expected + noise.getTolerance(termCount));
+    double tolerance = noise.getTolerance(termCount);
+    double missingCount = noise.includesMissing() ? noise.getCertainCount(1) : 0;
+    expectRange(expected - tolerance, expected + tolerance + missingCount);
   }
 
   void expectNumber(double expected, double tolerance) {

@@ -3,8 +3,8 @@ package org.ruvale.verification.oracle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import tools.jackson.databind.JsonNode;
 
 /**
  * One column of a regression's design matrix: an indicator times a number.
@@ -34,12 +34,14 @@ record DesignColumn(int keyIndex, String level, int numberIndex, double magnitud
    *
    * @param terms the outcome, then the covariates
    */
-  static List<DesignColumn> readColumns(CellCheck cell, List<Term> terms, Strata strata) {
-    JsonNode names = cell.result().findPath("terms");
+  static List<DesignColumn> readColumns(
+      CellCheck cell, List<Term> terms, Strata strata, boolean namesIntercept) {
+    List<String> names = new ArrayList<>(namesIntercept ? List.of() : List.of("intercept"));
+    cell.node().path("terms").forEach(name -> names.add(name.asString()));
     List<DesignColumn> columns = new ArrayList<>(List.of(INTERCEPT));
     for (Term covariate : terms.subList(1, terms.size())) {
       while (columns.size() < names.size()) {
-        String name = names.path(columns.size()).asString();
+        String name = names.get(columns.size());
         if (name.equals(covariate.name())) {
           columns.add(createColumn(covariate, "true", terms));
         } else if (name.startsWith(covariate.name() + "=")) {
@@ -67,5 +69,15 @@ record DesignColumn(int keyIndex, String level, int numberIndex, double magnitud
           "terms " + names + " are not the intercept and the covariates in query order");
     }
     return columns;
+  }
+
+  /** Returns the reference level of a factor, then the levels that have a column. */
+  static List<Predicate<Stratum>> listLevels(int keyIndex, List<DesignColumn> columns) {
+    List<DesignColumn> indicators =
+        columns.stream().filter(column -> column.keyIndex() == keyIndex).toList();
+    List<Predicate<Stratum>> levels = new ArrayList<>();
+    levels.add(stratum -> indicators.stream().noneMatch(column -> column.isActive(stratum)));
+    indicators.forEach(column -> levels.add(column::isActive));
+    return levels;
   }
 }

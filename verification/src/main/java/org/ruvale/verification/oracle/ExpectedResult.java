@@ -16,8 +16,15 @@ public final class ExpectedResult {
   private final JsonNode query;
   private final long epoch;
   private final Set<String> sites;
-  private final Measure measure;
-  private final Map<List<String>, List<Stratum>> groups;
+  private final List<Table> tables;
+  private final AttritionCheck attrition;
+
+  /** One measure's strata, and the JSON pointer to its cells. */
+  record Table(String pointer, Measure measure, Map<List<String>, List<Stratum>> groups) {
+    Table(String pointer, Measure measure, List<Stratum> strata) {
+      this(pointer, measure, strata.stream().collect(groupingBy(Stratum::group)));
+    }
+  }
 
   /**
    * The exact counts of one group.
@@ -28,17 +35,22 @@ public final class ExpectedResult {
   public record GroupCounts(List<String> labels, long count, long events) {}
 
   ExpectedResult(
-      JsonNode query, long epoch, List<String> allSites, Measure measure, List<Stratum> strata) {
+      JsonNode query,
+      long epoch,
+      List<String> allSites,
+      List<Table> tables,
+      AttritionCheck attrition) {
     this.query = query;
     this.epoch = epoch;
-    this.measure = measure;
+    this.tables = tables;
+    this.attrition = attrition;
     sites = query.has("sites") ? readTexts(query.path("sites")) : Set.copyOf(allSites);
-    groups = strata.stream().collect(groupingBy(Stratum::group));
   }
 
-  /** Returns the groups that have a unit, ordered by label. */
+  /** Returns the first measure's groups that have a unit, ordered by label. */
   public List<GroupCounts> listGroups() {
-    return groups.entrySet().stream()
+    Measure measure = tables.getFirst().measure;
+    return tables.getFirst().groups.entrySet().stream()
         .map(group -> {
           Strata strata = new Strata(group.getValue());
           long events = measure instanceof RateMeasure ? strata.selectKey(0, true).countUnits() : 0;
@@ -61,33 +73,44 @@ public final class ExpectedResult {
   List<String> findMismatches(JsonNode result) {
     NoiseBound noise =
         NoiseBound.createBound(
-            query.path("epsilon").asDouble(1),
+            query.path("epsilon").asDouble(1)
+                * (query.at("/index/select").asString("").equals("all") ? 0.9 : 1)
+                / (tables.size() + (query.has("attrition") ? 1 : 0)),
             result.path("delta").asDouble(1e-9),
             query.path("index").path("limit").asInt(1));
-    CellCheck document = new CellCheck(result, result, "result", noise, new ArrayList<>());
+    CellCheck document = new CellCheck(result, "result", noise, new ArrayList<>());
     document.getField("epoch").expectRange((double) epoch, (double) epoch);
     if (!readTexts(result.path("sites")).equals(sites)) {
       document.reportMismatch("expected the sites " + sites + ", but has " + result.path("sites"));
     }
+    attrition.checkAttrition(document.getField("attrition"));
+    tables.forEach(table -> checkTable(table, document));
+    return document.mismatches();
+  }
+
+  private void checkTable(Table table, CellCheck document) {
+    Map<List<String>, List<Stratum>> groups = table.groups;
+    String prefix = query.has("measures") ? table.pointer + " " : "";
     Set<List<String>> listedGroups = new HashSet<>();
-    for (JsonNode cell : result.path("cells")) {
+    for (JsonNode cell : document.node().at(table.pointer)) {
+      NoiseBound noise = document.noise().withMissing(cell.path("missing").isNull());
       List<String> labels =
           query.path("group_by").propertyNames().stream()
               .map(name -> cell.path("group").path(name))
               .map(label -> Documents.normalizeLabel(label.isNull() ? null : label.asString()))
               .toList();
-      CellCheck check = new CellCheck(result, cell, "cell " + labels, noise, document.mismatches());
+      CellCheck check =
+          new CellCheck(cell, prefix + "cell " + labels, noise, document.mismatches());
       if (!listedGroups.add(labels)) {
         check.reportMismatch("is listed twice");
       }
-      measure.checkCell(check, new Strata(groups.getOrDefault(labels, List.of())));
+      table.measure.checkCell(check, new Strata(groups.getOrDefault(labels, List.of())));
     }
     for (List<String> labels : groups.keySet()) {
       if (!listedGroups.contains(labels)) {
-        document.reportMismatch("has no cell for the non-empty group " + labels);
+        document.reportMismatch(prefix + "has no cell for the non-empty group " + labels);
       }
     }
-    return document.mismatches();
   }
 
   private static Set<String> readTexts(JsonNode array) {

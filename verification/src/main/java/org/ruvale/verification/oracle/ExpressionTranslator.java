@@ -147,13 +147,14 @@ final class ExpressionTranslator {
 
   private String translateHasCode(List<String> arguments) {
     Set<String> alternatives = new TreeSet<>();
+    boolean isDiagnosis = arguments.getFirst().contains("diagnos");
     for (String argument : arguments.subList(1, arguments.size())) {
       if (argument.startsWith("'")) {
-        addMatchingPrefixes(unquoteText(argument), alternatives);
+        addMatchingPrefixes(unquoteText(argument), isDiagnosis, alternatives);
       } else if (!argument.equals(",")) {
 
         requireNonNull(codeLists.get(argument), argument)
-            .forEach(pattern -> addMatchingPrefixes(pattern, alternatives));
+            .forEach(pattern -> addMatchingPrefixes(pattern, isDiagnosis, alternatives));
       }
     }
     return alternatives.isEmpty()
@@ -165,8 +166,14 @@ final class ExpressionTranslator {
   }
 
   /** Expands a prefix or a range of prefixes to regular expressions for the codes that occur. */
-  private void addMatchingPrefixes(String pattern, Set<String> alternatives) {
-    String normalized = pattern.toUpperCase(Locale.ROOT).replaceAll("[. ]", "");
+  private void addMatchingPrefixes(String pattern, boolean isDiagnosis, Set<String> alternatives) {
+    // Removes wildcards, and the hyphen after the chapter of an OPS code.
+    String normalized =
+        pattern
+            .toUpperCase(Locale.ROOT)
+            .replaceAll("[. *%]|-$", "")
+            .replaceAll("(^|-)(\\d)-(?=\\d\\w)", "$1$2")
+            .replaceAll("(?<=\\d)X+(?=-|$)", isDiagnosis ? "" : "$0");
     int dash = normalized.indexOf('-');
     String low = dash < 0 ? normalized : normalized.substring(0, dash);
     String high = normalized.substring(dash + 1);

@@ -6,8 +6,13 @@ import org.hipparchus.linear.RealMatrix;
 import org.hipparchus.linear.RealVector;
 import org.hipparchus.linear.SingularValueDecomposition;
 
-/** Linear algebra and assertions that both regressions use. */
+/** Linear algebra and assertions that the regressions use. */
 final class Fits {
+  /** Noise exceeds this many of a result's own standard errors with a probability below 1e-6. */
+  static final double MAX_DEVIATIONS = 10;
+
+  static final int MAX_STATISTICS = 32_768;
+
   private static final double MAX_CONDITION_NUMBER = 1e7;
 
   private Fits() {}
@@ -27,11 +32,28 @@ final class Fits {
         : Optional.empty();
   }
 
+  /** Expects each coefficient that is not null near the fit on the whole cohort. */
+  static void checkCoverage(CellCheck cell, RealVector coefficients) {
+    for (int index = 0; index < coefficients.getDimension(); index++) {
+      CellCheck coefficient = cell.getField("coefficients").getElement(index);
+      if (coefficient.node().isNumber()) {
+        double standardError = cell.node().path("standard_errors").path(index).asDouble(0);
+        coefficient.expectNumber(
+            coefficients.getEntry(index), MAX_DEVIATIONS * standardError + 1e-6);
+      } else if (!cell.node().has("warning")) {
+        coefficient.reportMismatch("is null without a warning");
+      }
+    }
+  }
+
   /**
    * Expects coefficients and standard errors to within a thousandth of a standard error. A person's
    * units count as fully correlated.
+   *
+   * @param maxDispersion the most by which the result may multiply {@code covariance}
    */
-  static void checkEstimates(CellCheck cell, RealVector coefficients, RealMatrix covariance) {
+  static void checkEstimates(
+      CellCheck cell, RealVector coefficients, RealMatrix covariance, double maxDispersion) {
     for (int index = 0; index < coefficients.getDimension(); index++) {
       double standardError =
           Math.sqrt(cell.noise().unitLimit() * covariance.getEntry(index, index));
@@ -40,7 +62,9 @@ final class Fits {
           .expectEstimate(coefficients.getEntry(index), 1e-3 * standardError);
       cell.getField("standard_errors")
           .getElement(index)
-          .expectEstimate(standardError, 1e-3 * standardError);
+          .expectRange(
+              0.999 * standardError - 1e-9,
+              1.001 * standardError * Math.sqrt(maxDispersion) + 1e-9);
     }
   }
 }

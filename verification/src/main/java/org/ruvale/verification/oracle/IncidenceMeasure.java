@@ -35,18 +35,20 @@ record IncidenceMeasure(String time, String event, BigDecimal maxDays) implement
   public void checkCell(CellCheck wholeCell, Strata strata) {
     CellCheck cell = wholeCell.splitEpsilon(EPSILON_DIVISOR);
     Strata events = strata.selectKey(0, true);
-    if (!cell.checkSuppression(
-        1, events.countPersons(), strata.selectKey(0, false).countPersons())) {
+    long personCount = Math.min(events.countPersons(), strata.selectKey(0, false).countPersons());
+    if (!cell.checkSuppression(1, personCount, (double) personCount)) {
       return;
     }
     cell.getField("count").expectCount(strata.countUnits(), 2);
     cell.getField("events").expectCount(events.countUnits(), 1);
-    cell.getField("person_years")
-        .expectEstimate(
-            strata.getSum(0) / DAYS_PER_YEAR,
-            cell.noise().getTolerance(3) * maxDays.doubleValue() / DAYS_PER_YEAR);
-    if (cell.readNumber("person_years") * DAYS_PER_YEAR
-        > cell.noise().getTolerance(3) * maxDays.doubleValue()) {
+    double fullTimeCount = strata.getSum(0) / maxDays.doubleValue();
+    if (!cell.node().path("person_years").isNull()
+        || Math.min(fullTimeCount, strata.countUnits() - fullTimeCount)
+            >= cell.noise().getCertainCount(3)) {
+      cell.getField("person_years")
+          .expectEstimate(
+              strata.getSum(0) / DAYS_PER_YEAR,
+              cell.noise().getTolerance(3) * maxDays.doubleValue() / DAYS_PER_YEAR);
       double rate = cell.readNumber("events") / cell.readNumber("person_years");
       cell.getField("rate").expectEstimate(rate, 0);
       cell.expectIntervalAround("rate");

@@ -50,15 +50,21 @@ record LinearRegressionMeasure(List<Term> terms) implements Measure {
 
   @Override
   public void checkCell(CellCheck wholeCell, Strata strata) {
-    List<DesignColumn> columns =
-        new ArrayList<>(DesignColumn.readColumns(wholeCell, terms, strata));
-    int size = columns.size();
-    columns.add(DesignColumn.createColumn(terms.getFirst(), "true", terms));
-    CellCheck cell = wholeCell.splitEpsilon((size + 4) * (size + 4) / 2.0);
-    if (!cell.checkSuppression(4, findSmallestTableCell(columns, strata))) {
+    // The count gets at least this part of epsilon, as each other pair of terms does.
+    CellCheck cell = wholeCell.splitEpsilon((terms.size() + 4) * (terms.size() + 4) / 2.0);
+    if (!cell.checkSuppression(1, strata.countPersons(), (double) strata.countPersons())) {
       return;
     }
-    cell.getField("count").expectCount(strata.countUnits(), 4);
+    var columns = new ArrayList<>(DesignColumn.readColumns(cell, terms, strata, true));
+    int size = columns.size();
+    columns.add(DesignColumn.createColumn(terms.getFirst(), "true", terms));
+    cell.getField("count").expectCount(strata.countUnits(), 1);
+    boolean hasMoments = !cell.node().path("xtx").isNull();
+    long smallestCount = findSmallestTableCell(columns, strata);
+    boolean hasOtherGates =
+        terms.stream().anyMatch(Term::numeric) || cell.noise().includesMissing();
+    cell.getField("xtx")
+        .checkGate(hasMoments, 4, smallestCount, hasOtherGates ? 0 : (double) smallestCount);
     RealMatrix moments = MatrixUtils.createRealMatrix(size + 1, size + 1);
     double largestMagnitude = 1;
     for (int row = 0; row <= size; row++) {
@@ -74,26 +80,29 @@ record LinearRegressionMeasure(List<Term> terms) implements Measure {
                     : cell.getField("xty").getElement(Math.min(row, column));
         double magnitude = left.magnitude() * right.magnitude();
         largestMagnitude = Math.max(largestMagnitude, magnitude);
-        entry.expectNumber(
-            moments.getEntry(row, column), 4 * magnitude * cell.noise().getTolerance(4));
+        if (hasMoments) {
+          entry.expectNumber(
+              moments.getEntry(row, column), 4 * magnitude * cell.noise().getTolerance(4));
+        }
       }
     }
-    if (cell.noise().isExact(1e-3 * largestMagnitude)) {
-      checkFit(cell, moments, size, strata.countUnits());
-    }
+    boolean isExact = hasMoments && cell.noise().isExact(1e-3 * largestMagnitude);
+    checkFit(cell, moments, size, strata.countUnits(), isExact);
   }
 
   /** Compares with ordinary least squares, where that is well conditioned. */
-  private static void checkFit(CellCheck cell, RealMatrix moments, int size, long count) {
+  private static void checkFit(
+      CellCheck cell, RealMatrix moments, int size, long count, boolean isExact) {
     RealVector xty = new ArrayRealVector(moments.getColumn(size), 0, size);
     Fits.invertIfWellConditioned(moments.getSubMatrix(0, size - 1, 0, size - 1))
         .ifPresent(inverse -> {
           RealVector coefficients = inverse.operate(xty);
           double yty = moments.getEntry(size, size);
           double residualSum = yty - coefficients.dotProduct(xty);
-          if (count > size && residualSum > 1e-9 * yty) {
+          Fits.checkCoverage(cell, coefficients);
+          if (isExact && count > size && residualSum > 1e-9 * yty) {
             Fits.checkEstimates(
-                cell, coefficients, inverse.scalarMultiply(residualSum / (count - size)));
+                cell, coefficients, inverse.scalarMultiply(residualSum / (count - size)), 1);
           }
         });
   }
@@ -111,25 +120,16 @@ record LinearRegressionMeasure(List<Term> terms) implements Measure {
     long smallest = strata.countPersons();
     int factorCount = listKeys().size();
     for (int first = 0; first < factorCount; first++) {
-      for (Predicate<Stratum> firstLevel : listLevels(first, columns)) {
+      for (Predicate<Stratum> firstLevel : DesignColumn.listLevels(first, columns)) {
         Strata row = strata.selectStrata(firstLevel);
         smallest = Math.min(smallest, row.countPersons());
         for (int second = 0; second < first; second++) {
-          for (Predicate<Stratum> secondLevel : listLevels(second, columns)) {
+          for (Predicate<Stratum> secondLevel : DesignColumn.listLevels(second, columns)) {
             smallest = Math.min(smallest, row.selectStrata(secondLevel).countPersons());
           }
         }
       }
     }
     return smallest;
-  }
-
-  private static List<Predicate<Stratum>> listLevels(int keyIndex, List<DesignColumn> columns) {
-    List<DesignColumn> indicators =
-        columns.stream().filter(column -> column.keyIndex() == keyIndex).toList();
-    List<Predicate<Stratum>> levels = new ArrayList<>();
-    levels.add(stratum -> indicators.stream().noneMatch(column -> column.isActive(stratum)));
-    indicators.forEach(column -> levels.add(column::isActive));
-    return levels;
   }
 }

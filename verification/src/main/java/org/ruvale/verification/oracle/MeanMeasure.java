@@ -1,19 +1,34 @@
 package org.ruvale.verification.oracle;
 
 import java.util.List;
+import tools.jackson.databind.JsonNode;
 
-/** {@code {type: mean}}, with the sample standard deviation. */
-record MeanMeasure(Term value) implements Measure {
+/** {@code {type: mean}}, with the sample standard deviation. Each group is one stratum. */
+record MeanMeasure(Term value, double min, double max) implements Measure {
   private static final double EPSILON_DIVISOR = 4;
 
-  @Override
-  public List<String> listKeys() {
-    return value.twoValued() ? List.of(value.sql() + " = 1") : List.of();
+  /** Up to this many values, a mean may gate the persons with or without each of them. */
+  private static final int MAX_COUNTED_VALUES = 8;
+
+  MeanMeasure(JsonNode definition, ExpressionTranslator expressions) {
+    this(
+        Term.createNumeric("value", definition, expressions),
+        definition.path("min").asDouble(),
+        definition.path("max").asDouble());
   }
 
   @Override
-  public List<String> listSums() {
-    return List.of(value.sql(), value.sql() + " * " + value.sql());
+  public List<String> listAggregates() {
+    return List.of(
+            "sum(%s)",
+            "sum(%1$s * %1$s)",
+            "min(%s)",
+            "max(%s)",
+            "count(DISTINCT %s)",
+            "least(count_if(%1$s > " + min + "), count_if(%1$s < " + max + "))")
+        .stream()
+        .map(format -> format.formatted(value.sql()))
+        .toList();
   }
 
   @Override
@@ -24,22 +39,22 @@ record MeanMeasure(Term value) implements Measure {
   @Override
   public void checkCell(CellCheck wholeCell, Strata strata) {
     CellCheck cell = wholeCell.splitEpsilon(EPSILON_DIVISOR);
-    // The mean of a two-valued number is a rate, and both of its counts are gated.
-    long[] gatedCounts =
-        value.twoValued()
-            ? new long[] {
-              strata.selectKey(0, true).countPersons(), strata.selectKey(0, false).countPersons()
-            }
-            : new long[] {strata.countPersons()};
-    if (!cell.checkSuppression(3, gatedCounts)) {
+    long count = strata.countUnits();
+    double sum = strata.getSum(0);
+    double distance = Math.min(sum - count * strata.getSum(2), count * strata.getSum(3) - sum);
+    boolean isRate = strata.getSum(4) == 2 && min == 0 && max == 1;
+    if (!cell.checkSuppression(
+        MAX_COUNTED_VALUES,
+        Math.min(strata.countPersons(), (long) strata.getSum(5)),
+        isRate || strata.getSum(4) > MAX_COUNTED_VALUES ? distance / (max - min) : 0)) {
       return;
     }
-    long count = strata.countUnits();
-    double mean = strata.getSum(0) / count;
+    double mean = sum / count;
     double variance = Math.max(0, strata.getSum(1) - count * mean * mean) / (count - 1);
-    double relativeNoise = 2 * cell.noise().getTolerance(3) / Math.max(1, cell.readNumber("count"));
+    double relativeNoise =
+        2 * cell.noise().getTolerance(MAX_COUNTED_VALUES) / Math.max(1, cell.readNumber("count"));
     double varianceNoise = (3 * relativeNoise + 1e-13) * value.magnitude() * value.magnitude();
-    cell.getField("count").expectCount(count, 3);
+    cell.getField("count").expectCount(count, MAX_COUNTED_VALUES);
     cell.getField("mean").expectEstimate(mean, relativeNoise * value.magnitude());
     cell.getField("standard_deviation")
         .expectEstimate(

@@ -9,13 +9,17 @@ interface Measure {
     String type = definition.path("type").asString();
     return switch (type) {
       case "count" -> new CountMeasure();
-      case "rate" -> new RateMeasure(translateEvent(definition, expressions));
-      case "mean" -> new MeanMeasure(Term.createNumeric("value", definition, expressions));
+      case "rate" ->
+          definition.has("standardize")
+              ? new StandardizedRateMeasure(definition, expressions)
+              : new RateMeasure(translateEvent(definition, expressions));
+      case "mean" -> new MeanMeasure(definition, expressions);
       case "quantiles" -> new QuantilesMeasure(definition, expressions);
       case "incidence" -> new IncidenceMeasure(definition, expressions);
       case "survival" -> new SurvivalMeasure(definition, expressions);
       case "linear_regression" -> new LinearRegressionMeasure(definition, expressions);
-      case "logistic_regression" -> new LogisticRegressionMeasure(definition, expressions);
+      case "logistic_regression", "poisson_regression", "cox_regression" ->
+          PatternRegressionMeasure.create(definition, expressions);
       default -> throw new IllegalArgumentException("unknown measure type '" + type + "'");
     };
   }
@@ -35,6 +39,11 @@ interface Measure {
   /** Returns the SQL expressions that are summed in each stratum. */
   default List<String> listSums() {
     return List.of();
+  }
+
+  /** Returns the SQL aggregates of each stratum. */
+  default List<String> listAggregates() {
+    return listSums().stream().map(term -> "sum(" + term + ")").toList();
   }
 
   /** Returns the SQL expressions whose null value leaves a unit out. */

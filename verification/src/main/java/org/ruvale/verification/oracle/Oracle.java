@@ -2,11 +2,14 @@ package org.ruvale.verification.oracle;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.ruvale.verification.oracle.ExpectedResult.Table;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -83,15 +86,31 @@ public final class Oracle implements AutoCloseable {
         WHERE first_version <= %d AND end_version > %2$d
         """
             .formatted(personExpression, links.getVersion(epoch));
-    QueryTranslator translator =
-        new QueryTranslator(query, new ExpressionTranslator(query, codeLists, codes));
-    List<Stratum> strata =
-        database.queryRows(translator.translateQuery(records), translator::readStratum);
+    Map<String, JsonNode> measures = new LinkedHashMap<>();
+    query.path("measures").forEachEntry((name, x) -> measures.put("/measures/" + name, x));
+    query.optional("measure").ifPresent(measure -> measures.put("/cells", measure));
+    var tables = new ArrayList<Table>();
+    measures.forEach((pointer, measure) -> {
+      QueryTranslator translator =
+          createTranslator(
+              AttritionCheck.applySteps(query, Integer.MAX_VALUE).set("measure", measure));
+      tables.add(new Table(pointer, translator.getMeasure(), listStrata(translator, records)));
+    });
+    AttritionCheck attrition =
+        AttritionCheck.create(query, x -> listStrata(createTranslator(x), records));
     List<String> contributingSites =
         database.queryRows(
             "SELECT DISTINCT c_site FROM records WHERE first_version <= " + links.getVersion(epoch),
             row -> row.getString(1));
-    return new ExpectedResult(query, epoch, contributingSites, translator.getMeasure(), strata);
+    return new ExpectedResult(query, epoch, contributingSites, tables, attrition);
+  }
+
+  private QueryTranslator createTranslator(JsonNode query) {
+    return new QueryTranslator(query, new ExpressionTranslator(query, codeLists, codes));
+  }
+
+  private List<Stratum> listStrata(QueryTranslator translator, String records) {
+    return database.queryRows(translator.translateQuery(records), translator::readStratum);
   }
 
   /**

@@ -1,11 +1,12 @@
 package org.ruvale.verification.oracle;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
-/** {@code {type: quantiles}}: linear interpolation in a histogram. */
+/** {@code {type: quantiles}}: an estimate lies in the bin of the true quantile, or is null. */
 record QuantilesMeasure(String value, Bins bins, List<Double> probabilities) implements Measure {
+  /** Small bins may be pooled into runs of up to this many thresholds. */
+  private static final int MAX_POOLED_THRESHOLDS = 3;
 
   QuantilesMeasure(JsonNode definition, ExpressionTranslator expressions) {
     this(
@@ -26,38 +27,45 @@ record QuantilesMeasure(String value, Bins bins, List<Double> probabilities) imp
 
   @Override
   public void checkCell(CellCheck cell, Strata strata) {
-
-    if (!cell.checkSuppression(bins.getCount(), strata.countPersons())) {
+    int termCount = bins.getCount() + 2;
+    long count = strata.countUnits();
+    long[] ranks = new long[termCount];
+    long smallerSide = 0;
+    for (int index = 0; index < termCount; index++) {
+      ranks[index] = ranks[Math.max(0, index - 1)] + strata.selectKey(0, index - 1).countUnits();
+      smallerSide = Math.max(smallerSide, Math.min(ranks[index], count - ranks[index]));
+    }
+    if (!cell.checkSuppression(
+        termCount, Math.min(strata.countPersons(), smallerSide), (double) smallerSide)) {
       return;
     }
-    cell.getField("count").expectCount(strata.countUnits(), bins.getCount());
-    long[] histogram =
-        IntStream.range(0, bins.getCount())
-            .mapToLong(bin -> strata.selectKey(0, bin).countUnits())
-            .toArray();
-    double rankNoise = 1e-6 + 2 * cell.noise().getTolerance(bins.getCount());
+    cell.getField("count").expectCount(count, termCount);
+    double slack = MAX_POOLED_THRESHOLDS * cell.noise().getCertainCount(termCount);
     for (int index = 0; index < probabilities.size(); index++) {
-      double rank = probabilities.get(index) * strata.countUnits();
-      double low = interpolateRank(histogram, rank - rankNoise);
-      double high = interpolateRank(histogram, rank + rankNoise);
-      cell.getField("quantiles")
-          .getElement(index)
-          .expectEstimate((low + high) / 2, (high - low) / 2);
+      double rank = probabilities.get(index) * count;
+      double low = bins.getEdge(findBin(ranks, rank - slack));
+      double high = bins.getEdge(findBin(ranks, rank + slack) + 1);
+      CellCheck quantile = cell.getField("quantiles").getElement(index);
+      if (!quantile.node().isNull() || Double.isFinite(high - low)) {
+        quantile.expectRange(low, Math.nextDown(high));
+      }
+      // The interval ends on edges, so it holds the whole bin of the true quantile.
+      double noise = 2 * cell.noise().getTolerance(termCount) + 1e-6;
+      JsonNode interval = cell.node().path("confidence_intervals").path(index);
+      if ((interval.path(0).isNumber()
+              && interval.path(0).asDouble() >= bins.getEdge(findBin(ranks, rank + noise) + 1))
+          || (interval.path(1).isNumber()
+              && interval.path(1).asDouble() < bins.getEdge(findBin(ranks, rank - noise)))) {
+        quantile.reportMismatch("its interval " + interval + " misses the true quantile's bin");
+      }
     }
   }
 
-  private double interpolateRank(long[] histogram, double rank) {
-    if (rank <= 0) {
-      return bins.getEdge(0);
+  private static int findBin(long[] ranks, double rank) {
+    int index = 0;
+    while (index + 1 < ranks.length && (double) ranks[index] < rank) {
+      index++;
     }
-    double remainder = rank;
-    for (int bin = 0; bin < histogram.length; bin++) {
-      if (remainder <= histogram[bin]) {
-        return bins.getEdge(bin)
-            + (bins.getEdge(bin + 1) - bins.getEdge(bin)) * remainder / histogram[bin];
-      }
-      remainder -= histogram[bin];
-    }
-    return bins.getEdge(histogram.length);
+    return index - 1;
   }
 }

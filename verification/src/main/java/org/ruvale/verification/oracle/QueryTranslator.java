@@ -65,7 +65,7 @@ final class QueryTranslator {
     query.path("group_by").forEach(factor -> outputs.add(expressions.translateFactor(factor)));
     outputs.addAll(measure.listKeys());
     outputs.add("count(*)");
-    measure.listSums().forEach(term -> outputs.add("sum(" + term + ")::DOUBLE"));
+    measure.listAggregates().forEach(aggregate -> outputs.add(aggregate + "::DOUBLE"));
     if (severalUnitsPerPerson) {
       outputs.add("list(DISTINCT person)");
     }
@@ -97,7 +97,7 @@ final class QueryTranslator {
     for (int column = 1; column <= labelCount; column++) {
       labels.add(Documents.normalizeLabel(row.getString(column)));
     }
-    double[] sums = new double[measure.listSums().size()];
+    double[] sums = new double[measure.listAggregates().size()];
     for (int index = 0; index < sums.length; index++) {
       sums[index] = row.getDouble(labelCount + 2 + index);
     }

@@ -12,8 +12,8 @@ record RateMeasure(String event) implements Measure {
   @Override
   public void checkCell(CellCheck cell, Strata strata) {
     Strata events = strata.selectKey(0, true);
-    if (cell.checkSuppression(
-        1, events.countPersons(), strata.selectKey(0, false).countPersons())) {
+    long personCount = Math.min(events.countPersons(), strata.selectKey(0, false).countPersons());
+    if (cell.checkSuppression(1, personCount, (double) personCount)) {
       cell.getField("count").expectCount(strata.countUnits(), 2);
       cell.getField("events").expectCount(events.countUnits(), 1);
       cell.getField("rate").expectEstimate(cell.readNumber("events") / cell.readNumber("count"), 0);

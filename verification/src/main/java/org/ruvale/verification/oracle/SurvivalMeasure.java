@@ -1,13 +1,16 @@
 package org.ruvale.verification.oracle;
 
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 
-/**
- * {@code {type: survival}}: a life table in which a suppressed count is null and taken as 0. Such a
- * table may give an interval without an estimate.
- */
+/** {@code {type: survival}}: the true life table, and Kaplan-Meier on the exact times. */
 record SurvivalMeasure(String time, String event, Bins bins) implements Measure {
+  /** An interval's counts are sums of at most this many statistics. */
+  private static final int TERMS_PER_INTERVAL = 13;
+
   SurvivalMeasure(JsonNode definition, ExpressionTranslator expressions) {
     this(
         expressions.translatePersonExpression(definition.path("time")),
@@ -17,54 +20,85 @@ record SurvivalMeasure(String time, String event, Bins bins) implements Measure 
 
   @Override
   public List<String> listKeys() {
-    return List.of(
-        bins.formatIndex(time),
-        event + " AND " + time + " < " + bins.edges().getLast().toPlainString());
+    return List.of("least(%s, %s)".formatted(time, bins.edges().getLast().toPlainString()), event);
   }
 
   @Override
   public List<String> listRequiredValues() {
-    return List.of(
-        "nullif(%s >= %s, false)".formatted(time, bins.edges().getFirst().toPlainString()));
+    return List.of(bins.formatEntry(time));
   }
 
   @Override
   public void checkCell(CellCheck cell, Strata strata) {
-    long[] events = new long[bins.getCount()];
-    long[] exits = new long[bins.getCount()];
-    long atRisk = 0;
-    boolean hasSuppressedCount = false;
+    int termCount = TERMS_PER_INTERVAL * bins.getCount() + 1;
+    if (!cell.checkSuppression(termCount, strata.countPersons(), (double) strata.countUnits())) {
+      return;
+    }
+    NavigableMap<Double, Double> curve = computeKaplanMeier(strata);
+    boolean isCompleteSoFar = true;
     for (int bin = 0; bin < bins.getCount(); bin++) {
       CellCheck interval = cell.getField("intervals").getElement(bin);
-      Strata inBin = strata.selectKey(0, bin);
-      events[bin] = checkGatedCount(interval.getField("events"), inBin.selectKey(1, true));
-      exits[bin] =
-          events[bin] + checkGatedCount(interval.getField("censored"), inBin.selectKey(1, false));
-      atRisk += exits[bin];
-      hasSuppressedCount |=
-          interval.node().path("events").isNull() || interval.node().path("censored").isNull();
-    }
-    double survival = 1;
-    for (int bin = 0; bin < bins.getCount() && atRisk > 0; bin++) {
-      CellCheck interval = cell.getField("intervals").getElement(bin);
-      survival *= 1 - (double) events[bin] / atRisk;
-      interval.getField("at_risk").expectNumber((double) atRisk, 0);
-      if (hasSuppressedCount && interval.node().path("survival").isNull()) {
-        interval.getField("confidence_interval").getElement(0).expectRange(0, survival + 1e-9);
-        interval.getField("confidence_interval").getElement(1).expectRange(survival - 1e-9, 1);
-      } else {
-        interval.getField("survival").expectEstimate(survival, 0);
+      Strata atRisk = strata.selectStrata(reaches(bin));
+      Strata exits = atRisk.selectStrata(reaches(bin + 1).negate());
+      Strata events = exits.selectKey(1, true);
+      Strata censored = exits.selectKey(1, false);
+      double certainCount = cell.noise().getCertainCount(termCount);
+      boolean hasSurvivors = (double) (atRisk.countUnits() - exits.countUnits()) >= certainCount;
+      boolean hasEvents = hasSurvivors && (double) events.countUnits() >= certainCount;
+      boolean hasCensored = hasSurvivors && (double) censored.countUnits() >= certainCount;
+      checkCount(interval.getField("at_risk"), atRisk, termCount, isCompleteSoFar);
+      checkCount(interval.getField("events"), events, termCount, isCompleteSoFar && hasEvents);
+      checkCount(interval.getField("censored"), censored, termCount, hasCensored);
+      isCompleteSoFar &= hasEvents && hasCensored;
+      if (hasEvents || !interval.node().path("survival").isNull()) {
+        double end = bins.getEdge(bin + 1);
+        checkSurvival(interval, curve.headMap(end).values().stream().reduce(1.0, Math::min));
       }
-      atRisk -= exits[bin];
     }
   }
 
-  /** Returns the released count, or 0 if it is suppressed. */
-  private static long checkGatedCount(CellCheck count, Strata strata) {
-    count.checkGates(count.node().isNumber(), 1, strata.countPersons());
-    if (count.node().isNumber()) {
-      count.expectCount(strata.countUnits(), 1);
+  private Predicate<Stratum> reaches(int edge) {
+    return stratum -> stratum.readNumber(0) >= bins.getEdge(edge);
+  }
+
+  private static NavigableMap<Double, Double> computeKaplanMeier(Strata strata) {
+    NavigableMap<Double, long[]> exits = new TreeMap<>();
+    for (Stratum stratum : strata.elements()) {
+      long[] counts = exits.computeIfAbsent(stratum.readNumber(0), _ -> new long[2]);
+      counts[stratum.isTrue(1) ? 1 : 0] += stratum.unitCount();
     }
-    return count.node().asLong(0);
+    NavigableMap<Double, Double> curve = new TreeMap<>();
+    long atRisk = strata.countUnits();
+    double survival = 1;
+    for (var exit : exits.entrySet()) {
+      survival *= 1 - (double) exit.getValue()[1] / atRisk;
+      atRisk -= exit.getValue()[0] + exit.getValue()[1];
+      curve.put(exit.getKey(), survival);
+    }
+    return curve;
+  }
+
+  private static void checkCount(
+      CellCheck count, Strata strata, int termCount, boolean isRequired) {
+    if (isRequired || !count.node().isNull()) {
+      count.expectCount(strata.countUnits(), termCount);
+      if (strata.countPersons() < CellCheck.MIN_CELL_SIZE) {
+        count.reportMismatch("is released, but has " + strata.countPersons() + " persons");
+      }
+    }
+  }
+
+  /** Without noise the interval holds the sample's own curve; noise may stretch it. */
+  private static void checkSurvival(CellCheck interval, double expected) {
+    interval.expectIntervalAround("survival");
+    double estimate = interval.readNumber("survival");
+    JsonNode bounds = interval.node().path("confidence_interval");
+    double below = estimate - bounds.path(0).asDouble(0);
+    double above = bounds.path(1).asDouble(0) - estimate;
+    double tolerance =
+        interval.noise().isExact(1)
+            ? (expected < estimate ? below : above)
+            : Fits.MAX_DEVIATIONS * (below + above) / 2;
+    interval.getField("survival").expectEstimate(expected, tolerance);
   }
 }

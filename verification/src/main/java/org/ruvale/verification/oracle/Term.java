@@ -8,9 +8,8 @@ import tools.jackson.databind.JsonNode;
  * A measure's input: a clamped number, or a factor whose {@code sql} gives its label.
  *
  * @param magnitude the largest absolute value or width of a number's range; 1 for a factor
- * @param twoValued whether a number is clamped to the integers 0 and 1
  */
-record Term(String name, String sql, boolean numeric, double magnitude, boolean twoValued) {
+record Term(String name, String sql, boolean numeric, double magnitude) {
   static Term createNumeric(String name, JsonNode definition, ExpressionTranslator expressions) {
     BigDecimal min = Documents.readNumber(definition.path("min"));
     BigDecimal max = Documents.readNumber(definition.path("max"));
@@ -18,15 +17,13 @@ record Term(String name, String sql, boolean numeric, double magnitude, boolean 
         name,
         expressions.translateClampedValue(definition) + "::DOUBLE",
         true,
-        max.subtract(min).max(max.abs()).max(min.abs()).doubleValue(),
-        definition.path("min").asString().equals("0")
-            && definition.path("max").asString().equals("1"));
+        max.subtract(min).max(max.abs()).max(min.abs()).doubleValue());
   }
 
   static Term createTerm(String name, JsonNode definition, ExpressionTranslator expressions) {
     return definition.has("min")
         ? createNumeric(name, definition, expressions)
-        : new Term(name, expressions.translateFactor(definition), false, 1, false);
+        : new Term(name, expressions.translateFactor(definition), false, 1);
   }
 
   static List<Term> createCovariates(JsonNode measure, ExpressionTranslator expressions) {

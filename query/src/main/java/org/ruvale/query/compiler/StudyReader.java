@@ -1,0 +1,110 @@
+package org.ruvale.query.compiler;
+
+import static org.ruvale.query.QueryLimits.MAX_ATTRITION_STEPS;
+import static org.ruvale.query.QueryLimits.MAX_MEASURES;
+import static org.ruvale.query.expression.Expressions.FALSE;
+import static org.ruvale.query.expression.Expressions.TRUE;
+import static org.ruvale.query.expression.Expressions.andAll;
+import static org.ruvale.query.expression.Expressions.clamp;
+import static org.ruvale.query.expression.Expressions.constant;
+import static org.ruvale.query.expression.Expressions.replace;
+import static org.ruvale.query.expression.Expressions.subtract;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.ruvale.query.expression.Expression;
+import org.ruvale.query.expression.Interval;
+import org.ruvale.query.measure.Measure;
+import org.ruvale.query.measure.Study;
+import org.ruvale.query.measure.Study.AttritionStep;
+import org.ruvale.query.syntax.DocumentNode;
+
+/** Reads {@code cohort}, {@code attrition}, and {@code measure} or {@code measures}. */
+final class StudyReader {
+  /** A person's records past {@code limit} are counted up to this multiple of it. */
+  private static final int MAX_EXCESS_RATIO = 4;
+
+  private final DocumentNode root;
+  private final PersonScope scope;
+  private final Optional<IndexDefinition> index;
+  private final int groupCount;
+  private final List<Expression> filters = new ArrayList<>();
+
+  StudyReader(
+      DocumentNode root, PersonScope scope, Optional<IndexDefinition> index, int groupCount) {
+    this.root = root;
+    this.scope = scope;
+    this.index = index;
+    this.groupCount = groupCount;
+  }
+
+  DocumentNode getMeasureNode() {
+    return root.findField("measures").orElseGet(() -> root.getField("measure"));
+  }
+
+  /** Returns the condition for a unit to add to any statistic. Call it after {@link #readStudy}. */
+  Expression getFilter() {
+    return andAll(filters);
+  }
+
+  Study readStudy(Variables variables) {
+    root.findField("cohort").ifPresent(node -> filters.add(scope.bindCondition(node).value()));
+    var facts = new ArrayList<>(filters);
+    index.ifPresent(definition -> facts.add(definition.filter()));
+    var attrition = new ArrayList<AttritionStep>();
+    root.findField("attrition")
+        .map(node -> readNamedFields(node, MAX_ATTRITION_STEPS))
+        .orElse(Map.of())
+        .forEach((name, node) ->
+            attrition.add(new AttritionStep(name, scope.bindCondition(node).value())));
+    attrition.forEach(step -> facts.add(step.condition()));
+    Expression cohort = andAll(facts);
+
+    boolean usesNames = root.findField("measures").isPresent();
+    if (usesNames && root.findField("measure").isPresent()) {
+      throw root.getField("measure").createError("a query has measure or measures, not both");
+    }
+    Map<String, DocumentNode> nodes =
+        usesNames
+            ? readNamedFields(getMeasureNode(), MAX_MEASURES)
+            : Map.of("measure", getMeasureNode());
+    var entries = new ArrayList<Study.Entry>();
+    nodes.forEach((name, node) -> {
+      var reader = new MeasureReader(scope, cohort, groupCount);
+      Measure measure = Errors.locate(node, () -> reader.readMeasure(node));
+      var conditions = new ArrayList<>(reader.getConditions());
+      if (nodes.size() == 1 && attrition.isEmpty()) {
+        filters.addAll(conditions);
+        conditions.clear();
+      }
+      conditions.removeIf(condition -> isImplied(condition, cohort));
+      entries.add(new Study.Entry(name, measure, andAll(conditions)));
+    });
+    Optional<Study.Truncation> truncation =
+        index.filter(IndexDefinition::all).map(x -> createTruncation(variables, x.limit()));
+    return new Study(
+        List.copyOf(entries), usesNames, List.copyOf(attrition), truncation.orElse(null));
+  }
+
+  private static Map<String, DocumentNode> readNamedFields(DocumentNode node, int maxCount) {
+    int count = node.readDefinitions().size();
+    if (count == 0 || count > maxCount) {
+      throw node.createError("expected 1 to " + maxCount + " entries");
+    }
+    return node.readOrderedFields();
+  }
+
+  private static boolean isImplied(Expression condition, Expression fact) {
+    return condition.equals(TRUE)
+        || replace(fact, node -> Optional.of(FALSE).filter(_ -> node.equals(condition)))
+            .equals(FALSE);
+  }
+
+  private static Study.Truncation createTruncation(Variables variables, int limit) {
+    int maxExcess = MAX_EXCESS_RATIO * limit;
+    Expression excess = subtract(variables.countIndexRecords(), constant(limit));
+    return new Study.Truncation(clamp(excess, new Interval(0, maxExcess)), maxExcess);
+  }
+}

@@ -1,0 +1,78 @@
+package org.ruvale.query.expression;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.ruvale.query.schema.ColumnEncoding;
+
+/**
+ * Reads the patterns of {@code has_code} in the notations of published code lists. A notation with
+ * two readings is refused. The meaning of X depends on the column: in diagnoses it is a wildcard
+ * (I50.x) or a filler (I10X), and elsewhere it is part of the code (L01X, 5-820.x).
+ */
+public final class CodePatterns {
+  private static final CharMatcher DASH =
+      CharMatcher.inRange('\u2010', '\u2015').or(CharMatcher.is('\u2212'));
+
+  /** I50*, I50.% and the German I50.-, also at the start of a range. */
+  private static final Pattern WILDCARD = Pattern.compile("(?:[*%]+|(?<=\\.)-+?|-)(?=\\s*-|$)");
+
+  /** The chapter of an OPS procedure code, as in 5-820.00; it is no range. */
+  private static final Pattern OPS_CHAPTER = Pattern.compile("(?<![\\w.])(\\d)-(?=\\d\\w)");
+
+  private static final Pattern TRAILING_X = Pattern.compile("(?:(?<=\\d)|\\.)[.xX]*[xX]\\.*$");
+
+  /**
+   * An x as a wildcard: lower case beside capitals, as in E11.x9, or after the dot, as in 410.x1.
+   */
+  private static final Pattern AMBIGUOUS_X =
+      Pattern.compile(".*[A-Z].*x.*|\\d[\\d-]*\\.[xX].*|.*\\.[xX]+");
+
+  private CodePatterns() {}
+
+  /**
+   * Parses a prefix or a range of prefixes.
+   *
+   * @throws IllegalArgumentException if the pattern is malformed or ambiguous
+   */
+  public static CodeRange parsePattern(String pattern, String column) {
+    String text = DASH.replaceFrom(CharMatcher.whitespace().trimFrom(pattern), '-');
+    text = OPS_CHAPTER.matcher(WILDCARD.matcher(text).replaceAll("")).replaceAll("$1");
+    List<String> ends = Splitter.on('-').trimResults().splitToList(text);
+    checkArgument(
+        ends.size() <= 2,
+        "a code pattern is a prefix, or a range such as 'J12-J18'; write a code without its hyphens");
+    String first = parsePrefix(ends.getFirst(), column);
+    String last = parsePrefix(ends.getLast(), column);
+    boolean isNumeric = CharMatcher.inRange('0', '9').matchesAllOf(first + last);
+    boolean isAbbreviated = last.length() <= 2 && first.length() >= last.length() + 2;
+    checkArgument(
+        ends.size() == 1 || !isNumeric || (!column.equals("medications") && !isAbbreviated),
+        "'%s' can be one code or a range; write the code as '%s', or list the range's prefixes",
+        pattern,
+        first + last);
+    var range = new CodeRange(first, last);
+    checkArgument(
+        !OPS_CHAPTER.matcher(range.toString()).find(), "write both ends of '%s' in full", pattern);
+    return range;
+  }
+
+  private static String parsePrefix(String text, String column) {
+    checkArgument(
+        CharMatcher.whitespace().matchesNoneOf(text),
+        "the code pattern '%s' contains a space; write each code as a pattern of its own",
+        text);
+    boolean isDiagnosis =
+        column.equals("diagnoses") || column.equals(ColumnEncoding.PRINCIPAL_DIAGNOSIS.name());
+    String prefix = isDiagnosis ? TRAILING_X.matcher(text).replaceFirst("") : text;
+    checkArgument(
+        !AMBIGUOUS_X.matcher(prefix).matches(),
+        "the x of '%s' can be a wildcard or part of the code; a pattern is a prefix, so leave a"
+            + " wildcard out or list its codes, and write a code in capitals without its dot",
+        text);
+    return ColumnEncoding.normalizeCode(prefix);
+  }
+}

@@ -1,0 +1,26 @@
+package org.ruvale.query.measure;
+
+import java.util.Collections;
+import java.util.List;
+import org.ruvale.query.expression.Expression;
+import org.ruvale.query.plan.Tabulation.Factor;
+
+/**
+ * The end of a unit's follow-up: {@code offset} time steps after the start of {@code interval}.
+ *
+ * @param widths the time steps of each interval; {@code offset} is at most its interval's width
+ */
+public record FollowUp(Factor interval, Expression offset, List<Long> widths, double daysPerStep) {
+  /** Makes each interval's full width worth at least 63/64 of {@link #getUnitWeight}. */
+  private static final long RESOLUTION = 64;
+
+  /** Returns the sum of one unit's two statistics: its elapsed time, and the rest. */
+  public long getUnitWeight() {
+    return RESOLUTION * Collections.max(widths);
+  }
+
+  /** Returns the weight of one elapsed time step of an interval. */
+  public long getStepWeight(int intervalIndex) {
+    return getUnitWeight() / widths.get(intervalIndex);
+  }
+}

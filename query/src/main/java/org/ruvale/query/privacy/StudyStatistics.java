@@ -1,0 +1,90 @@
+package org.ruvale.query.privacy;
+
+import static org.ruvale.query.expression.Expressions.TRUE;
+import static org.ruvale.query.expression.Expressions.and;
+import static org.ruvale.query.expression.Expressions.andAll;
+import static org.ruvale.query.expression.Expressions.constant;
+import static org.ruvale.query.expression.Expressions.not;
+import static org.ruvale.query.expression.Expressions.select;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.ruvale.query.expression.Expression;
+import org.ruvale.query.measure.Study;
+import org.ruvale.query.measure.Study.AttritionStep;
+import org.ruvale.query.plan.Tabulation.Factor;
+import org.ruvale.query.privacy.Section.Block;
+import org.ruvale.query.privacy.Section.GatedCount;
+import org.ruvale.query.privacy.Section.Row;
+
+/** Divides a query's epsilon among its measures, its attrition table and its truncated share. */
+final class StudyStatistics {
+  private static final double TRUNCATION_SHARE = 0.1;
+
+  /**
+   * A section with its share of epsilon.
+   *
+   * @param prefix precedes the names of the section's blocks in a dry run
+   * @param pooled whether the section covers all groups together
+   */
+  record Component(String prefix, Section section, double share, boolean pooled) {}
+
+  private StudyStatistics() {}
+
+  static List<Component> listComponents(Study study) {
+    Study.Truncation truncation = study.truncation();
+    double share =
+        (truncation == null ? 1 : 1 - TRUNCATION_SHARE)
+            / (study.entries().size() + (study.attrition().isEmpty() ? 0 : 1));
+    Expression retained = andAll(study.attrition().stream().map(AttritionStep::condition).toList());
+    var components = new ArrayList<Component>();
+    for (Study.Entry entry : study.entries()) {
+      Section section =
+          MeasureStatistics.specifyMeasure(entry.measure())
+              .restrictTo(and(retained, entry.complete()));
+      if (!entry.complete().equals(TRUE)) {
+        section = section.appendDisjointCount(and(retained, not(entry.complete())));
+      }
+      components.add(
+          new Component(study.usesNames() ? entry.name() + ": " : "", section, share, false));
+    }
+    if (!study.attrition().isEmpty()) {
+      components.add(
+          new Component("attrition: ", specifyAttrition(study.attrition()), share, true));
+    }
+    if (truncation != null) {
+      components.add(new Component("", specifyTruncation(truncation), TRUNCATION_SHARE, true));
+    }
+    return components;
+  }
+
+  /** Rows and flags: the units that each step excludes first, then those that remain. */
+  private static Section specifyAttrition(List<AttritionStep> steps) {
+    Expression firstFailure = constant(steps.size());
+    for (int index = steps.size() - 1; index >= 0; index--) {
+      firstFailure = select(steps.get(index).condition(), firstFailure, constant(index));
+    }
+    List<Row> rows =
+        MeasureStatistics.countCells(List.of(new Factor(firstFailure, steps.size() + 1)));
+    List<Integer> all = MeasureStatistics.listIndexes(0, rows.size());
+    return new Section(
+        rows,
+        List.of(GatedCount.ofSum(all, 1)),
+        all.stream().map(row -> List.of(GatedCount.ofSum(List.of(row), 1))).toList());
+  }
+
+  /**
+   * Rows: the sums of {@code maxExcess - excess} and of {@code excess}. The flag gates the last.
+   */
+  private static Section specifyTruncation(Study.Truncation truncation) {
+    int max = truncation.maxExcess();
+    var block = new Block("truncated records", max, 1);
+    LinearForm excess = LinearForm.sumProducts(truncation.excess(), TRUE);
+    return new Section(
+        List.of(
+            new Row(block, LinearForm.UNIT_COUNT.times(max).plus(excess, -1)),
+            new Row(block, excess)),
+        List.of(GatedCount.ofSum(List.of(0, 1), max)),
+        List.of(List.of(GatedCount.ofSum(List.of(1), max))));
+  }
+}

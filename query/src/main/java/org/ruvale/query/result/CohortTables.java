@@ -1,0 +1,113 @@
+package org.ruvale.query.result;
+
+import static org.ruvale.query.result.Estimates.computeHalfWidth;
+import static org.ruvale.query.result.Estimates.formatNumber;
+import static org.ruvale.query.result.Estimates.formatNumbers;
+
+import java.util.List;
+import java.util.Locale;
+import org.ruvale.query.measure.Study;
+import org.ruvale.query.measure.Study.AttritionStep;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Writes which units a result leaves out: by attrition, by a null, or by the index's limit. */
+final class CohortTables {
+  /** Hides the suppressed groups, whose total is the last count minus the released cells. */
+  private static final long GROUPED_COUNT_ROUNDING = 20;
+
+  private static final double MIN_REPORTED_TRUNCATED_SHARE = 0.01;
+
+  private CohortTables() {}
+
+  /** A count is shown only if it exceeds the next shown count by enough persons. */
+  static void writeAttrition(
+      List<AttritionStep> steps, boolean hasGroups, Released released, ArrayNode table) {
+    long unit = hasGroups ? GROUPED_COUNT_ROUNDING : 1;
+    int end = steps.size() + 1;
+    int nextShown = end;
+    for (int row = steps.size(); row >= 0; row--) {
+      boolean isAdjacent = nextShown == row + 1;
+      boolean isShown =
+          released.passed()
+              && (isAdjacent
+                  ? released.flags().get(row)
+                  : released.provesMinimum(
+                      (double) released.sumValues(row, nextShown), nextShown - row));
+      if (row < steps.size()) {
+        boolean showsExcluded = isShown && isAdjacent;
+        ((ObjectNode) table.get(0))
+            .put("excluded", showsExcluded ? (Long) released.values()[row] : null);
+      }
+      if (row > 0) {
+        long count = Math.floorDiv(released.sumValues(row, end) + unit / 2, unit) * unit;
+        table
+            .insertObject(0)
+            .put("step", steps.get(row - 1).name())
+            .put("count", isShown ? (Long) count : null);
+      }
+      nextShown = isShown ? row : nextShown;
+    }
+  }
+
+  /**
+   * Writes the number of units that a null left out. If they are too few, the cell's counts include
+   * them, or else the difference from another measure's count would give that number.
+   */
+  static void writeMissing(Released released, ObjectNode cell) {
+    long count =
+        Math.round(
+            (double) released.values()[released.part().statisticCount() - 1]
+                / released.part().unitWeight());
+    if (released.flags().getLast()) {
+      cell.put("missing", count);
+      return;
+    }
+    cell.putNull("missing");
+    for (String field : List.of("count", "at_risk")) {
+      for (ObjectNode parent :
+          cell.findParents(field).stream().map(ObjectNode.class::cast).toList()) {
+        if (parent.get(field).isNumber()) {
+          parent.put(field, parent.get(field).asLong() + count);
+        }
+      }
+    }
+    if (cell.has("xtx")) {
+      cell.putNull("xtx").putNull("xty").putNull("yty");
+    }
+  }
+
+  /** Each unit carries its person's excess records, and a person with any has all their units. */
+  static void writeTruncation(Study.Truncation truncation, Released released, ObjectNode result) {
+    int limit = released.getDesignEffect();
+    double unitCount = Math.max(1, (double) released.sumValues(0, 2) / truncation.maxExcess());
+    boolean isKnown = released.passed() && released.flags().getFirst();
+    double excess = isKnown ? (double) released.values()[1] / limit : 0;
+    double error =
+        isKnown
+            ? computeHalfWidth(
+                excess * truncation.maxExcess(), released.getNoiseVariance(1) / limit / limit)
+            : released.getThreshold(1) * truncation.maxExcess() / limit;
+    double lower = Math.max(0, excess - error);
+    double upper = released.passed() ? (excess + error) / (unitCount + excess + error) : 1;
+    double share = isKnown ? excess / (unitCount + excess) : Double.NaN;
+    result.set("truncated_share", formatNumber(share));
+    result.set("truncated_share_interval", formatNumbers(lower / (unitCount + lower), upper));
+    if (upper >= MIN_REPORTED_TRUNCATED_SHARE) {
+      result.put(
+          "warning",
+          String.format(
+              Locale.ROOT,
+              "%s of the index records are past limit: %d and left out, so the result describes"
+                  + " only each person's first %2$d; %s",
+              !released.passed()
+                  ? "an unknown share"
+                  : String.format(
+                      Locale.ROOT,
+                      isKnown ? "%.1f%%" : "up to %.1f%%",
+                      100 * (isKnown ? share : upper)),
+              limit,
+              isKnown ? "raise limit" : "a larger cohort or epsilon would measure that share"));
+    }
+  }
+}

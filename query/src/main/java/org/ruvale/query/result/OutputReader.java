@@ -1,0 +1,57 @@
+package org.ruvale.query.result;
+
+import static com.google.common.base.Preconditions.checkArgument;
+
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import org.ruvale.query.CompiledQuery;
+import org.ruvale.query.plan.Plan;
+import org.ruvale.query.plan.Release;
+import org.ruvale.query.privacy.Mechanism;
+import org.ruvale.query.privacy.NoisyThresholds;
+
+/** Splits a plan's output into the parts of its mechanism. */
+final class OutputReader {
+  private OutputReader() {}
+
+  /** Returns, for each part of the mechanism, what was released in each group. */
+  static List<List<Released>> readParts(CompiledQuery query, long[] output) {
+    Plan plan = query.plan();
+    checkArgument(
+        output.length == plan.getOutputLength(),
+        "output has %s values, expected %s",
+        output.length,
+        plan.getOutputLength());
+    List<Mechanism.Part> parts = query.mechanism().parts();
+    List<List<Released>> released =
+        parts.stream().<List<Released>>map(_ -> new ArrayList<>()).toList();
+    var thresholds = new NoisyThresholds(query.mechanism().parameters());
+    LongBuffer words = LongBuffer.wrap(output);
+    while (words.hasRemaining()) {
+      Iterator<Release> releases = plan.releases().iterator();
+      for (int index = 0; index < parts.size(); index++) {
+        Release release = releases.next();
+        boolean passed = readFlag(words);
+        long[] values = new long[release.statistics().size()];
+        words.get(values);
+        var flags = new ArrayList<Boolean>();
+        while (flags.size() < parts.get(index).flagCount()) {
+          releases.next();
+          flags.add(readFlag(words));
+        }
+        released
+            .get(index)
+            .add(new Released(release, parts.get(index), thresholds, passed, values, flags));
+      }
+    }
+    return released;
+  }
+
+  private static boolean readFlag(LongBuffer words) {
+    long flag = words.get();
+    checkArgument(flag == 0 || flag == 1, "output has a gate flag that is not 0 or 1");
+    return flag == 1;
+  }
+}

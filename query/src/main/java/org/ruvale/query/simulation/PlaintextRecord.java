@@ -1,0 +1,36 @@
+package org.ruvale.query.simulation;
+
+import java.util.List;
+import java.util.Map;
+import org.ruvale.query.expression.Input;
+import org.ruvale.query.plan.Plan;
+
+/**
+ * A record as a site stores it. A null cell has no entry.
+ *
+ * @param values the encoded dates, categories and numbers, by column
+ * @param codes the normalized codes, by column
+ */
+public record PlaintextRecord(Map<String, Long> values, Map<String, List<String>> codes) {
+  /** Returns the value of each of the plan's columns. */
+  public long[] evaluateColumns(Plan plan) {
+    var interpreter = new ExpressionInterpreter(this::readInput);
+    return plan.columns().stream()
+        .mapToLong(column -> interpreter.evaluateExpression(column.expression()))
+        .toArray();
+  }
+
+  private long readInput(Input input) {
+    return switch (input) {
+      case Input.ColumnValue(String name) -> values.getOrDefault(name, Long.MIN_VALUE);
+      case Input.ColumnPresent(String name) ->
+          values.containsKey(name) || codes.containsKey(name) ? 1 : 0;
+      case Input.HasCode(String name, var ranges) ->
+          codes.getOrDefault(name, List.of()).stream()
+                  .anyMatch(code -> ranges.stream().anyMatch(range -> range.matches(code)))
+              ? 1
+              : 0;
+      default -> throw new IllegalArgumentException(input + " is not an input of a site");
+    };
+  }
+}

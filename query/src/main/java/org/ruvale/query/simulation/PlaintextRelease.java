@@ -1,0 +1,49 @@
+package org.ruvale.query.simulation;
+
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import org.ruvale.query.plan.Plan;
+import org.ruvale.query.plan.Release;
+
+/** Adds noise to plaintext totals and applies the gates, as the aggregators do on shares. */
+public final class PlaintextRelease {
+  private PlaintextRelease() {}
+
+  /** Returns the output in the layout that {@link Plan} describes. */
+  public static long[] releaseTotals(Plan plan, long[] totals, RandomGenerator random) {
+    int totalCount = plan.tabulation().getTotalCount();
+    LongStream.Builder output = LongStream.builder();
+    for (int group = 0; group < plan.tabulation().getGroupCount(); group++) {
+      long[] tested = {};
+      for (Release release : plan.releases()) {
+        long[] noisy = new long[release.statistics().size()];
+        for (int index = 0; index < noisy.length; index++) {
+          Release.Statistic statistic = release.statistics().get(index);
+          noisy[index] =
+              release.sumTerms(statistic.terms(), totals, totalCount, group)
+                  + sampleNoise(statistic.noiseScale(), random);
+        }
+        tested = noisy.length > 0 ? noisy : tested;
+        boolean passed = true;
+        for (Release.Gate gate : release.gates()) {
+          passed &=
+              release.sumTerms(gate.exactValue(), totals, totalCount, group)
+                      >= gate.exactThreshold()
+                  && gate.sumStatistics(tested, 0) >= gate.noisyThreshold();
+        }
+        output.add(passed ? 1 : 0);
+        for (long value : noisy) {
+          output.add(passed ? value : 0);
+        }
+      }
+    }
+    return output.build().toArray();
+  }
+
+  /** A discrete Laplace sample is the difference of two geometric ones. */
+  private static long sampleNoise(double scale, RandomGenerator random) {
+    long gain = (long) (scale * random.nextExponential());
+    long loss = (long) (scale * random.nextExponential());
+    return gain - loss;
+  }
+}

@@ -1,0 +1,128 @@
+package org.ruvale.query.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.ruvale.query.expression.Expression;
+import org.ruvale.query.expression.Input;
+import org.ruvale.query.plan.Plan;
+import org.ruvale.query.plan.Tabulation;
+
+/** Computes a plan's totals one person at a time, as the documentation of {@link Plan} states. */
+public final class PlaintextTally {
+  /** Receives one addend of the total at {@code totalIndex}, in (group, total) order. */
+  public interface Sink {
+    void addToTotal(int totalIndex, long addend);
+  }
+
+  private final Plan plan;
+  private final int totalCount;
+
+  public PlaintextTally(Plan plan) {
+    this.plan = plan;
+    this.totalCount = plan.tabulation().getTotalCount();
+  }
+
+  /** Returns the totals of persons, each a list of records as {@link #addPerson} takes them. */
+  public long[] computeTotals(Iterable<List<long[]>> persons) {
+    long[] totals = new long[plan.tabulation().getGroupCount() * totalCount];
+    persons.forEach(records -> addPerson(records, (index, addend) -> totals[index] += addend));
+    return totals;
+  }
+
+  /** Each record has the values of the plan's columns; they are in (site, row) order. */
+  public void addPerson(List<long[]> records, Sink sink) {
+    Plan.Index index = plan.index();
+    Set<Integer> countedTotals = new HashSet<>();
+    if (index == null) {
+      if (!records.isEmpty()) {
+        addUnit(records, null, countedTotals, sink);
+      }
+      return;
+    }
+    List<long[]> candidates = sortPassing(records, null, index.filter(), index.orderKey());
+    (index.last() ? candidates.reversed() : candidates)
+        .stream().limit(index.limit()).forEach(x -> addUnit(records, x, countedTotals, sink));
+  }
+
+  private void addUnit(
+      List<long[]> records, long @Nullable [] indexRecord, Set<Integer> countedTotals, Sink sink) {
+    var unit =
+        new ExpressionInterpreter(input ->
+            input instanceof Input.VariableValue(int index)
+                ? computeVariable(plan.variables().get(index), records, indexRecord)
+                : readInput(input, null, indexRecord));
+    Tabulation tabulation = plan.tabulation();
+    if (unit.evaluateExpression(tabulation.filter()) == 0) {
+      return;
+    }
+    int total = findCell(tabulation.groups(), unit) * totalCount;
+    for (Tabulation.Tally tally : tabulation.tallies()) {
+      switch (tally) {
+        case Tabulation.ProductSum(Expression left, Expression right) ->
+            sink.addToTotal(total, unit.evaluateExpression(left) * unit.evaluateExpression(right));
+        case Tabulation.Histogram(var factors, boolean countsPersons) -> {
+          int cell = total + findCell(factors, unit);
+          sink.addToTotal(cell, countedTotals.add(cell) || !countsPersons ? 1 : 0);
+        }
+      }
+      total += tally.getCellCount();
+    }
+  }
+
+  private long computeVariable(
+      Plan.Variable variable, List<long[]> records, long @Nullable [] indexRecord) {
+    List<long[]> eligible = new ArrayList<>(records);
+    if (variable.excludeIndex()) {
+      eligible.remove(indexRecord);
+    }
+    LongStream values =
+        sortPassing(eligible, indexRecord, variable.filter(), variable.orderKey()).stream()
+            .mapToLong(record -> evaluateOnRecord(variable.value(), record, indexRecord));
+    return switch (variable.aggregate()) {
+      case EXISTS -> values.findAny().isPresent() ? 1 : 0;
+      case COUNT, SUM -> values.sum();
+      case MIN -> values.min().orElse(0);
+      case MAX -> values.max().orElse(0);
+      case FIRST -> values.findFirst().orElse(0);
+      case LAST -> values.reduce(0, (_, next) -> next);
+    };
+  }
+
+  private List<long[]> sortPassing(
+      List<long[]> records, long @Nullable [] indexRecord, Expression filter, Expression orderKey) {
+    return records.stream()
+        .filter(record -> evaluateOnRecord(filter, record, indexRecord) == 1)
+        .sorted(Comparator.comparingLong(record -> evaluateOnRecord(orderKey, record, indexRecord)))
+        .toList();
+  }
+
+  private long evaluateOnRecord(Expression root, long[] record, long @Nullable [] indexRecord) {
+    return new ExpressionInterpreter(input -> readInput(input, record, indexRecord))
+        .evaluateExpression(root);
+  }
+
+  private long readInput(Input input, long @Nullable [] record, long @Nullable [] indexRecord) {
+    return switch (input) {
+      case Input.SharedColumn(int index) -> requireNonNull(record)[index];
+      case Input.IndexValue(int index) ->
+          evaluateOnRecord(
+              requireNonNull(plan.index()).values().get(index), requireNonNull(indexRecord), null);
+      default -> throw new IllegalArgumentException(input + " is not an input of a record");
+    };
+  }
+
+  private static int findCell(List<Tabulation.Factor> factors, ExpressionInterpreter unit) {
+    int cell = 0;
+    for (Tabulation.Factor factor : factors) {
+      cell = cell * factor.levelCount() + (int) unit.evaluateExpression(factor.level());
+    }
+    return cell;
+  }
+}

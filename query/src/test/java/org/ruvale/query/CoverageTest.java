@@ -1,0 +1,186 @@
+package org.ruvale.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.ruvale.query.PlanSimulator.releaseCells;
+import static org.ruvale.query.TestQueries.EXACT_EPSILON;
+import static org.ruvale.query.TestQueries.compileMeasure;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Draws cohorts from a fixed population, and checks that each interval covers the population's
+ * value, which R computes from exact times and values. It prints the accuracy table of the manual.
+ */
+class CoverageTest {
+  private static final int RUN_COUNT = Integer.getInteger("coverage.runs", 200);
+  private static final List<Integer> COHORT_SIZES = List.of(1_000, 5_000, 50_000, 1_000_000);
+  private static final double EPSILON =
+      Double.parseDouble(System.getProperty("coverage.epsilon", "1"));
+
+  private static JsonNode populationValues;
+
+  /**
+   * The runs of one estimate at one cohort size.
+   *
+   * @param meanWidth of the released intervals, relative to R's for a cohort of that size; or NaN
+   */
+  private record Outcome(int releasedCount, int missCount, double meanWidth) {}
+
+  @BeforeAll
+  static void computePopulationValuesInR(@TempDir Path directory) throws Exception {
+    Path records = directory.resolve("records.csv");
+    Path values = directory.resolve("values.json");
+    Path log = directory.resolve("r.log");
+    TestPopulation.writeCsv(records);
+    ProcessBuilder command =
+        new ProcessBuilder(
+                "Rscript", "src/test/r/population_values.R", records.toString(), values.toString())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile());
+    // The threads of R's linear algebra spin, which takes minutes on a busy machine.
+    command.environment().putAll(Map.of("OMP_NUM_THREADS", "1", "OPENBLAS_NUM_THREADS", "1"));
+    Process process = command.start();
+    assertThat(process.waitFor()).as(Files.readString(log)).isZero();
+    populationValues = JsonMapper.shared().readTree(values);
+  }
+
+  static List<String> listMeasures() {
+    return TestQueries.MEASURES.keySet().stream().filter(name -> !name.equals("count")).toList();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listMeasures")
+  void intervalsCoverThePopulationValue(String measure) {
+    CompiledQuery query = compileMeasure(measure, EPSILON);
+    var population = new TestPopulation(query.plan());
+
+    List<List<Outcome>> outcomes =
+        COHORT_SIZES.parallelStream()
+            .map(size -> simulateCohorts(measure, query, population, size))
+            .toList();
+
+    System.out.println(
+        outcomes.stream()
+            .map(CoverageTest::formatOutcomes)
+            .collect(Collectors.joining(" | ", "| " + measure + " | ", " |")));
+    assertThat(outcomes.getLast().getFirst().releasedCount).isEqualTo(RUN_COUNT);
+    List<Outcome> all = outcomes.stream().flatMap(List::stream).toList();
+    assertThat(all).allMatch(outcome -> outcome.missCount <= computeMissLimit(RUN_COUNT));
+    // A measure's estimates together detect a smaller deficit than each one does.
+    assertThat((double) all.stream().mapToInt(Outcome::missCount).sum())
+        .isLessThanOrEqualTo(computeMissLimit(all.stream().mapToInt(Outcome::releasedCount).sum()));
+  }
+
+  /** Without noise or sampling, only binning is left between an estimate and R's. */
+  @ParameterizedTest
+  @MethodSource("listMeasures")
+  void estimatesOfThePopulationItselfEqualR(String measure) {
+    CompiledQuery query = compileMeasure(measure, EXACT_EPSILON);
+    long[] totals = new TestPopulation(query.plan()).sumTotals(_ -> 1);
+    JsonNode cell = releaseCells(query, totals, new SplittableRandom(1)).get(0);
+    JsonNode expected = populationValues.get(measure).get("values");
+
+    for (int index = 0; index < expected.size(); index++) {
+      JsonNode estimate = getEstimate(cell, index);
+      JsonNode interval = getInterval(cell, index);
+      if (measure.equals("quantiles of a long tail") && index == 2) {
+        assertThat(estimate.isNull()).as("a quantile above the last edge").isTrue();
+        continue;
+      }
+      double width = interval.get(1).asDouble() - interval.get(0).asDouble();
+      boolean isBinned =
+          measure.matches("quantiles|.*tail|survival.*|Cox.*|.*a number")
+              && !measure.startsWith("mean");
+      assertThat(Math.abs(estimate.asDouble() - expected.get(index).asDouble()))
+          .as("%s of %s", index, cell)
+          .isLessThanOrEqualTo((isBinned ? 0.3 : 1e-4) * width);
+    }
+  }
+
+  /** Returns the misses that reject a coverage of 93%, at three standard deviations. */
+  private static double computeMissLimit(int intervalCount) {
+    return 0.07 * intervalCount + 3 * Math.sqrt(0.07 * 0.93 * intervalCount);
+  }
+
+  private static List<Outcome> simulateCohorts(
+      String measure, CompiledQuery query, TestPopulation population, int cohortSize) {
+    var random = new SplittableRandom(cohortSize);
+    List<JsonNode> cells =
+        IntStream.range(0, RUN_COUNT)
+            .mapToObj(_ ->
+                releaseCells(query, population.sampleTotals(cohortSize, random), random).get(0))
+            .toList();
+    JsonNode expected = populationValues.get(measure);
+    var outcomes = new ArrayList<Outcome>();
+    for (int index = 0; index < expected.get("values").size(); index++) {
+      double value = expected.get("values").get(index).asDouble();
+      double expectedWidth =
+          3.92
+              * expected.get("standard_errors").path(index).asDouble(Double.NaN)
+              * Math.sqrt((double) TestPopulation.SIZE / cohortSize);
+      int releasedCount = 0;
+      int missCount = 0;
+      double width = 0;
+      for (JsonNode cell : cells) {
+        if (getEstimate(cell, index).isNumber()) {
+          JsonNode interval = getInterval(cell, index);
+          double lower =
+              interval.get(0).isNull() ? Double.NEGATIVE_INFINITY : interval.get(0).asDouble();
+          double upper =
+              interval.get(1).isNull() ? Double.POSITIVE_INFINITY : interval.get(1).asDouble();
+          releasedCount++;
+          missCount += lower <= value && value <= upper ? 0 : 1;
+          width += (upper - lower) / expectedWidth;
+        } else {
+          assertThat(cell.get("suppressed").asBoolean() || cell.has("warning"))
+              .as("%s gives a reason", cell)
+              .isTrue();
+        }
+      }
+      outcomes.add(new Outcome(releasedCount, missCount, width / releasedCount));
+    }
+    return outcomes;
+  }
+
+  private static JsonNode getEstimate(JsonNode cell, int index) {
+    if (cell.has("intervals")) {
+      return cell.get("intervals").get(index).get("survival");
+    }
+    return cell.has("confidence_intervals")
+        ? cell.path(cell.has("quantiles") ? "quantiles" : "coefficients").path(index)
+        : cell.path(cell.has("mean") ? "mean" : "rate");
+  }
+
+  private static JsonNode getInterval(JsonNode cell, int index) {
+    return cell.has("confidence_intervals")
+        ? cell.get("confidence_intervals").get(index)
+        : (cell.has("intervals") ? cell.get("intervals").get(index) : cell)
+            .get("confidence_interval");
+  }
+
+  private static String formatOutcomes(List<Outcome> outcomes) {
+    double releasedCount = outcomes.stream().mapToInt(Outcome::releasedCount).sum();
+    if (releasedCount == 0) {
+      return "none";
+    }
+    double coverage = 1 - outcomes.stream().mapToInt(Outcome::missCount).sum() / releasedCount;
+    double width =
+        outcomes.stream().mapToDouble(Outcome::meanWidth).filter(Double::isFinite).max().orElse(0);
+    return "%.0f%% of %.0f%%"
+            .formatted(100 * coverage, 100 * releasedCount / outcomes.size() / RUN_COUNT)
+        + (width > 0 ? ", %.2f".formatted(width) : "");
+  }
+}

@@ -1,0 +1,191 @@
+package org.ruvale.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.ruvale.query.PlanSimulator.releaseCells;
+import static org.ruvale.query.TestQueries.COMPILER;
+import static org.ruvale.query.TestQueries.EXACT_EPSILON;
+import static org.ruvale.query.TestQueries.compileMeasure;
+import static org.ruvale.query.TestQueries.formatQuery;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.ruvale.query.simulation.PlaintextTally;
+import tools.jackson.databind.JsonNode;
+
+/** The cases in which an estimate is null, rounded or widened. */
+class EstimatorTest {
+  @ParameterizedTest
+  @CsvSource({
+    "rate, /confidence_interval",
+    "standardized rate, /confidence_interval",
+    "mean, /confidence_interval",
+    "incidence, /confidence_interval",
+    "survival, /intervals/1/confidence_interval",
+    "linear regression, /confidence_intervals/1",
+    "logistic regression, /confidence_intervals/1",
+    "Poisson regression, /confidence_intervals/1"
+  })
+  void repeatingEachPersonsUnitDoesNotNarrowTheInterval(String measure, String interval) {
+    double[] widths = new double[2];
+    for (int unitLimit : List.of(1, 4)) {
+      CompiledQuery query = COMPILER.compile(formatQuery(measure, EXACT_EPSILON, unitLimit));
+      long[] totals =
+          new PlaintextTally(query.plan())
+              .computeTotals(
+                  TestPopulation.RECORDS.subList(0, 5000).stream()
+                      .map(x -> Collections.nCopies(unitLimit, x.evaluateColumns(query.plan())))
+                      .toList());
+      JsonNode bounds = releaseCells(query, totals, new SplittableRandom(1)).get(0).at(interval);
+      widths[unitLimit / 4] = bounds.get(1).asDouble() - bounds.get(0).asDouble();
+    }
+
+    assertThat(widths[1] / widths[0]).isBetween(0.99, 1.01);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 3", "0.1, 30"})
+  void countErrorIsThreeOverEpsilon(double epsilon, double expectedError) {
+    CompiledQuery query = compileMeasure("count", epsilon);
+    var random = new SplittableRandom(1);
+    double[] errors = new double[1000];
+    Arrays.setAll(
+        errors,
+        _ ->
+            Math.abs(
+                releaseCells(query, new long[] {1000}, random).at("/0/count").asLong() - 1000));
+    Arrays.sort(errors);
+
+    assertThat(errors[950]).isCloseTo(expectedError, within(expectedError / 3));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "{type: linear_regression, outcome: event, covariates: {cost: {value: cost, min: 0, max: 1e6}}} | 1 | too small",
+        "{type: linear_regression, outcome: event, covariates: {a: {value: age, min: 0, max: 90},"
+            + " b: {value: 2 * age, min: 0, max: 180}}} | 1e15 | collinear",
+        "{type: logistic_regression, outcome: event, covariates: {a: male, b: NOT male}} | 1e15 | collinear",
+        "{type: logistic_regression, outcome: event, covariates: {a: male, b: NOT male}} | 1 | collinear",
+        "{type: logistic_regression, outcome: event, covariates: {cost: {value: cost, min: 0, max: 3e5}}} | 1 | narrow min and max",
+        "logistic regression, rare patterns | 0.1 | would be biased"
+      })
+  void unreliableRegressionSaysWhyAndGivesNoCoefficients(
+      String measure, double epsilon, String reason) {
+    JsonNode cell = releaseCell(measure, epsilon);
+
+    assertThat(cell.get("coefficients").isNull()).as("%s", cell).isTrue();
+    assertThat(cell.get("warning").asString()).contains(reason);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "type: logistic_regression, outcome: event",
+        "type: linear_regression, outcome: {value: pressure, min: 80, max: 200}",
+        "type: poisson_regression, time: days, event: died, max: 730"
+      })
+  void emptyLevelCostsOnlyItsOwnCoefficientAndAnEmptyReferenceItsTerm(String model) {
+    String measure = "{" + model + ", covariates: {age: {value: age, bins: %s}, male: male}}";
+    JsonNode expected =
+        releaseCell(measure.formatted("[20, 65, 90]"), EXACT_EPSILON).get("coefficients");
+
+    JsonNode emptyLevel = releaseCell(measure.formatted("[20, 65, 90, 91]"), EXACT_EPSILON);
+    JsonNode emptyReference = releaseCell(measure.formatted("[0, 20, 65, 90]"), EXACT_EPSILON);
+
+    assertThat(emptyLevel.get("coefficients"))
+        .extracting(JsonNode::isNull)
+        .containsExactly(false, false, true, false);
+    assertThat(emptyReference.get("coefficients"))
+        .extracting(JsonNode::isNull)
+        .containsExactly(true, true, true, false);
+    for (JsonNode cell : List.of(emptyLevel, emptyReference)) {
+      assertThat(cell.at("/coefficients/3").asDouble())
+          .isCloseTo(expected.get(2).asDouble(), within(1e-7));
+      assertThat(cell.get("warning").asString()).contains("null coefficient");
+    }
+  }
+
+  @Test
+  void survivalIsNullWhereEventsAreSuppressedAndReturnsOnceTheyAddUp() {
+    JsonNode cell =
+        releaseCell(
+            "{type: survival, time: days, event: died AND age = 20, bins: [0, 2, 1000]}",
+            EXACT_EPSILON);
+
+    JsonNode first = cell.at("/intervals/0");
+    assertThat(first.get("at_risk").asInt()).isEqualTo(TestPopulation.SIZE);
+    assertThat(List.of("events", "survival", "confidence_interval"))
+        .allMatch(x -> first.get(x).isNull());
+    assertThat(cell.at("/intervals/1/survival").asDouble()).isBetween(0.99, 0.9999);
+    assertThat(List.of("at_risk", "events")).allMatch(x -> cell.at("/intervals/1/" + x).isNull());
+    assertThat(cell.get("warning").asString()).contains("too few events");
+  }
+
+  @Test
+  void survivalIsNullPastTheEndOfFollowUp() {
+    JsonNode cell =
+        releaseCell("{type: survival, time: days, event: died, bins: [0, 365, 2000]}", 1);
+
+    assertThat(cell.findValues("survival"))
+        .extracting(JsonNode::isNull)
+        .containsExactly(false, true);
+  }
+
+  @Test
+  void censoringOnTheLastDayOfAnIntervalDoesNotWidenIt() {
+    String measure =
+        "{type: survival, time: 'CASE WHEN died THEN LEAST(days, %d) ELSE %1$d END', event: died AND days < 365, bins: [0, 365]}";
+
+    JsonNode lastDay = releaseCell(measure.formatted(364), EXACT_EPSILON).at("/intervals/0");
+    JsonNode later = releaseCell(measure.formatted(365), EXACT_EPSILON).at("/intervals/0");
+
+    assertThat(lastDay.at("/confidence_interval/0").asDouble())
+        .isCloseTo(later.at("/confidence_interval/0").asDouble(), within(2e-4));
+    assertThat(lastDay.get("survival").asDouble())
+        .isCloseTo(1 - lastDay.get("events").asDouble() / TestPopulation.SIZE, within(1e-9));
+  }
+
+  @Test
+  void quantileOutsideTheBinsIsNullWithAnOpenInterval() {
+    JsonNode cell =
+        releaseCell(
+            "{type: quantiles, value: cost, bins: [2000, 5000, 20000], probabilities: [0.05, 0.7, 0.99]}",
+            1);
+
+    assertThat(cell.get("quantiles"))
+        .extracting(JsonNode::isNull)
+        .containsExactly(true, false, true);
+    assertThat(cell.get("confidence_intervals"))
+        .hasToString("[[null,1999],[5000,19999],[20000,null]]");
+    assertThat(cell.get("warning").asString()).contains("extend bins");
+  }
+
+  @Test
+  void rangeWhoseSquaresWouldOverflowIsRoundedToAMillionthOfIt() {
+    double expected =
+        TestPopulation.RECORDS.stream()
+            .filter(person -> person.values().containsKey("cost"))
+            .mapToLong(person -> Math.round((119 * person.values().get("cost") - 700) / 100.0))
+            .average()
+            .orElseThrow();
+
+    JsonNode cell =
+        releaseCell("{type: mean, value: 1.19 * cost - 7, min: -7, max: 1e6}", EXACT_EPSILON);
+
+    assertThat(cell.get("mean").asDouble()).isCloseTo(expected, within(1e-4));
+  }
+
+  private static JsonNode releaseCell(String measure, double epsilon) {
+    CompiledQuery query = compileMeasure(measure, epsilon);
+    long[] totals = new TestPopulation(query.plan()).sumTotals(_ -> 1);
+    return releaseCells(query, totals, new SplittableRandom(1)).get(0);
+  }
+}

@@ -1,0 +1,157 @@
+package org.ruvale.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.ruvale.query.TestQueries.COMPILER;
+import static org.ruvale.query.TestQueries.EXACT_EPSILON;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.ruvale.query.simulation.PlaintextTally;
+import tools.jackson.databind.JsonNode;
+
+/** Without noise, a result does not tell how many persons are in a group of fewer than 10. */
+class SmallCountTest {
+  private static final int PERSON_COUNT = 3000;
+  private static final String VARIABLES =
+      """
+      variables:
+        rare: {aggregate: exists, where: age = 1}
+        rare_visits: {aggregate: count, where: age = 1}
+        age: {aggregate: max, value: age}
+        male: {aggregate: exists, where: sex = 'male'}
+        bmi: {aggregate: max, value: bmi}
+      """;
+
+  /** The rare persons are a part of a fixed cohort, so the results must be equal. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{type: rate, event: rare}",
+        "{type: mean, value: rare, min: 0, max: 1}",
+        "{type: mean, value: NOT rare, min: 0, max: 1}",
+        "{type: mean, value: rare_visits, min: 0, max: 2}",
+        "{type: mean, value: rare_visits, min: 0, max: 100}",
+        "{type: mean, value: 1000000 - rare_visits, min: 0, max: 1000000}",
+        "{type: mean, value: CASE WHEN rare THEN 100 ELSE 0 END, min: 0, max: 100}",
+        "{type: mean, value: CASE WHEN rare THEN 100 WHEN male THEN 1 ELSE 0 END, min: 0, max: 100}",
+        "{type: mean, value: CASE WHEN rare THEN 9 WHEN age = 2 THEN -9 WHEN age = 3 THEN 5 ELSE 0 END, min: -9, max: 9}",
+        "{type: quantiles, value: rare_visits, bins: [0, 1, 2], probabilities: [0.5, 1]}",
+        "{type: quantiles, value: CASE WHEN rare THEN 55 WHEN male THEN 40 ELSE 10 END, bins: [0, 30, 50, 60], probabilities: [0.3, 0.7, 0.999, 1]}",
+        "{type: incidence, time: 365 * rare_visits, event: male, max: 730}",
+        "{type: incidence, time: CASE WHEN rare THEN 0 ELSE 730 END, event: male, max: 730}",
+        "{type: survival, time: CASE WHEN rare THEN 5 ELSE 50 END, event: rare, bins: [0, 10, 100]}",
+        "{type: survival, time: CASE WHEN rare THEN 500 ELSE 50 END, event: TRUE, bins: [0, 100]}",
+        "{type: survival, time: CASE WHEN rare THEN 5 WHEN male THEN 50 ELSE 500 END, event: male AND NOT rare, bins: [0, 10, 100]}",
+        "{type: linear_regression, outcome: {value: rare_visits, min: 0, max: 9}, covariates: {male: male}}",
+        "{type: linear_regression, outcome: male, covariates: {rare: rare}}",
+        "{type: linear_regression, outcome: male, covariates: {x: {value: 100 * rare_visits, min: 0, max: 100}}}",
+        "{type: logistic_regression, outcome: male, covariates: {x: {value: rare_visits, min: 0, max: 3}}}"
+      })
+  void resultIsTheSameForFourAndForNineRarePersons(String measure) {
+    String query = VARIABLES + "measure: " + measure;
+
+    assertThat(releaseResult(query, 4)).isEqualTo(releaseResult(query, 9));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{type: mean, value: 100 * rare_visits, min: 0, max: 1000}",
+        "{type: mean, value: CASE WHEN rare THEN 100 WHEN male THEN 1 ELSE 0 END, min: 0, max: 100}",
+        "{type: quantiles, value: rare_visits, bins: [0, 1, 2], probabilities: [0.5]}"
+      })
+  void sameMeasureIsReleasedForManyRarePersons(String measure) {
+    assertThat(releaseResult(VARIABLES + "measure: " + measure, 1000).at("/cells/0/count").asInt())
+        .isEqualTo(PERSON_COUNT);
+  }
+
+  @Test
+  void attritionAndMeasuresDoNotDifferByASmallCount() {
+    String query =
+        VARIABLES
+            + """
+            attrition: {known: age IS NOT NULL, female: NOT male, common: NOT rare}
+            measures: {persons: {type: count}}
+            """;
+
+    assertThat(releaseResult(query, 5).get("attrition"))
+        .hasToString(
+            """
+            [{"step":"known","count":3000,"excluded":null},\
+            {"step":"female","count":null,"excluded":null},\
+            {"step":"common","count":1495,"excluded":null}]\
+            """);
+    assertThat(releaseResult(query, 50).get("attrition").findValues("excluded"))
+        .hasToString("[null, 1500, 50]");
+    assertThat(releaseResult(query, 50).at("/measures/persons/0/count").asInt()).isEqualTo(1450);
+  }
+
+  @Test
+  void attritionDoesNotGiveTheTotalOfSuppressedGroups() {
+    String query =
+        VARIABLES + "attrition: {female: NOT male}\ngroup_by: {rare: rare}\nmeasure: {type: count}";
+
+    JsonNode result = releaseResult(query.replace("NOT male", "NOT male OR age = 20"), 5);
+
+    assertThat(result.at("/cells/1/suppressed").asBoolean()).isTrue();
+    assertThat(result.at("/attrition/0/count").asInt() % 20).isZero();
+  }
+
+  @Test
+  void countIncludesMissingValuesThatAreTooFewToShow() {
+    String query =
+        VARIABLES
+            + "measures: {persons: {type: count}, bmi: {type: mean, value: bmi, min: 10, max: 40}}";
+
+    JsonNode few = releaseResult(query, 5).at("/measures/bmi/0");
+    JsonNode many = releaseResult(query, 50).at("/measures/bmi/0");
+
+    assertThat(List.of(few.get("count"), few.get("missing"))).hasToString("[3000, null]");
+    assertThat(List.of(many.get("count"), many.get("missing"))).hasToString("[2950, 50]");
+    assertThat(many.get("mean").asDouble()).isCloseTo(25, within(1e-9));
+  }
+
+  /** Each rare person has 7 records, of which the limit leaves out 4. */
+  @Test
+  void truncatedShareIsReportedOrBounded() {
+    String query = "index: {select: all, limit: 3}\nmeasure: {type: count}";
+
+    JsonNode many = releaseResult(query, 500, 7);
+    JsonNode few = releaseResult(query, 4, 7);
+
+    assertThat(many.get("truncated_share").asDouble()).isCloseTo(2000.0 / 6000, within(1e-9));
+    assertThat(many.get("warning").asString())
+        .startsWith("33.3% of the index records are past limit: 3");
+    assertThat(few.get("truncated_share").isNull()).isTrue();
+    assertThat(few.at("/truncated_share_interval/1").asDouble()).isBetween(16.0 / 3024, 0.05);
+  }
+
+  private static JsonNode releaseResult(String query, int rareCount) {
+    return releaseResult(query, rareCount, 1);
+  }
+
+  /** The first half of the persons are female. The rare ones come first, and have no BMI. */
+  private static JsonNode releaseResult(String text, int rareCount, int rareRecordCount) {
+    CompiledQuery query = COMPILER.compile(text + "\nepsilon: " + EXACT_EPSILON);
+    var persons = new ArrayList<List<long[]>>();
+    for (int person = 0; person < PERSON_COUNT; person++) {
+      long sex = person < PERSON_COUNT / 2 ? 0 : 1;
+      Map<String, Long> record =
+          person < rareCount
+              ? Map.of("age", 1L, "sex", sex, "start_date", 0L)
+              : Map.of("age", 20L + person % 70, "sex", sex, "start_date", 0L, "bmi", 250L);
+      persons.add(
+          PlanSimulator.evaluateColumns(
+              query.plan(), Collections.nCopies(person < rareCount ? rareRecordCount : 1, record)));
+    }
+    long[] totals = new PlaintextTally(query.plan()).computeTotals(persons);
+    return PlanSimulator.releaseResult(query, totals, new SplittableRandom(1));
+  }
+}

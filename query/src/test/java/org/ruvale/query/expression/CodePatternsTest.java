@@ -1,0 +1,63 @@
+package org.ruvale.query.expression;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.ruvale.query.expression.CodePatterns.parsePattern;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CodePatternsTest {
+  @ParameterizedTest
+  @CsvSource({
+    "diagnoses, I50.x, I50",
+    "diagnoses, I50.XX, I50",
+    "diagnoses, I50.2x, I502",
+    "diagnoses, 250.xx, 250",
+    "diagnoses, I50*, I50",
+    "diagnoses, I50.%, I50",
+    "diagnoses, I50.-, I50",
+    "principal_diagnosis, I10X, I10",
+    "diagnoses, I60.x-I69.x, I60-I69",
+    "diagnoses, I60.- - I69.-, I60-I69",
+    "diagnoses, I60.x\u2013I69.x, I60-I69",
+    "diagnoses, 425.4-425.9, 4254-4259",
+    "diagnoses, 428.0-429, 4280-429",
+    "diagnoses, X60-X84, X60-X84",
+    "diagnoses, T36.0X1A, T360X1A",
+    "medications, L01X, L01X",
+    "medications, l01xx, L01XX",
+    "medications, A10*, A10",
+    "procedures, 5-820.00, 582000",
+    "procedures, 8-98f, 898F",
+    "procedures, 5-820-5-829, 5820-5829",
+    "procedures, 5-820X, 5820X",
+    "procedures, 27130-27138, 27130-27138",
+    "procedures, 47.10-47.19, 4710-4719"
+  })
+  void publishedNotationHasItsMeaning(String column, String pattern, String expected) {
+    assertThat(parsePattern(pattern, column))
+        .hasToString(expected)
+        .isEqualTo(parsePattern(expected, column));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "diagnoses, 410.x1, wildcard",
+    "diagnoses, E11.x9, wildcard",
+    "diagnoses, I5*0, letters and digits",
+    "diagnoses, I60-69, write both ends in full",
+    "diagnoses, I50 I51, contains a space",
+    "diagnoses, *, letters and digits",
+    "procedures, 5-820.x, wildcard",
+    "procedures, 4548-4, one code or a range",
+    "medications, A10x, wildcard",
+    "medications, 0002-3227, one code or a range",
+    "medications, 0002-3227-30, without its hyphens"
+  })
+  void ambiguousNotationIsRefused(String column, String pattern, String expectedMessage) {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> parsePattern(pattern, column))
+        .withMessageContaining(expectedMessage);
+  }
+}

@@ -1,0 +1,76 @@
+# Computes the true values of CoverageTest from the pooled records, with exact
+# times and values, and writes them as JSON.
+# Usage: Rscript population_values.R RECORDS OUTPUT
+
+arguments <- commandArgs(trailingOnly = TRUE)
+persons <- read.csv(arguments[1])
+persons$event <- !is.na(persons$hba1c) & persons$hba1c >= 65
+persons$pressure <- pmin(pmax(persons$systolic_bp, 80), 200)
+persons$days <- persons$end_date - persons$start_date
+persons$died <- persons$record_type == 4
+persons$band <- cut(persons$age, c(20, 45, 65, 75, 90), right = FALSE)
+persons$weight <- cut(persons$bmi, c(100, 240, 280, 810), right = FALSE)
+
+list_values <- function(values, errors = numeric()) {
+  list(values = I(unname(values)), standard_errors = I(unname(errors)))
+}
+
+summarize_fit <- function(fit) list_values(coef(fit), sqrt(diag(vcov(fit))))
+
+fit_logistic <- function(terms) {
+  summarize_fit(glm(reformulate(terms, "event"), binomial, persons))
+}
+
+fit_cox <- function(terms) {
+  outcome <- "survival::Surv(pmin(days, 730), died & days < 730)"
+  summarize_fit(survival::coxph(reformulate(terms, str2lang(outcome)), persons))
+}
+
+estimate_survival <- function(rows, edges) {
+  fit <- survival::survfit(survival::Surv(days, died) ~ 1, persons[rows, ])
+  list_values(summary(fit, times = edges - 0.5, extend = TRUE)$surv)
+}
+
+find_quantiles <- function(values, probabilities) {
+  list_values(quantile(values, probabilities, na.rm = TRUE, type = 1))
+}
+
+years <- pmin(persons$days, 730) / 365.25
+deaths <- persons$died & persons$days <= 730
+few_terms <- c("sex", "I(age >= 65)", "weight")
+many_terms <- c("band", "sex", paste0("d", 1:7))
+everyone <- seq_len(nrow(persons))
+
+values <- list(
+  rate = list_values(mean(persons$event)),
+  `standardized rate` = list_values(
+    sum(tapply(persons$event, persons$band, mean) * c(0.5, 0.3, 0.12, 0.08))
+  ),
+  mean = list_values(mean(persons$pressure)),
+  `mean of a long tail` = list_values(mean(persons$cost, na.rm = TRUE)),
+  `mean of a score` = list_values(mean(persons$d1 + persons$d2 + persons$d3)),
+  quantiles = find_quantiles(persons$systolic_bp, c(0.1, 0.5, 0.9)),
+  `quantiles of a long tail` = find_quantiles(persons$cost, c(0.5, 0.9, 0.99)),
+  `quantiles of integers` = find_quantiles(persons$age, c(0.25, 0.5)),
+  incidence = list_values(sum(deaths) / sum(years)),
+  survival = estimate_survival(everyone, c(365, 730)),
+  `survival to the end of follow-up` = estimate_survival(
+    persons$age >= 75, c(365, 730, 1095)
+  ),
+  `survival by month` = estimate_survival(everyone, 30 * 1:12),
+  `linear regression` = summarize_fit(
+    lm(pressure ~ sex + age + weight + event, persons)
+  ),
+  `linear regression, rare patterns` = summarize_fit(
+    lm(reformulate(c("age", "sex", paste0("d", 1:7)), "pressure"), persons)
+  ),
+  `logistic regression` = fit_logistic(few_terms),
+  `logistic regression, rare patterns` = fit_logistic(many_terms),
+  `logistic regression, a number` = fit_logistic(c("age", "sex", "d1", "d2")),
+  `Poisson regression` = summarize_fit(glm(
+    deaths ~ sex + I(age >= 65) + d1 + d2 + offset(log(years)), poisson, persons
+  )),
+  `Cox regression` = fit_cox(c("age", "sex", "d1")),
+  `Cox regression, rare patterns` = fit_cox(c("sex", paste0("d", 1:7)))
+)
+jsonlite::write_json(values, arguments[2], digits = NA)
