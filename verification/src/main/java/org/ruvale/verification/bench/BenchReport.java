@@ -1,6 +1,5 @@
 package org.ruvale.verification.bench;
 
-import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -9,6 +8,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -87,8 +87,10 @@ record BenchReport(
   }
 
   /**
-   * One timed phase. Costs are for one query, and include the ingest during the phase.
+   * One timed phase. Costs are for one released answer, and include the ingest during the phase.
    *
+   * @param waits all queries but a sweep's, as in {@code outcomes} and {@code waitsByClass}
+   * @param waitsByProject the busiest projects, by their rank in popularity
    * @param unmeasuredNodes nodes whose metrics did not answer, and that the costs therefore omit
    * @param operatorBytes what the busiest aggregator operator sent, on average
    * @param operatorMegabytes the same for single queries; only if they ran one at a time
@@ -101,7 +103,9 @@ record BenchReport(
       Map<String, Waits> waitsByClass,
       List<String> slowestQueries,
       @Nullable Waits batchWaits,
-      Map<String, Long> refusals,
+      Outcomes outcomes,
+      @Nullable Outcomes sweep,
+      Map<Integer, Waits> waitsByProject,
       FootprintMonitor.Footprint footprint,
       int unmeasuredNodes,
       Map<String, Double> coreSecondsByRole,
@@ -112,15 +116,17 @@ record BenchReport(
       long siteBytes) {
 
     private static final int SLOWEST_QUERY_COUNT = 6;
+    private static final int REPORTED_PROJECT_COUNT = 10;
 
     static PhaseReport createReport(
         Phase phase,
-        List<Answer> answers,
+        List<Answer> allAnswers,
         List<Double> batchSeconds,
         FootprintMonitor.Footprint footprint,
         ResourceUsage usage,
         int nodeCount) {
-      int count = answers.size();
+      List<Answer> answers = allAnswers.stream().filter(answer -> !answer.isInSweep()).toList();
+      int count = Math.max(1, (int) allAnswers.stream().filter(Answer::isReleased).count());
       Map<String, List<Answer>> answersByClass =
           answers.stream()
               .collect(
@@ -129,22 +135,24 @@ record BenchReport(
       boolean sequential = phase.sequentialCount > 0;
       return new PhaseReport(
           phase.getDescription(),
-          Waits.summarizeWaits(answers.stream().mapToDouble(Answer::waitSeconds)),
-          computeThroughput(phase, answers),
+          Waits.summarizeWaits(answers.stream().mapToDouble(Answer::getWaitSeconds)),
+          computeThroughput(phase, allAnswers),
           Maps.transformValues(
               answersByClass,
-              group -> Waits.summarizeWaits(group.stream().mapToDouble(Answer::waitSeconds))),
+              group -> Waits.summarizeWaits(group.stream().mapToDouble(Answer::getWaitSeconds))),
           answers.stream()
-              .sorted(Comparator.comparingDouble(Answer::waitSeconds).reversed())
+              .sorted(Comparator.comparingDouble(Answer::getWaitSeconds).reversed())
               .limit(SLOWEST_QUERY_COUNT)
               .map(Answer::formatWait)
               .toList(),
           batchSeconds.isEmpty()
               ? null
               : Waits.summarizeWaits(batchSeconds.stream().mapToDouble(seconds -> seconds)),
-          answers.stream()
-              .filter(answer -> !answer.isReleased())
-              .collect(groupingBy(Answer::body, TreeMap::new, counting())),
+          Outcomes.summarizeAnswers(answers),
+          phase.sweepSize == 0
+              ? null
+              : Outcomes.summarizeAnswers(allAnswers.stream().filter(Answer::isInSweep).toList()),
+          summarizeProjects(answers),
           footprint,
           nodeCount - usage.nodes().size(),
           usage.sumCounterBy(node -> node.role().getLabel(), Counters::cpuSeconds, count),
@@ -157,14 +165,30 @@ record BenchReport(
           (long) roundFigure(usage.sumCounter(Counters::fetchedBytes) / count));
     }
 
+    private static Map<Integer, Waits> summarizeProjects(List<Answer> answers) {
+      Map<Integer, Waits> waitsByProject = new LinkedHashMap<>();
+      answers.stream()
+          .collect(groupingBy(answer -> answer.request().projectIndex() + 1))
+          .entrySet()
+          .stream()
+          .sorted(Comparator.comparingInt(project -> -project.getValue().size()))
+          .limit(REPORTED_PROJECT_COUNT)
+          .forEach(project ->
+              waitsByProject.put(
+                  project.getKey(),
+                  Waits.summarizeWaits(
+                      project.getValue().stream().mapToDouble(Answer::getWaitSeconds))));
+      return waitsByProject;
+    }
+
     /** Returns the released answers a second, from the first submission to the last answer. */
     private static double computeThroughput(Phase phase, List<Answer> answers) {
       List<Answer> released = answers.stream().filter(Answer::isReleased).toList();
       double seconds =
           phase.sequentialCount > 0
-              ? released.stream().mapToDouble(Answer::waitSeconds).sum()
+              ? released.stream().mapToDouble(Answer::getWaitSeconds).sum()
               : released.stream()
-                      .mapToDouble(answer -> answer.getOffsetSeconds() + answer.waitSeconds())
+                      .mapToDouble(answer -> answer.getOffsetSeconds() + answer.seconds())
                       .max()
                       .orElse(0)
                   - answers.getFirst().getOffsetSeconds();
@@ -187,7 +211,7 @@ record BenchReport(
           .formatted(
               phase,
               waits.count(),
-              refusals.values().stream().mapToLong(count -> count).sum(),
+              outcomes.countRefusals(),
               waits.p50(),
               waits.p99(),
               coreSeconds,
@@ -199,7 +223,11 @@ record BenchReport(
               unmeasuredNodes == 0
                   ? ""
                   : " (without " + unmeasuredNodes + " nodes that did not answer)",
-              Maps.transformValues(coreSecondsByRole, "%.2f"::formatted));
+              Maps.transformValues(coreSecondsByRole, "%.2f"::formatted))
+          + (outcomes.countRefusals() == 0
+              ? ""
+              : "%n  %.2f answers/s: %s".formatted(queriesPerSecond, outcomes.formatOutcomes()))
+          + (sweep == null ? "" : "%n  sweep: %s".formatted(sweep.formatOutcomes()));
     }
   }
 

@@ -47,7 +47,7 @@ final class ClusterDriver {
       BigDecimal delta = admin.getNetwork().privacy().queryDelta();
       projects =
           Tasks.mapConcurrently(
-              IntStream.range(0, Traffic.PROJECT_COUNT).boxed().toList(),
+              IntStream.rangeClosed(0, Traffic.SWEEP_PROJECT_INDEX).boxed().toList(),
               16,
               index -> {
                 Budget budget =
@@ -79,12 +79,15 @@ final class ClusterDriver {
           response.parseBody().path("epoch").asLong(),
           new String(response.body(), UTF_8));
     } catch (IOException e) {
-      System.err.println("refused: " + request.queryClass().getLabel() + ": " + e.getMessage());
+      String code = e instanceof RefusalException refusal ? refusal.getCode() : "no_answer";
+      if (!code.equals("overloaded")) {
+        System.err.println("refused: " + request.queryClass().getLabel() + ": " + e.getMessage());
+      }
       return new Answer(
           request,
-          Double.POSITIVE_INFINITY,
+          Tasks.getSecondsSince(startNanos),
           0,
-          e instanceof RefusalException refusal ? refusal.getCode() : "no_answer");
+code);
     }
   }
 

@@ -43,6 +43,20 @@ final class Phase {
   int burstSize;
 
   @Option(
+      names = "--sweep",
+      paramLabel = "N",
+      description =
+          "One more project sends N queries within 10 s, after a third of the duration. They are"
+              + " reported apart.")
+  int sweepSize;
+
+  @Option(
+      names = "--sweep-mix",
+      paramLabel = "MIX",
+      description = "The mix of the sweep (default: that of --mix).")
+  @Nullable String sweepMix;
+
+  @Option(
       names = "--batch-rows",
       paramLabel = "N",
       description = "Rows of the batch that arrives every 10 s; 0 for none (default: 1000).")
@@ -65,28 +79,34 @@ final class Phase {
     return Mixes.listQueryClasses(mix);
   }
 
+  List<QueryKind> listSweepClasses() {
+    return Mixes.listQueryClasses(sweepMix == null ? mix : sweepMix);
+  }
+
   void checkValues() {
     checkArgument(
         !listQueryClasses().isEmpty(),
         "--mix '%s' is neither standard, dense, basic nor a query class",
         mix);
+    checkArgument(!listSweepClasses().isEmpty(), "--sweep-mix '%s' is unknown", sweepMix);
     checkArgument(
         rate > 0 && durationSeconds > 0 && rate * durationSeconds <= 100_000,
         "--rate %s and --duration %s must be positive and give at most 100,000 queries",
         rate,
         durationSeconds);
     checkArgument(
-        sequentialCount >= 0 && burstSize >= 0 && batchRowCount >= 0,
-        "--sequential, --burst and --batch-rows must not be negative");
+        sequentialCount >= 0 && burstSize >= 0 && sweepSize >= 0 && batchRowCount >= 0,
+        "--sequential, --burst, --sweep and --batch-rows must not be negative");
     checkArgument(
-        sequentialCount == 0 || (killTarget == null && pauseTarget == null && burstSize == 0),
-        "--sequential excludes --kill, --pause and --burst");
+        sequentialCount == 0 || (killTarget == null && pauseTarget == null && burstSize + sweepSize == 0),
+        "--sequential excludes --kill, --pause, --burst and --sweep");
   }
 
   String getDescription() {
     return mix
         + (sequentialCount > 0 ? ", one at a time" : " at " + rate + "/s")
         + (burstSize > 0 ? ", burst of " + burstSize : "")
+        + (sweepSize > 0 ? ", sweep of " + sweepSize : "")
         + (killTarget == null ? "" : ", " + killTarget + " killed")
         + (pauseTarget == null ? "" : ", " + pauseTarget + " paused");
   }

@@ -15,7 +15,9 @@ import org.ruvale.synthetic.WeightedSampler;
 
 /** Draws the requests of the standard load: Poisson arrivals with bursts, from Zipf projects. */
 final class Traffic {
-  static final int PROJECT_COUNT = 300;
+  private static final int PROJECT_COUNT = 300;
+  static final int SWEEP_PROJECT_INDEX = PROJECT_COUNT;
+  private static final double SWEEP_SECONDS = 10;
 
   private static final double BURST_SHARE = 0.03;
   private static final int BURST_SIZE = 5;
@@ -64,13 +66,27 @@ final class Traffic {
       requests.add(
           createRequest(Duration.ofNanos((long) (time * 1e9)), classes.get(position), epsilon));
     }
+    List<QueryKind> sweepClasses = phase.listSweepClasses();
+    for (int index = 0; index < phase.sweepSize; index++) {
+      double time = phase.durationSeconds / 3 + SWEEP_SECONDS * index / phase.sweepSize;
+      requests.add(
+          createRequest(
+              Duration.ofNanos((long) (time * 1e9)),
+              SWEEP_PROJECT_INDEX,
+              sweepClasses.get(random.nextInt(sweepClasses.size())),
+              epsilon));
+    }
     requests.sort(Comparator.comparing(Request::offset));
     return requests;
   }
 
-  /** Without {@code fixedEpsilon}, a dense query has epsilon 1, and another one 0.1 to 1. */
   Request createRequest(Duration offset, QueryKind queryClass, @Nullable BigDecimal fixedEpsilon) {
-    int projectIndex = PROJECTS.sampleIndex(random);
+    return createRequest(offset, PROJECTS.sampleIndex(random), queryClass, fixedEpsilon);
+  }
+
+  /** Without {@code fixedEpsilon}, a dense query has epsilon 1, and another one 0.1 to 1. */
+  private Request createRequest(
+      Duration offset, int projectIndex, QueryKind queryClass, @Nullable BigDecimal fixedEpsilon) {
     BigDecimal epsilon =
         requireNonNullElse(
             fixedEpsilon,
