@@ -88,12 +88,13 @@ public final class AggregatorNode implements RoleServer {
     evictor = new CacheEvictor(control, layouts, sliceShares);
     standby = new StandbyStore(context, control);
     debits = LedgerJournal.create(context, control);
+    var throughputMeter = new ThroughputMeter(System::nanoTime);
     worker =
         new Worker(
             network,
             new TaskLoader(context, control, layouts),
-            new Scheduler(settings),
-            new ThroughputMeter(System::nanoTime),
+            new Scheduler(settings, throughputMeter),
+            throughputMeter,
             new StandbyContributions(
                 context, new LiveContributions(rowShares), standby, computeThreads),
             sliceShares,

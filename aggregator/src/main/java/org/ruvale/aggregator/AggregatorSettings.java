@@ -9,12 +9,10 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param sliceCachePercent replicated shares in layout order
  * @param rowCachePercent the sites' shares in row order
  * @param queryMemoryPercent the shares that running queries hold outside the caches
- * @param maxConcurrentBatches full batches in flight for each triple that this worker leads; more
+ * @param maxConcurrentBatches full batches of one query in flight on the triple that this worker leads; more
  *     hide a longer round trip, and take more memory
  * @param maxQueuedQueries beyond this many unfinished queries, a new one is refused as overloaded
- * @param maxBacklogSeconds a query with more estimated work ahead of it is refused as overloaded
- * @param sentBytesPerSecond what a busy worker sends, from which that work is estimated
- * @param peerTimeoutMillis the silence of another worker after which their sessions fail
+ * @param peerTimeoutMillis the least time without a worker's heartbeat after which their sessions fail
  */
 public record AggregatorSettings(
     int sliceCachePercent,
@@ -22,11 +20,9 @@ public record AggregatorSettings(
     int queryMemoryPercent,
     int maxConcurrentBatches,
     int maxQueuedQueries,
-    int maxBacklogSeconds,
-    long sentBytesPerSecond,
     int peerTimeoutMillis) {
   public static final AggregatorSettings DEFAULT =
-      new AggregatorSettings(38, 12, 17, 12, 512, 30, 2_000_000_000, 1500);
+      new AggregatorSettings(38, 12, 17, 12, 512, 1500);
 
   public AggregatorSettings {
     checkArgument(
@@ -38,11 +34,8 @@ public record AggregatorSettings(
     checkArgument(
         maxConcurrentBatches > 0
             && maxQueuedQueries > 0
-            && maxBacklogSeconds > 0
-            && sentBytesPerSecond > 0
             && peerTimeoutMillis > 0,
-        "max_concurrent_batches, max_queued_queries, max_backlog_seconds, sent_bytes_per_second and"
-            + " peer_timeout_millis must be positive");
+        "max_concurrent_batches, max_queued_queries and peer_timeout_millis must be positive");
   }
 
   /** Returns {@code percent} of the maximum heap. */

@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.link;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -13,6 +14,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.ruvale.protocol.config.NodeDescriptor;
+import org.ruvale.protocol.node.FailureDetector;
 import org.ruvale.protocol.security.TlsIdentity;
 import org.ruvale.protocol.wire.AggregatorFailure;
 import org.ruvale.protocol.wire.AggregatorSignal;
@@ -29,7 +32,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A worker's end of all party links. A paused or unreachable peer closes no socket, so the workers
- * of a running session ping each other, and silence fails the session.
+ * of a running session ping each other, and a missing heartbeat fails the session.
  */
 public final class LinkNetwork implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LinkNetwork.class);
@@ -40,7 +43,7 @@ public final class LinkNetwork implements AutoCloseable {
   private static final AggregatorSignal PING = AggregatorSignal.newBuilder().setPing(true).build();
 
   private final TlsIdentity tls;
-  private final Duration silenceTimeout;
+  private final Duration minPeerTimeout;
   private final Counter sentBytes;
   private final ServerSocketChannel serverSocket;
   private final Map<Long, Mailbox> mailboxes = new ConcurrentHashMap<>();
@@ -50,12 +53,15 @@ public final class LinkNetwork implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("link-watchdog").daemon().factory());
 
+  /** The peers that were pinged last. Only the watchdog uses it. */
+  private Set<PeerLinks> watchedLinks = Set.of();
+
   /** Listens on {@code address}. */
   public LinkNetwork(
-      InetSocketAddress address, TlsIdentity tls, Duration silenceTimeout, MeterRegistry metrics)
+      InetSocketAddress address, TlsIdentity tls, Duration minPeerTimeout, MeterRegistry metrics)
       throws IOException {
     this.tls = tls;
-    this.silenceTimeout = silenceTimeout;
+    this.minPeerTimeout = minPeerTimeout;
     sentBytes = metrics.counter("ruvale.aggregator.sent.bytes");
     serverSocket = ServerSocketChannel.open();
     serverSocket.setOption(StandardSocketOptions.SO_REUSEADDR, true).bind(address, 1024);
@@ -75,6 +81,10 @@ public final class LinkNetwork implements AutoCloseable {
     return new SessionLinks(sessionId, mailbox, links, sentBytes);
   }
 
+  public long countSentBytes() {
+    return (long) sentBytes.count();
+  }
+
   @Override
   public void close() throws IOException {
     watchdog.shutdownNow();
@@ -89,7 +99,7 @@ public final class LinkNetwork implements AutoCloseable {
       failPeer(peer.name(), "its address changed");
       linksByPeer.remove(peer.name());
     }
-    return linksByPeer.computeIfAbsent(peer.name(), _ -> new PeerLinks(peer, tls));
+    return linksByPeer.computeIfAbsent(peer.name(), _ -> new PeerLinks(peer, tls, new FailureDetector(minPeerTimeout, minPeerTimeout.multipliedBy(MAX_TIMEOUT_FACTOR), Ticker.systemTicker())));
   }
 
   private Mailbox getMailbox(long sessionId) {
@@ -161,12 +171,6 @@ public final class LinkNetwork implements AutoCloseable {
 
   private void checkPeers() {
     long now = System.nanoTime();
-    // Saturated peers answer late, and closing their connections would add handshakes to their
-    // load.
-    long sessionCount =
-        mailboxes.values().stream().filter(mailbox -> !mailbox.getActivePeers().isEmpty()).count();
-    Duration timeout =
-        silenceTimeout.multipliedBy(Math.clamp(sessionCount / 2, 1, MAX_TIMEOUT_FACTOR));
     Set<PeerLinks> activeLinks = new HashSet<>();
     mailboxes.forEach((sessionId, mailbox) -> {
       List<String> peers = mailbox.getActivePeers();
@@ -175,17 +179,25 @@ public final class LinkNetwork implements AutoCloseable {
         mailboxes.remove(sessionId);
         mailbox.fail(new SessionFailure(AggregatorFailure.Kind.TRANSIENT, "the session expired"));
       }
-      for (String peer : peers) {
-        PeerLinks links = linksByPeer.get(peer);
-        if (links == null
-            || Math.min(ageNanos, now - links.getHeardAtNanos()) > timeout.toNanos()) {
-          failPeer(peer, "silent for " + timeout.toMillis() + " ms");
-        } else {
-          activeLinks.add(links);
-        }
-      }
+      peers.stream().map(linksByPeer::get).filter(Objects::nonNull).forEach(activeLinks::add);
     });
+    activeLinks.removeIf(this::failIfTimedOut);
     activeLinks.forEach(links -> links.sendSignal(PING));
+    watchedLinks = activeLinks;
+  }
+
+  private boolean failIfTimedOut(PeerLinks links) {
+    if (!watchedLinks.contains(links)) {
+      links.restartDetector();
+    }
+    FailureDetector detector = links.updateDetector();
+    if (!detector.hasTimedOut(1)) {
+      return false;
+    }
+    failPeer(links.getPeer().name(), "no heartbeat for " + detector.getTimeout().toMillis() + " ms");
+    // A saturated peer gets a longer timeout in the rerun.
+    detector.recordHeartbeat();
+    return true;
   }
 
   private void failPeer(String peer, String reason) {

@@ -9,6 +9,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.config.NodeDescriptor;
+import org.ruvale.protocol.node.FailureDetector;
 import org.ruvale.protocol.security.TlsIdentity;
 import org.ruvale.protocol.wire.AggregatorSignal;
 import org.slf4j.Logger;
@@ -23,9 +24,11 @@ final class PeerLinks {
   private final ConnectionPool pool = new ConnectionPool();
   private final ReentrantLock signalLock = new ReentrantLock();
   private volatile @Nullable TlsChannel signalChannel;
-  private volatile long heardAtNanos = System.nanoTime();
+  private final FailureDetector detector;
+  private volatile boolean hasActivity;
 
-  PeerLinks(NodeDescriptor peer, TlsIdentity tls) {
+  PeerLinks(NodeDescriptor peer, TlsIdentity tls, FailureDetector detector) {
+    this.detector = detector;
     this.peer = peer;
     this.tls = tls;
   }
@@ -38,12 +41,26 @@ final class PeerLinks {
     return pool;
   }
 
+  /** Any bytes from the peer count as a heartbeat, because pings queue behind data on a full link. */
   void recordActivity() {
-    heardAtNanos = System.nanoTime();
+    if (!hasActivity) {
+      hasActivity = true;
+    }
   }
 
-  long getHeardAtNanos() {
-    return heardAtNanos;
+  /** Returns the peer's detector, with the activity since the last call. */
+  FailureDetector updateDetector() {
+    if (hasActivity) {
+      hasActivity = false;
+      detector.recordHeartbeat();
+    }
+    return detector;
+  }
+
+  /** Restarts the timeout when pings begin. */
+  void restartDetector() {
+    hasActivity = false;
+    detector.restartTimeout();
   }
 
   /** Dials the peer. {@code onCreated} gets the channel first, so that it can abort the dial. */

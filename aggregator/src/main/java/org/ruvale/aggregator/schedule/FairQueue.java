@@ -10,10 +10,12 @@ import java.util.function.LongSupplier;
  * Gives each query a virtual finish time, as in virtual-clock fair queueing: its own estimated
  * duration after the finish time of its project's unfinished queries. Serving the earliest first
  * puts cheap plans ahead of expensive ones and light projects ahead of heavy ones, and starves
- * none.
+ * none, because gateways send only a few of a project's queries at a time. Background queries come
+ * after all others.
  */
 public final class FairQueue {
-  private final long maxBacklogNanos;
+  private static final long BACKGROUND_DELAY_NANOS = Duration.ofMinutes(1).toNanos();
+
   private final int maxQueryCount;
   private final LongSupplier nanoClock;
   private final List<Ticket> tickets = new ArrayList<>();
@@ -21,18 +23,26 @@ public final class FairQueue {
   /** An unfinished query. */
   public final class Ticket implements AutoCloseable {
     private final String project;
-    private final long durationNanos;
+    private final boolean background;
     private final long finishNanos;
 
-    private Ticket(String project, long durationNanos, long finishNanos) {
+    private Ticket(String project, boolean background, long finishNanos) {
       this.project = project;
-      this.durationNanos = durationNanos;
+      this.background = background;
       this.finishNanos = finishNanos;
     }
 
     /** Returns the virtual finish time; a lower value is served first. */
     public long getPriority() {
-      return finishNanos;
+      return finishNanos + (background ? BACKGROUND_DELAY_NANOS : 0);
+    }
+
+    boolean isBackground() {
+      return background;
+    }
+
+    String getProject() {
+      return project;
     }
 
     @Override
@@ -46,17 +56,15 @@ public final class FairQueue {
   /**
    * Creates an empty queue.
    *
-   * @param maxBacklog the most estimated work that may be ahead of a new query
    * @param maxQueryCount the most unfinished queries; one project may have half of them
    */
-  public FairQueue(Duration maxBacklog, int maxQueryCount, LongSupplier nanoClock) {
-    this.maxBacklogNanos = maxBacklog.toNanos();
+  public FairQueue(int maxQueryCount, LongSupplier nanoClock) {
     this.maxQueryCount = maxQueryCount;
     this.nanoClock = nanoClock;
   }
 
-  /** Returns the query's ticket, or nothing if it would wait too long. */
-  public synchronized Optional<Ticket> enqueue(String project, Duration estimatedDuration) {
+  /** Returns the query's ticket, or nothing if the queue is full. */
+  public synchronized Optional<Ticket> enqueue(String project, Duration estimatedDuration, boolean background) {
     long startNanos = nanoClock.getAsLong();
     int projectQueryCount = 0;
     for (Ticket ticket : tickets) {
@@ -66,18 +74,17 @@ public final class FairQueue {
       }
     }
     long finishNanos = startNanos + estimatedDuration.toNanos();
-    long backlogNanos =
-        tickets.stream()
-            .filter(ticket -> ticket.finishNanos <= finishNanos)
-            .mapToLong(ticket -> ticket.durationNanos)
-            .sum();
-    if (backlogNanos > maxBacklogNanos
-        || tickets.size() >= maxQueryCount
+    if (tickets.size() >= maxQueryCount
         || 2 * projectQueryCount >= maxQueryCount) {
       return Optional.empty();
     }
-    Ticket ticket = new Ticket(project, estimatedDuration.toNanos(), finishNanos);
+    Ticket ticket = new Ticket(project, background, finishNanos);
     tickets.add(ticket);
     return Optional.of(ticket);
+  }
+
+  /** Returns whether a project other than {@code project} has a query that is not in the background. */
+  synchronized boolean hasOtherForegroundQuery(String project) {
+    return tickets.stream().anyMatch(ticket -> !ticket.background && !ticket.project.equals(project));
   }
 }

@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /** A weighted semaphore that serves the waiter with the lowest priority value first. */
 public final class PriorityGate {
@@ -19,7 +18,7 @@ public final class PriorityGate {
     private final long priority;
     private final long weight;
     private final CompletableFuture<Boolean> granted = new CompletableFuture<>();
-    private final AtomicBoolean closed = new AtomicBoolean();
+    private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
     private Permit(long priority, long weight) {
       this.priority = priority;
@@ -31,9 +30,15 @@ public final class PriorityGate {
       return granted.join();
     }
 
+    /** Makes {@code other} close with this permit, and returns this one. */
+    Permit attachPermit(Permit other) {
+      var _ = closed.thenRun(other::close);
+      return this;
+    }
+
     @Override
     public void close() {
-      if (closed.compareAndSet(false, true)) {
+      if (closed.complete(true)) {
         granted.complete(false);
         release(this);
       }

@@ -20,28 +20,38 @@ public final class Scheduler {
 
   private static final long FULL_BATCH_BYTES = 16 << 20;
 
+  private static final long UNMEASURED_BYTES_PER_SECOND = 1_000_000_000;
+
+  /** Beside another project's query, background batches take this many times less of the links. */
+  private static final int BACKGROUND_WEIGHT_FACTOR = 3;
+
   private final FairQueue queue;
   private final PriorityGate memoryGate;
   private final PriorityGate batchGate;
   private final long memoryBytes;
-  private final long sentBytesPerSecond;
+  private final PriorityGate backgroundGate;
+  private final ThroughputMeter meter;
 
-  public Scheduler(AggregatorSettings settings) {
-    sentBytesPerSecond = settings.sentBytesPerSecond();
+  public Scheduler(AggregatorSettings settings, ThroughputMeter meter) {
+    this.meter = meter;
     memoryBytes = AggregatorSettings.computeHeapBytes(settings.queryMemoryPercent());
     queue =
         new FairQueue(
-            Duration.ofSeconds(settings.maxBacklogSeconds()),
             settings.maxQueuedQueries(),
             System::nanoTime);
     memoryGate = new PriorityGate(memoryBytes);
-    batchGate = new PriorityGate(settings.maxConcurrentBatches() * FULL_BATCH_BYTES);
+    long windowBytes = settings.maxConcurrentBatches() * FULL_BATCH_BYTES;
+    batchGate = new PriorityGate(windowBytes);
+    // The rest of the window is free for a query that arrives.
+    backgroundGate = new PriorityGate(windowBytes * 2 / 3);
   }
 
   /** Queues a query that sends {@code sentBytes}, or refuses it at once as overloaded. */
-  public FairQueue.Ticket enqueueQuery(String project, long sentBytes) {
+  public FairQueue.Ticket enqueueQuery(String project, long sentBytes, boolean background) {
+    long measured = meter.getBytesPerSecond();
+    long sentBytesPerSecond = measured == 0 ? UNMEASURED_BYTES_PER_SECOND : measured;
     return queue
-        .enqueue(project, FIXED_DURATION.plusNanos((long) (sentBytes * 1e9 / sentBytesPerSecond)))
+        .enqueue(project, FIXED_DURATION.plusNanos((long) (sentBytes * 1e9 / sentBytesPerSecond)), background)
         .orElseThrow(() -> new SessionFailure(Kind.OVERLOADED, "The aggregators' queue is full"));
   }
 
@@ -59,9 +69,15 @@ public final class Scheduler {
   }
 
   /** Waits until a batch that sends {@code sentBytes} may start, or its session fails. */
-  public PriorityGate.Permit awaitBatch(long priority, long sentBytes, SessionLinks links) {
+  public PriorityGate.Permit awaitBatch(FairQueue.Ticket ticket, long sentBytes, SessionLinks links) {
     long weight = Math.clamp(sentBytes, MIN_BATCH_BYTES, FULL_BATCH_BYTES);
-    return awaitPermit(batchGate.request(priority, weight), links);
+    long priority = ticket.getPriority();
+    if (!ticket.isBackground()) {
+      return awaitPermit(batchGate.request(priority, weight), links);
+    }
+    int factor = queue.hasOtherForegroundQuery(ticket.getProject()) ? BACKGROUND_WEIGHT_FACTOR : 1;
+    PriorityGate.Permit outer = awaitPermit(backgroundGate.request(priority, factor * weight), links);
+    return awaitPermit(batchGate.request(priority, weight), links).attachPermit(outer);
   }
 
   private static PriorityGate.Permit awaitPermit(PriorityGate.Permit permit, SessionLinks links) {

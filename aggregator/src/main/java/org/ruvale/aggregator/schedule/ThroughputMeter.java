@@ -15,18 +15,23 @@ public final class ThroughputMeter {
   /** The weight of a batch falls by a factor of e after this many later bytes. */
   private static final double WINDOW_BYTES = 1e9;
 
-  /** A slow worker gets few queries, so only the expiry lets it show that it has recovered. */
+  /** It also falls by that factor in this time, so a slow worker's few queries show a recovery. */
+  private static final double WINDOW_SECONDS = 20;
+
   private static final Duration EXPIRY = Duration.ofMinutes(3);
 
   private final LongSupplier nanoClock;
   private int runningBatchCount;
   private long updatedAtNanos;
+  private long completedAtNanos;
+  private double measuredBytes;
   private double busySeconds;
   private double completedBytes;
 
   public ThroughputMeter(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
     updatedAtNanos = nanoClock.getAsLong();
+    completedAtNanos = updatedAtNanos;
   }
 
   /**
@@ -46,13 +51,14 @@ public final class ThroughputMeter {
 
   /** Returns 0 if the recent batches are too few for a measurement. */
   public synchronized long getBytesPerSecond() {
-    return isExpired() || completedBytes < MIN_BYTES ? 0 : (long) (completedBytes / busySeconds);
+    return isExpired() || measuredBytes < MIN_BYTES ? 0 : (long) (completedBytes / busySeconds);
   }
 
   private synchronized void startBatch() {
     if (isExpired()) {
       busySeconds = 0;
       completedBytes = 0;
+      measuredBytes = 0;
     }
     if (runningBatchCount++ == 0) {
       updatedAtNanos = nanoClock.getAsLong();
@@ -61,7 +67,9 @@ public final class ThroughputMeter {
 
   private synchronized void recordCompletion(long bytes) {
     long now = nanoClock.getAsLong();
-    double retainedFraction = Math.exp(-bytes / WINDOW_BYTES);
+    double retainedFraction = Math.exp(-bytes / WINDOW_BYTES - (now - completedAtNanos) / 1e9 / WINDOW_SECONDS);
+    completedAtNanos = now;
+    measuredBytes += (double) bytes;
     busySeconds = busySeconds * retainedFraction + (now - updatedAtNanos) / 1e9;
     completedBytes = completedBytes * retainedFraction + bytes;
     updatedAtNanos = now;

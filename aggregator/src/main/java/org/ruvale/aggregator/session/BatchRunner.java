@@ -89,7 +89,7 @@ record BatchRunner(
       return null;
     }
     PriorityGate.Permit permit =
-        worker.scheduler().awaitBatch(ticket.getPriority(), sentBytes, links);
+        worker.scheduler().awaitBatch(ticket, sentBytes, links);
     channel.getControlLink().broadcastMessage(START_SIGNAL);
     return permit;
   }

@@ -135,6 +135,7 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
             SLOT_COUNT_STEP
                 * Math.ceilDiv(worker.taskLoader().layouts().countLatestSlots(), SLOT_COUNT_STEP))
         .setCold(isCold())
+        .setSentBytes(worker.network().countSentBytes())
         .setBytesPerSecond(worker.throughputMeter().getBytesPerSecond())
         .build();
   }

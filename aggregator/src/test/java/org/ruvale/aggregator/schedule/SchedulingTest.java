@@ -12,34 +12,45 @@ class SchedulingTest {
   private static final Duration SECOND = Duration.ofSeconds(1);
 
   private final AtomicLong clock = new AtomicLong();
-  private final FairQueue queue = new FairQueue(Duration.ofSeconds(5), 100, clock::get);
+  private final FairQueue queue = new FairQueue(12, clock::get);
 
   @Test
   void cheapQueryPassesExpensiveOneOnlyWhileThatIsRecent() {
-    long expensive = queue.enqueue("a", SECOND).orElseThrow().getPriority();
+    long expensive = queue.enqueue("a", SECOND, false).orElseThrow().getPriority();
     Duration cheap = Duration.ofMillis(50);
-    assertThat(queue.enqueue("b", cheap).orElseThrow().getPriority()).isLessThan(expensive);
+    assertThat(queue.enqueue("b", cheap, false).orElseThrow().getPriority()).isLessThan(expensive);
     clock.set(SECOND.toNanos());
-    assertThat(queue.enqueue("c", cheap).orElseThrow().getPriority()).isGreaterThan(expensive);
+    assertThat(queue.enqueue("c", cheap, false).orElseThrow().getPriority()).isGreaterThan(expensive);
   }
 
   @Test
   void floodingProjectIsRefusedWhileAnotherIsServedEarly() {
-    FairQueue.Ticket first = queue.enqueue("flood", SECOND).orElseThrow();
+    FairQueue.Ticket first = queue.enqueue("flood", SECOND, false).orElseThrow();
     for (int i = 0; i < 5; i++) {
-      assertThat(queue.enqueue("flood", SECOND)).isPresent();
+      assertThat(queue.enqueue("flood", SECOND, false)).isPresent();
     }
-    assertThat(queue.enqueue("flood", SECOND)).isEmpty();
-    assertThat(queue.enqueue("other", SECOND).orElseThrow().getPriority())
+    assertThat(queue.enqueue("flood", SECOND, false)).isEmpty();
+    assertThat(queue.enqueue("other", SECOND, false).orElseThrow().getPriority())
         .isEqualTo(first.getPriority());
+  }
+
+  @Test
+  void backgroundQueryYieldsToLaterQueriesOfOtherProjects() {
+    FairQueue.Ticket sweep = queue.enqueue("sweep", SECOND, true).orElseThrow();
+    clock.set(10 * SECOND.toNanos());
+    assertThat(queue.hasOtherForegroundQuery("sweep")).isFalse();
+    FairQueue.Ticket other = queue.enqueue("other", SECOND, false).orElseThrow();
+
+    assertThat(other.getPriority()).isLessThan(sweep.getPriority());
+    assertThat(queue.hasOtherForegroundQuery("sweep")).isTrue();
   }
 
   @Test
   void finishedQueriesLeaveNoBacklog() {
     for (int i = 0; i < 200; i++) {
-      queue.enqueue("a", SECOND).orElseThrow().close();
+      queue.enqueue("a", SECOND, false).orElseThrow().close();
     }
-    assertThat(queue.enqueue("a", SECOND).orElseThrow().getPriority()).isEqualTo(SECOND.toNanos());
+    assertThat(queue.enqueue("a", SECOND, false).orElseThrow().getPriority()).isEqualTo(SECOND.toNanos());
   }
 
   @Test

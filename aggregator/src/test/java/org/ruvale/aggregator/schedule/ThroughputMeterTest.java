@@ -33,6 +33,17 @@ class ThroughputMeterTest {
   }
 
   @Test
+  void fewBatchesShowARecovery() {
+    runBatches(100, 10, 1000);
+    for (int i = 0; i < 12; i++) {
+      advanceClock(5000);
+      runBatches(5, 10, 100);
+    }
+
+    assertThat(meter.getBytesPerSecond()).isGreaterThan(60 * MEGABYTE);
+  }
+
+  @Test
   void reportsNothingBeforeEnoughBytesOrAfterTheExpiry() {
     runBatches(5, 10, 1000);
     assertThat(meter.getBytesPerSecond()).isZero();

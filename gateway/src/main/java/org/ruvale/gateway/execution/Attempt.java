@@ -10,7 +10,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.rpc.RpcChannels;
 import org.ruvale.protocol.wire.AggregatorEvaluateRequest;
@@ -49,19 +48,24 @@ final class Attempt {
   private final RpcChannels channels;
   private final TripleSelector selector;
   private final List<Triple> triples;
-  private final Supplier<Duration> silenceLimit;
+  private final int timeoutCount;
   private final Runnable checkActive;
   private final long sessionId = RANDOM.nextLong();
   private final List<AggregatorShard> shards = new ArrayList<>();
 
-  /** {@code checkActive} throws when the query has been cancelled or its deadline has passed. */
+  /**
+   * Prepares an attempt.
+   *
+   * @param timeoutCount the heartbeat timeouts after which a worker is replaced
+   * @param checkActive throws when the query has been cancelled or its deadline has passed
+   */
   Attempt(
       RpcChannels channels,
       TripleSelector selector,
       List<Triple> triples,
-      Supplier<Duration> silenceLimit,
+      int timeoutCount,
       Runnable checkActive) {
-    this.silenceLimit = silenceLimit;
+    this.timeoutCount = timeoutCount;
     this.channels = channels;
     this.selector = selector;
     this.triples = triples;
@@ -79,7 +83,7 @@ final class Attempt {
    *
    * @param commitDebit runs once all workers have their inputs, and before they open anything
    */
-  long[] run(ExecutionRequest query, Runnable commitDebit) throws FailedException {
+  long[] run(ExecutionRequest query, boolean background, Runnable commitDebit) throws FailedException {
     AggregatorEvaluateRequest request =
         AggregatorEvaluateRequest.newBuilder()
             .setProject(query.project())
@@ -89,7 +93,8 @@ final class Attempt {
             .setEpoch(query.epoch())
             .addAllShards(shards)
             .setSessionId(sessionId)
-            .setWeight(query.weight())
+            .setWeight(query.getPrice())
+            .setBackground(background)
             .setTicket(query.ticket())
             .build();
     List<WorkerCall> calls = new ArrayList<>();
@@ -147,7 +152,7 @@ final class Attempt {
         return;
       }
       checkActive.run();
-      var replaceable = selector.findReplaceableWorker(triples, silenceLimit.get());
+      var replaceable = selector.findReplaceableWorker(triples, timeoutCount);
       if (replaceable.isPresent()) {
         throw new FailedException(replaceable.get(), "does not answer");
       }

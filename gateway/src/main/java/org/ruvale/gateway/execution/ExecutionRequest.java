@@ -21,4 +21,19 @@ public record ExecutionRequest(
     long epoch,
     long weight,
     Instant deadline,
-    AdmissionTicket ticket) {}
+    AdmissionTicket ticket) {
+  /** What a query costs whatever its plan, in the unit of {@code weight}. */
+  static final long FIXED_PRICE = 300;
+
+  /** Compaction makes most of a heavy plan's gates cheap, so its weight overstates its cost. */
+  private static final long MAX_PRICE = 10 * FIXED_PRICE;
+
+  /** Returns a query's expected cost. It must not depend on record values. */
+  static long computePrice(long weight) {
+    return Math.min(MAX_PRICE, FIXED_PRICE + weight);
+  }
+
+  long getPrice() {
+    return computePrice(weight);
+  }
+}

@@ -1,5 +1,6 @@
 package org.ruvale.gateway.execution;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Evaluates admitted queries on the aggregators, and retries until their deadline. */
@@ -15,6 +16,22 @@ public interface QueryExecutor extends AutoCloseable {
      * the execution and becomes its failure.
      */
     void commitDebit();
+  }
+
+  /** Capacity that is held for a query while the ledger admits it. */
+  @FunctionalInterface
+  interface Reservation extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  /**
+   * Reserves capacity for a new query, from its plan's {@code weight} and the load alone.
+   *
+   * @throws OverloadedException if the query is not expected to finish within {@code timeout}
+   */
+  default Reservation reserveCapacity(String project, long weight, Duration timeout) {
+    return () -> {};
   }
 
   /**

@@ -8,7 +8,7 @@ import java.util.Map;
 /** A snapshot of each triple's unfinished work and measured throughput. */
 record TripleLoads(Map<Triple, Load> loadsByTriple) {
   /** Throughputs within this factor count as equal, because they vary with the kind of query. */
-  private static final double MIN_SLOWDOWN = 1.5;
+  private static final double MIN_SLOWDOWN = 2;
 
   /** A throughput of 0 is unknown, and counts as the highest. */
   record Load(long weight, long bytesPerSecond) {}
@@ -20,6 +20,10 @@ record TripleLoads(Map<Triple, Load> loadsByTriple) {
         .mapToDouble(load -> (load.weight() + weight) * computeSlowdown(load))
         .max()
         .orElseThrow();
+  }
+
+  boolean isSlow(Triple triple) {
+    return computeSlowdown(requireNonNull(loadsByTriple.get(triple))) > 1;
   }
 
   boolean isIdle() {
@@ -36,6 +40,6 @@ record TripleLoads(Map<Triple, Load> loadsByTriple) {
   private double computeSlowdown(Load load) {
     long highest = loadsByTriple.values().stream().mapToLong(Load::bytesPerSecond).max().orElse(0);
     double slowdown = load.bytesPerSecond() == 0 ? 1 : (double) highest / load.bytesPerSecond();
-    return slowdown <= MIN_SLOWDOWN ? 1 : slowdown;
+    return slowdown < MIN_SLOWDOWN ? 1 : slowdown;
   }
 }

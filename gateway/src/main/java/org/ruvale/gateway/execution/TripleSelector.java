@@ -2,7 +2,6 @@ package org.ruvale.gateway.execution;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.ruvale.gateway.execution.WorkerMonitor.Health;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NodeDescriptor;
@@ -23,6 +23,9 @@ final class TripleSelector {
 
   /** The caches of a shard of this size fit a heap of 6 GB. */
   private static final long MAX_SHARD_SLOT_COUNT = 64_000_000;
+
+  /** A triple is stalled while it sends at less than this part of another one's peak rate. */
+  private static final double STALLED_RATE_SHARE = 0.25;
 
   private final Supplier<NetworkConfig> network;
   private final WorkerMonitor monitor;
@@ -66,11 +69,48 @@ final class TripleSelector {
     addWeight(triples, -weight);
   }
 
-  /** Returns a worker that exceeds {@code silenceLimit} while its operator has a responsive one. */
-  Optional<NodeDescriptor> findReplaceableWorker(List<Triple> triples, Duration silenceLimit) {
+  /** Returns the number of triples, or of groups of shards, that can run queries side by side. */
+  int countGroups() {
+    List<Triple> triples = formBestTriples();
+    return triples.isEmpty()
+        ? 0
+        : Triple.groupTriples(triples, countNeededShards(triples)).size();
+  }
+
+  /**
+   * Acquires triples for a hedge, if one of {@code running} sends much less than they have shown
+   * that they can. An attempt that is merely large keeps its links busy, and gets no hedge.
+   */
+  synchronized List<Triple> acquireHedgeTriples(List<Triple> running, long weight) {
+    List<Triple> serving = formBestTriples();
+    List<Triple> all = Stream.concat(serving.stream(), running.stream()).distinct().toList();
+    if (serving.isEmpty() || hasSharedHosts(all)) {
+      return List.of();
+    }
+    double rate =
+        running.stream().mapToDouble(this::getCurrentRate).max().orElseThrow();
+    TripleLoads loads = getLoads(serving);
+    List<Triple> others =
+        serving.stream()
+            // Which of several shards is slow is unknown, so the hedge may use any of their triples.
+            .filter(triple -> running.size() > 1 || !running.contains(triple))
+            .filter(triple -> rate < STALLED_RATE_SHARE * getPeakRate(triple))
+            .toList();
+    int shardCount = countNeededShards(serving);
+    List<Triple> selected =
+        Triple.groupTriples(others, shardCount).stream()
+            .filter(group -> group.size() >= shardCount)
+            .min(Comparator.comparingDouble(group -> loads.estimateFinishTime(group, weight)))
+            .orElse(List.of());
+    addWeight(selected, weight);
+    return selected;
+  }
+
+  /** Returns a worker whose heartbeat is overdue while its operator has a responsive one. */
+  Optional<NodeDescriptor> findReplaceableWorker(List<Triple> triples, int timeoutCount) {
     return triples.stream()
         .flatMap(triple -> triple.workers().stream())
-        .filter(worker -> monitor.getSilence(worker).compareTo(silenceLimit) > 0)
+        .filter(worker -> monitor.hasTimedOut(worker, timeoutCount))
         .filter(worker ->
             network.get().getNodes(Role.AGGREGATOR, worker.organization()).stream()
                 .anyMatch(other -> isAtLeast(other, Health.SUSPECTED)))
@@ -90,6 +130,24 @@ final class TripleSelector {
         .findFirst();
   }
 
+  /** Returns an idle triple that gets few queries or none because it has been slow. */
+  Optional<Triple> findSlowTriple() {
+    List<Triple> triples =
+        Triple.formTriples(listWorkersByOperator(), _ -> true).stream()
+            .filter(triple ->
+                triple.workers().stream().allMatch(worker -> isAtLeast(worker, Health.SUSPECTED)))
+            .toList();
+    if (hasSharedHosts(triples)) {
+      return Optional.empty();
+    }
+    TripleLoads loads = getLoads(triples);
+    List<Triple> servingTriples = formBestTriples();
+    return triples.stream()
+        .filter(triple -> getWeight(triple) == 0)
+        .filter(triple -> loads.isSlow(triple) || !servingTriples.contains(triple))
+        .findFirst();
+  }
+
   /** Returns the operators that have no worker up. */
   List<String> listUnavailableOperators() {
     NetworkConfig config = network.get();
@@ -102,12 +160,12 @@ final class TripleSelector {
 
   /**
    * Forms triples of the healthiest workers. A mixed triple starts without cached shares and
-   * invalidates those of its workers' own triples, so a brief silence is no reason to form one.
+   * invalidates those of its workers' own triples, so a late heartbeat is no reason to form one.
    */
   private List<Triple> formBestTriples() {
     List<List<NodeDescriptor>> workersByOperator = listWorkersByOperator();
     List<Triple> alignedTriples = Triple.formTriples(workersByOperator, _ -> true);
-    for (Health level : EnumSet.range(Health.HEALTHY, Health.SILENT)) {
+    for (Health level : EnumSet.range(Health.HEALTHY, Health.LATE)) {
       List<Triple> triples =
           Triple.formTriples(workersByOperator, worker -> isAtLeast(worker, level));
       if (!Collections.disjoint(triples, alignedTriples)) {
@@ -156,15 +214,17 @@ final class TripleSelector {
    * idle, or always if the layout is too large for one of them.
    */
   private int countShards(List<Triple> triples, TripleLoads loads) {
-    if (hasSharedHosts(triples)) {
-      return 1;
-    }
+    int neededCount = countNeededShards(triples);
+    return neededCount == 1 && !hasSharedHosts(triples) && loads.isIdle() && loads.isShardingFaster()
+        ? IDLE_SHARD_COUNT
+        : neededCount;
+  }
+
+  private int countNeededShards(List<Triple> triples) {
     long slotCount = monitor.getSlotCount(triples.getFirst().workers().getFirst());
-    long neededCount = Math.ceilDiv(slotCount, MAX_SHARD_SLOT_COUNT);
-    if (neededCount > 1) {
-      return (int) neededCount;
-    }
-    return loads.isIdle() && loads.isShardingFaster() ? IDLE_SHARD_COUNT : 1;
+    return hasSharedHosts(triples)
+        ? 1
+        : (int) Math.max(1, Math.ceilDiv(slotCount, MAX_SHARD_SLOT_COUNT));
   }
 
   /**
@@ -203,6 +263,18 @@ final class TripleSelector {
 
   private long getBytesPerSecond(Triple triple) {
     return triple.workers().stream().mapToLong(monitor::getBytesPerSecond).min().orElseThrow();
+  }
+
+  private double getCurrentRate(Triple triple) {
+    return triple.workers().stream()
+        .mapToDouble(worker -> monitor.getSendRate(worker).getCurrentRate())
+        .sum();
+  }
+
+  private double getPeakRate(Triple triple) {
+    return triple.workers().stream()
+        .mapToDouble(worker -> monitor.getSendRate(worker).getPeakRate())
+        .sum();
   }
 
   private boolean isAtLeast(NodeDescriptor worker, Health level) {

@@ -1,5 +1,6 @@
 package org.ruvale.gateway.execution;
 
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Context;
 import io.grpc.StatusRuntimeException;
@@ -10,26 +11,23 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.node.FailureDetector;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.wire.AggregatorLoad;
 import org.ruvale.protocol.wire.AggregatorLoadRequest;
 import org.ruvale.protocol.wire.AggregatorServiceGrpc;
 
-/**
- * Watches every worker's load reports. A paused worker closes no socket, so only its silence shows
- * the pause.
- */
+/** Watches every worker's load reports, which are also its heartbeats. */
 final class WorkerMonitor implements AutoCloseable {
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
 
-  /** After this silence a worker gets no new queries. */
-  private static final Duration SELECTION_SILENCE_LIMIT = Duration.ofMillis(250);
+  /** Without a heartbeat for this long, a worker gets no new queries. */
+  private static final Duration SELECTION_TIMEOUT = Duration.ofMillis(250);
 
-  /** After this silence its running queries move to another triple. */
-  static final Duration SILENCE_LIMIT = Duration.ofMillis(450);
+  /** The range of the timeout after which its running queries move to another triple. */
+  private static final Duration MIN_TIMEOUT = Duration.ofMillis(450);
 
-  private static final Duration UNRESPONSIVE_LIMIT = Duration.ofSeconds(3);
-  private static final Duration SUSPICION_DURATION = Duration.ofSeconds(3);
+  private static final Duration MAX_TIMEOUT = Duration.ofSeconds(3);
 
   /** How willingly a worker is used, best first. */
   enum Health {
@@ -39,13 +37,15 @@ final class WorkerMonitor implements AutoCloseable {
     /** It reports, but a recent session failed because of it. */
     SUSPECTED,
     /** It has missed reports, as in a long garbage collection. */
-    SILENT,
+    LATE,
     /** It is still loading its first layout. */
     UNREADY,
     DOWN
   }
 
-  private static final class WorkerState {
+  private final class WorkerState {
+    final FailureDetector detector = new FailureDetector(MIN_TIMEOUT, MAX_TIMEOUT, ticker);
+    final SendRate sendRate = new SendRate(ticker);
     final AtomicLong localWeight = new AtomicLong();
     volatile long otherWeight;
     volatile long slotCount;
@@ -53,40 +53,44 @@ final class WorkerMonitor implements AutoCloseable {
     volatile boolean connected = true;
     volatile boolean ready;
     volatile boolean cold;
-    volatile long heardAtNanos = System.nanoTime();
-    volatile long suspectedUntilNanos = System.nanoTime();
+    volatile long suspectedUntilNanos = ticker.read();
   }
 
   private final NodeContext context;
+  private final Ticker ticker;
   private final Map<NodeDescriptor, WorkerState> states = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
-  WorkerMonitor(NodeContext context) {
+  WorkerMonitor(NodeContext context, Ticker ticker) {
     this.context = context;
+    this.ticker = ticker;
     context.network().getNodes(Role.AGGREGATOR).forEach(this::getState);
   }
 
   Health getHealth(NodeDescriptor worker) {
     WorkerState state = getState(worker);
-    long now = System.nanoTime();
-    if (!state.connected || now - state.heardAtNanos > UNRESPONSIVE_LIMIT.toNanos()) {
+    Duration heartbeatAge = state.detector.getTimeSinceHeartbeat();
+    if (!state.connected || heartbeatAge.compareTo(MAX_TIMEOUT) > 0) {
       return Health.DOWN;
     }
     if (!state.ready) {
       return Health.UNREADY;
     }
-    if (now - state.heardAtNanos > SELECTION_SILENCE_LIMIT.toNanos()) {
-      return Health.SILENT;
+    if (heartbeatAge.compareTo(SELECTION_TIMEOUT) > 0) {
+      return Health.LATE;
     }
-    if (now - state.suspectedUntilNanos < 0) {
+    if (ticker.read() - state.suspectedUntilNanos < 0) {
       return Health.SUSPECTED;
     }
     return state.cold ? Health.COLD : Health.HEALTHY;
   }
 
-  /** Returns the time since the worker's last answer. */
-  Duration getSilence(NodeDescriptor worker) {
-    return Duration.ofNanos(System.nanoTime() - getState(worker).heardAtNanos);
+  boolean hasTimedOut(NodeDescriptor worker, int timeoutCount) {
+    return getState(worker).detector.hasTimedOut(timeoutCount);
+  }
+
+  SendRate getSendRate(NodeDescriptor worker) {
+    return getState(worker).sendRate;
   }
 
   /**
@@ -111,8 +115,11 @@ final class WorkerMonitor implements AutoCloseable {
     return getState(worker).bytesPerSecond;
   }
 
-  void suspectWorker(NodeDescriptor worker) {
-    getState(worker).suspectedUntilNanos = System.nanoTime() + SUSPICION_DURATION.toNanos();
+  /** Makes other workers preferred to {@code worker} for {@code duration}. */
+  void suspectWorker(NodeDescriptor worker, Duration duration) {
+    WorkerState state = getState(worker);
+    state.suspectedUntilNanos =
+        Math.max(state.suspectedUntilNanos, ticker.read() + duration.toNanos());
   }
 
   @Override
@@ -153,7 +160,8 @@ final class WorkerMonitor implements AutoCloseable {
       state.cold = load.getCold();
       state.slotCount = load.getSlotCount();
       state.bytesPerSecond = load.getBytesPerSecond();
-      state.heardAtNanos = System.nanoTime();
+      state.sendRate.recordTotal(load.getSentBytes());
+      state.detector.recordHeartbeat();
       state.connected = true;
     }
   }

@@ -1,5 +1,6 @@
 package org.ruvale.gateway.execution;
 
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.time.Instant;
@@ -9,7 +10,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.gateway.execution.ExecutionRefusedException.Reason;
 import org.ruvale.protocol.config.Role;
@@ -29,7 +31,8 @@ public final class WorkerQueryExecutor implements QueryExecutor {
   private static final Duration RETRY_DELAY_STEP = Duration.ofMillis(100);
   private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
 
-  private static final Duration MAX_SILENCE_LIMIT = Duration.ofSeconds(10);
+  private static final Duration SUSPICION_DURATION = Duration.ofSeconds(3);
+  private static final int MAX_TIMEOUT_COUNT = 16;
 
   /** A debit is never refunded, so its evaluation is worth finishing after the deadline. */
   private static final Duration DEBITED_GRACE = Duration.ofSeconds(10);
@@ -42,14 +45,25 @@ public final class WorkerQueryExecutor implements QueryExecutor {
   private final TripleSelector selector;
   private final WorkerWarmer warmer;
   private final SiteOutages outages = new SiteOutages();
-  private final AtomicInteger attemptCount = new AtomicInteger();
+  private final QueryQueue queue;
+  private final AttemptDispatcher dispatcher;
   private volatile boolean closed;
 
   public WorkerQueryExecutor(NodeContext context) {
     this.context = context;
-    monitor = new WorkerMonitor(context);
+    Ticker ticker = Ticker.systemTicker();
+    monitor = new WorkerMonitor(context, ticker);
     selector = new TripleSelector(context::network, monitor);
     warmer = new WorkerWarmer(context.channels(), selector);
+    queue = new QueryQueue(selector::countGroups, ticker);
+    dispatcher = new AttemptDispatcher(context, monitor, selector, queue, ticker);
+    context.metrics().gauge("ruvale.gateway.waiting.queries", queue, QueryQueue::countWaitingQueries);
+    context.metrics().gauge("ruvale.gateway.capacity", queue, QueryQueue::getCapacity);
+  }
+
+  @Override
+  public Reservation reserveCapacity(String project, long weight, Duration timeout) {
+    return queue.reserveEntry(project, computeRelativePrice(weight), timeout);
   }
 
   @Override
@@ -72,23 +86,25 @@ public final class WorkerQueryExecutor implements QueryExecutor {
     private final DebitCommitter committer;
     private final CompletableFuture<long[]> result = new CompletableFuture<>();
     private final Set<Triple> failedTriples = new HashSet<>();
-    private final Set<String> awaitedSites = new HashSet<>();
-    private @Nullable AggregatorFailure lastFailure;
-    private boolean debitCommitted;
-    private Instant attemptDeadline = Instant.MIN;
+    private final Set<String> awaitedSites = ConcurrentHashMap.newKeySet();
+    private final QueryQueue.Entry entry;
+    private volatile @Nullable AggregatorFailure lastFailure;
+    private volatile boolean debitCommitted;
+    private volatile Instant attemptDeadline = Instant.MIN;
 
     /**
      * Doubles with each rerun, or overloaded workers would cause reruns that overload them more.
      */
-    private Duration silenceLimit = WorkerMonitor.SILENCE_LIMIT;
+    private int timeoutCount = 1;
 
     Execution(ExecutionRequest request, DebitCommitter committer) {
       this.request = request;
       this.committer = committer;
+      entry = queue.addEntry(request.project(), computeRelativePrice(request.weight()));
     }
 
     void run() {
-      try {
+      try (entry) {
         result.complete(retryUntilDeadline());
         warmer.recordQuery(request);
       } catch (RuntimeException e) {
@@ -99,8 +115,10 @@ public final class WorkerQueryExecutor implements QueryExecutor {
     private long[] retryUntilDeadline() {
       for (int failureCount = 0; ; failureCount++) {
         checkActive();
-        List<Triple> triples = selector.acquireTriples(failedTriples, request.weight());
+        awaitSlot();
+        List<Triple> triples = selector.acquireTriples(failedTriples, request.getPrice());
         if (triples.isEmpty()) {
+          entry.releaseSlot(false);
           sleepBeforeRetry(RETRY_DELAY_STEP);
           continue;
         }
@@ -124,21 +142,31 @@ public final class WorkerQueryExecutor implements QueryExecutor {
       }
     }
 
-    private long[] runAttempt(List<Triple> triples) throws Attempt.FailedException {
-      Attempt attempt =
-          new Attempt(
-              context.channels(), selector, triples, this::getSilenceLimit, this::checkActive);
-      attemptCount.incrementAndGet();
-      try {
-        return attempt.run(request, this::commitDebit);
-      } finally {
-        attemptDeadline = Instant.MIN;
-        attemptCount.decrementAndGet();
-        selector.releaseTriples(triples, request.weight());
+    private void awaitSlot() {
+      CompletableFuture<Void> slot = entry.requestSlot();
+      while (!slot.isDone()) {
+        slot.copy().completeOnTimeout(null, MAX_RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS).join();
+        checkActive();
       }
     }
 
-    private void commitDebit() {
+    private long[] runAttempt(List<Triple> triples) throws Attempt.FailedException {
+      boolean completed = false;
+      try {
+        long[] output =
+            dispatcher.runJob(
+                new AttemptDispatcher.Job(
+                    request, entry.isBackground(), timeoutCount, this::checkActive, this::commitDebit),
+                triples);
+        completed = true;
+        return output;
+      } finally {
+        attemptDeadline = Instant.MIN;
+        entry.releaseSlot(completed);
+      }
+    }
+
+    private synchronized void commitDebit() {
       awaitedSites.forEach(outages::endOutage);
       if (!debitCommitted) {
         checkActive();
@@ -147,12 +175,6 @@ public final class WorkerQueryExecutor implements QueryExecutor {
         debitCommitted = true;
       }
       attemptDeadline = context.clock().instant().plus(MAX_DEBITED_ATTEMPT_DURATION);
-    }
-
-    /** Saturated workers report late, and rerunning all their queries would saturate them more. */
-    private Duration getSilenceLimit() {
-      Duration limit = silenceLimit.multipliedBy(Math.max(1, attemptCount.get() - 1));
-      return Collections.min(List.of(limit, MAX_SILENCE_LIMIT));
     }
 
     /** Throws if no other attempt should follow. */
@@ -173,9 +195,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
             throw createRefusal(failure);
           }
         }
-        case TRANSIENT ->
-            silenceLimit =
-                Collections.min(List.of(silenceLimit.multipliedBy(2), MAX_SILENCE_LIMIT));
+        case TRANSIENT -> timeoutCount = Math.min(2 * timeoutCount, MAX_TIMEOUT_COUNT);
         default -> {}
       }
       // Mixed triples start with cold caches, so they are tried only for failures of workers.
@@ -188,7 +208,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
           .network()
           .findNode(failure.getWorker())
           .filter(node -> node.role() == Role.AGGREGATOR)
-          .ifPresent(monitor::suspectWorker);
+          .ifPresent(worker -> monitor.suspectWorker(worker, SUSPICION_DURATION));
     }
 
     private void checkActive() {
@@ -220,6 +240,11 @@ public final class WorkerQueryExecutor implements QueryExecutor {
       Uninterruptibles.sleepUninterruptibly(
           Collections.min(List.of(delay, MAX_RETRY_DELAY, getRemainingTime())));
     }
+  }
+
+  /** Returns a price in multiples of the cheapest query's. */
+  private static double computeRelativePrice(long weight) {
+    return (double) ExecutionRequest.computePrice(weight) / ExecutionRequest.FIXED_PRICE;
   }
 
   private static ExecutionRefusedException createRefusal(AggregatorFailure failure) {

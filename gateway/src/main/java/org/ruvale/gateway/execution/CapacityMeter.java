@@ -1,0 +1,64 @@
+package org.ruvale.gateway.execution;
+
+import com.google.common.base.Ticker;
+
+/**
+ * Measures, in query prices a second, what the workers complete for this gateway while they have
+ * work from it, and what arrives. It is not thread-safe.
+ */
+final class CapacityMeter {
+  /** The weight of a completion falls by a factor of e after this many later ones. */
+  private static final double WINDOW_QUERY_COUNT = 40;
+
+  private static final double ARRIVAL_WINDOW_SECONDS = 5;
+
+  private final Ticker ticker;
+  private long updatedAtNanos;
+  private boolean busy;
+  private double arrivedPrice;
+
+  /** Until there are measurements, the capacity is 10 cheap queries a second. */
+  private double completedPrice = 5;
+
+  private double busySeconds = 0.5;
+
+  CapacityMeter(Ticker ticker) {
+    this.ticker = ticker;
+    updatedAtNanos = ticker.read();
+  }
+
+  void setBusy(boolean busy) {
+    advanceTime();
+    this.busy = busy;
+  }
+
+  void recordCompletion(double price) {
+    advanceTime();
+    double retainedFraction = Math.exp(-1 / WINDOW_QUERY_COUNT);
+    completedPrice = completedPrice * retainedFraction + price;
+    busySeconds *= retainedFraction;
+  }
+
+  void recordArrival(double price) {
+    advanceTime();
+    arrivedPrice += price;
+  }
+
+  double getCapacity() {
+    advanceTime();
+    return completedPrice / busySeconds;
+  }
+
+  double getArrivalRate() {
+    advanceTime();
+    return arrivedPrice / ARRIVAL_WINDOW_SECONDS;
+  }
+
+  private void advanceTime() {
+    long now = ticker.read();
+    double seconds = (now - updatedAtNanos) / 1e9;
+    updatedAtNanos = now;
+    busySeconds += busy ? seconds : 0;
+    arrivedPrice *= Math.exp(-seconds / ARRIVAL_WINDOW_SECONDS);
+  }
+}

@@ -1,0 +1,234 @@
+package org.ruvale.gateway.execution;
+
+import com.google.common.base.Ticker;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+
+/**
+ * A gateway's unfinished queries. Only a few run at a time, so that those finish under any
+ * overload. The others wait here, bound to no triple, in self-clocked fair queueing among projects.
+ * Prices come from plans alone.
+ */
+final class QueryQueue {
+  private static final int MAX_QUERY_COUNT = 4096;
+  private static final int MAX_PROJECT_QUERY_COUNT = 1024;
+  private static final int SLOTS_PER_GROUP = 8;
+
+  /** Each query runs several batches in parallel, so two keep a triple busy. */
+  private static final int PROJECT_SLOTS_PER_GROUP = 2;
+
+  /** The rest of a query's timeout is left for errors of the estimate. */
+  private static final double USABLE_TIMEOUT_SHARE = 0.8;
+
+  private static final double MIN_SPARE_CAPACITY_SHARE = 0.05;
+  private static final long MAX_RETRY_SECONDS = 60;
+
+  private final IntSupplier groupCount;
+  private final CapacityMeter meter;
+
+  /** In the order of arrival. */
+  private final Set<Entry> entries = new LinkedHashSet<>();
+
+  private final Multiset<String> runningProjects = HashMultiset.create();
+  private double virtualTime;
+
+  private enum State {
+    /** It is on its way through the ledger, and counts as work ahead of later queries. */
+    RESERVED,
+    WAITING,
+    RUNNING,
+    /** It waits for a site or a worker between two attempts, and delays nobody. */
+    SUSPENDED
+  }
+
+  /** One query. Closing it removes it. */
+  final class Entry implements QueryExecutor.Reservation {
+    private final String project;
+    private final double price;
+    private final double finishTag;
+    private State state = State.RESERVED;
+    private CompletableFuture<Void> slot = new CompletableFuture<>();
+    private boolean background;
+
+    private Entry(String project, double price) {
+      this.project = project;
+      this.price = price;
+      finishTag =
+          price
+              + entries.stream()
+                  .filter(other -> other.project.equals(project) && other.isQueued())
+                  .mapToDouble(other -> other.finishTag)
+                  .reduce(virtualTime, Math::max);
+    }
+
+    /** Returns a future that completes when the query may start an attempt. */
+    CompletableFuture<Void> requestSlot() {
+      synchronized (QueryQueue.this) {
+        slot = new CompletableFuture<>();
+        state = State.WAITING;
+        background = runningProjects.count(project) >= countProjectSlots();
+        grantSlots();
+        return slot;
+      }
+    }
+
+    /** Ends an attempt. Only a {@code completed} one counts towards the measured capacity. */
+    void releaseSlot(boolean completed) {
+      synchronized (QueryQueue.this) {
+        if (state == State.RUNNING) {
+          runningProjects.remove(project);
+          if (completed) {
+            meter.recordCompletion(price);
+          }
+        }
+        state = State.SUSPENDED;
+        grantSlots();
+      }
+    }
+
+    /** Returns whether the query had to wait for others of its own project, as in a sweep. */
+    boolean isBackground() {
+      synchronized (QueryQueue.this) {
+        return background;
+      }
+    }
+
+    @Override
+    public void close() {
+      synchronized (QueryQueue.this) {
+        entries.remove(this);
+        releaseSlot(false);
+      }
+    }
+
+    private boolean isQueued() {
+      return state == State.RESERVED || state == State.WAITING;
+    }
+  }
+
+  /** Creates a queue for as many triples, or groups of shards, as {@code groupCount} returns. */
+  QueryQueue(IntSupplier groupCount, Ticker ticker) {
+    this.groupCount = groupCount;
+    meter = new CapacityMeter(ticker);
+  }
+
+  /** Adds a query, or throws {@link OverloadedException} if it would miss {@code timeout}. */
+  synchronized Entry reserveEntry(String project, double price, Duration timeout) {
+    if (entries.size() >= MAX_QUERY_COUNT
+        || entries.stream().filter(entry -> entry.project.equals(project)).count()
+            >= MAX_PROJECT_QUERY_COUNT) {
+      throw new OverloadedException(
+          "A gateway holds at most %d unfinished queries, and %d of one project"
+              .formatted(MAX_QUERY_COUNT, MAX_PROJECT_QUERY_COUNT),
+          Duration.ofSeconds(5));
+    }
+    Entry entry = new Entry(project, price);
+    if (entry.finishTag <= virtualTime + price) {
+      meter.recordArrival(price);
+    }
+    double seconds = canStartAtOnce(entry) ? 0 : estimateSeconds(entry);
+    double excessSeconds = seconds - USABLE_TIMEOUT_SHARE * timeout.toMillis() / 1e3;
+    if (excessSeconds > 0) {
+      throw new OverloadedException(
+          "The query would wait about %.0f s, too long for its timeout of %d s; retry later or raise the timeout"
+              .formatted(Math.ceil(seconds), timeout.toSeconds()),
+          Duration.ofSeconds(Math.min(MAX_RETRY_SECONDS, (long) Math.ceil(excessSeconds))));
+    }
+    entries.add(entry);
+    return entry;
+  }
+
+  /** Adds a query that the ledger has admitted. */
+  synchronized Entry addEntry(String project, double price) {
+    Entry entry = new Entry(project, price);
+    entries.add(entry);
+    return entry;
+  }
+
+  synchronized long countWaitingQueries() {
+    return entries.stream().filter(entry -> entry.state == State.WAITING).count();
+  }
+
+  synchronized boolean hasFreeSlot() {
+    return runningProjects.size() < countSlots();
+  }
+
+  /** Returns the measured capacity, in prices a second. */
+  synchronized double getCapacity() {
+    return meter.getCapacity();
+  }
+
+  private boolean canStartAtOnce(Entry entry) {
+    Multiset<String> projects = HashMultiset.create();
+    entries.stream()
+        .filter(other -> other.state != State.SUSPENDED)
+        .forEach(other -> projects.add(other.project));
+    int projectSlotCount = countProjectSlots();
+    int takenSlotCount =
+        projects.entrySet().stream()
+            .mapToInt(project -> Math.min(projectSlotCount, project.getCount()))
+            .sum();
+    return takenSlotCount < countSlots() && projects.count(entry.project) < projectSlotCount;
+  }
+
+  /**
+   * Returns the time until {@code entry} would finish. Projects that have nothing queued will pass
+   * all but a project's first query, so its later ones get only the capacity that those leave.
+   */
+  private double estimateSeconds(Entry entry) {
+    double firstRoundPrice = entry.price;
+    double laterPrice = 0;
+    for (Entry other : entries) {
+      if (other.state == State.RUNNING) {
+        firstRoundPrice += other.price;
+      } else if (other.isQueued() && other.finishTag <= entry.finishTag) {
+        if (other.finishTag <= virtualTime + Math.max(entry.price, other.price)) {
+          firstRoundPrice += other.price;
+        } else {
+          laterPrice += other.price;
+        }
+      }
+    }
+    double capacity = meter.getCapacity();
+    double spareCapacity =
+        Math.max(capacity - meter.getArrivalRate(), MIN_SPARE_CAPACITY_SHARE * capacity);
+    boolean isFirstRound = entry.finishTag <= virtualTime + entry.price;
+    return firstRoundPrice / capacity + laterPrice / (isFirstRound ? capacity : spareCapacity);
+  }
+
+  private void grantSlots() {
+    int slotCount = countSlots();
+    int projectSlotCount = countProjectSlots();
+    while (runningProjects.size() < slotCount) {
+      Optional<Entry> next =
+          entries.stream()
+              .filter(entry -> entry.state == State.WAITING)
+              .filter(entry -> runningProjects.count(entry.project) < projectSlotCount)
+              .min(Comparator.comparingDouble(entry -> entry.finishTag));
+      if (next.isEmpty()) {
+        break;
+      }
+      Entry entry = next.get();
+      entry.state = State.RUNNING;
+      runningProjects.add(entry.project);
+      virtualTime = Math.max(virtualTime, entry.finishTag - entry.price / 2);
+      entry.slot.complete(null);
+    }
+    meter.setBusy(!runningProjects.isEmpty());
+  }
+
+  private int countSlots() {
+    return SLOTS_PER_GROUP * Math.max(1, groupCount.getAsInt());
+  }
+
+  private int countProjectSlots() {
+    return PROJECT_SLOTS_PER_GROUP * Math.max(1, groupCount.getAsInt());
+  }
+}

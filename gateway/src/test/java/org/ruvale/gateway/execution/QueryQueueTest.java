@@ -1,0 +1,127 @@
+package org.ruvale.gateway.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.ruvale.gateway.execution.QueueSimulation.Outcome.ANSWERED;
+import static org.ruvale.gateway.execution.QueueSimulation.Outcome.EXPIRED;
+import static org.ruvale.gateway.execution.QueueSimulation.QUERIES_PER_SECOND;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.ruvale.gateway.execution.QueueSimulation.Query;
+
+class QueryQueueTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private final QueryQueue queue = new QueryQueue(() -> 1, new QueueSimulation(0));
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void tenfoldOverloadKeepsTheThroughputAndRefusesAtSubmission(long seed) {
+    QueueSimulation simulation = new QueueSimulation(seed);
+    simulation.runLoad(60, 1, sampleProjects(simulation));
+    simulation.runLoad(180, 10 * QUERIES_PER_SECOND, sampleProjects(simulation));
+
+    int answeredCount =
+        simulation.listQueries(query -> query.outcome == ANSWERED && query.endedAt > 60).size();
+    assertThat(answeredCount / 180.0).isGreaterThan(0.9 * QUERIES_PER_SECOND);
+    assertThat(simulation.listQueries(query -> query.outcome == EXPIRED))
+        .hasSizeLessThan(simulation.listQueries(_ -> true).size() / 50);
+
+    simulation.runLoad(120, 1, sampleProjects(simulation));
+    assertThat(simulation.listQueries(query -> query.submittedAt > 310 && query.submittedAt < 350))
+        .isNotEmpty()
+        .allMatch(query -> query.outcome == ANSWERED && query.endedAt - query.submittedAt < 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void sweepUsesTheSpareCapacityAndDelaysOtherProjectsLittle(long seed) {
+    QueueSimulation simulation = new QueueSimulation(seed);
+    simulation.runLoad(300, 1, sampleProjects(simulation));
+    for (int i = 0; i < 300; i++) {
+      simulation.submitQuery("sweep");
+      simulation.runLoad(0.03, 1, sampleProjects(simulation));
+    }
+    simulation.runLoad(120, 1, sampleProjects(simulation));
+
+    List<Query> others =
+        simulation.listQueries(query ->
+            !query.project.equals("sweep") && query.submittedAt > 300 && query.submittedAt < 350);
+    List<Query> answered =
+        simulation.listQueries(query -> query.project.equals("sweep") && query.outcome == ANSWERED);
+    double usualWait = computeMeanWait(simulation.listQueries(query -> query.submittedAt < 290));
+    assertThat(others).allMatch(query -> query.outcome == ANSWERED);
+    assertThat(computeMeanWait(others)).isLessThan(2.5 * usualWait);
+    // The spare capacity is 4 queries a second, or 280 until the last query's timeout.
+    assertThat(answered).hasSizeGreaterThan(130);
+    assertThat(simulation.listQueries(query -> query.outcome == EXPIRED)).hasSizeLessThan(15);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void nothingIsRefusedBelowTheCapacityWhileTriplesFail(long seed) {
+    QueueSimulation simulation = new QueueSimulation(seed);
+    for (int tripleCount : new int[] {2, 1, 2, 1, 0, 2}) {
+      simulation.setTripleCount(tripleCount);
+      simulation.runLoad(tripleCount == 0 ? 5 : 60, 2, sampleProjects(simulation));
+    }
+
+    assertThat(simulation.listQueries(query -> query.submittedAt < 290))
+        .allMatch(query -> query.outcome == ANSWERED);
+  }
+
+  @Test
+  void reservationsOfOneProjectRefuseOnlyThatProject() {
+    assertThatExceptionOfType(OverloadedException.class)
+        .isThrownBy(() -> {
+          for (int i = 0; i < 200; i++) {
+            queue.reserveEntry("sweep", 1, TIMEOUT);
+          }
+        })
+        .satisfies(refusal -> assertThat(refusal.getRetryDelay()).hasSeconds(1));
+
+    QueryQueue.Entry other = queue.reserveEntry("other", 1, TIMEOUT);
+    assertThat(other.requestSlot()).isDone();
+    assertThat(other.isBackground()).isFalse();
+  }
+
+  @Test
+  void queriesThatWaitForASiteHoldNoSlot() {
+    for (int i = 0; i < 500; i++) {
+      QueryQueue.Entry entry = queue.reserveEntry("a", 1, TIMEOUT);
+      assertThat(entry.requestSlot()).isDone();
+      entry.releaseSlot(false);
+    }
+  }
+
+  @Test
+  void queryBeyondItsProjectsSlotsWaitsAndRunsInTheBackground() {
+    QueryQueue.Entry first = queue.addEntry("a", 1);
+    assertThat(first.requestSlot()).isDone();
+    assertThat(queue.addEntry("a", 1).requestSlot()).isDone();
+    QueryQueue.Entry third = queue.addEntry("a", 1);
+    var slot = third.requestSlot();
+
+    assertThat(slot).isNotDone();
+    first.close();
+    assertThat(slot).isDone();
+    assertThat(third.isBackground()).isTrue();
+  }
+
+  /** Returns about Zipf-distributed names of 300 projects. */
+  private static Supplier<String> sampleProjects(QueueSimulation simulation) {
+    return () -> "project-" + (int) Math.pow(301, simulation.random.nextDouble());
+  }
+
+  private static double computeMeanWait(List<Query> queries) {
+    return queries.stream()
+        .mapToDouble(query -> query.endedAt - query.submittedAt)
+        .average()
+        .orElseThrow();
+  }
+}
