@@ -40,6 +40,7 @@ public final class AggregatorNode implements RoleServer {
   private final StandbyStore standby;
   private final LedgerJournal debits;
   private final Worker worker;
+  private final WarmUp warmUp = new WarmUp();
   private final ExecutorService computeThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("compute-", 0).daemon().factory());
 
@@ -120,7 +121,10 @@ public final class AggregatorNode implements RoleServer {
 
   @Override
   public boolean isReady() {
-    return follower.getLoadedEpoch() >= 0 && standby.hasCaughtUp();
+    // Gateways ask ten times a second, so the warm-up also starts during a network's first load.
+    boolean loaded = follower.getLoadedEpoch() >= 0 && standby.hasCaughtUp();
+    control.findState().ifPresent(warmUp::startIfNeeded);
+    return loaded && !warmUp.isRunning();
   }
 
   @Override

@@ -1,0 +1,149 @@
+package org.ruvale.aggregator;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Maps;
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.ruvale.circuit.Chunk;
+import org.ruvale.circuit.ChunkJob;
+import org.ruvale.circuit.QueryCircuit;
+import org.ruvale.circuit.QueryCircuit.SelectedChunk;
+import org.ruvale.circuit.compact.Capacity;
+import org.ruvale.mpc.party.InMemoryNetwork;
+import org.ruvale.mpc.party.Party;
+import org.ruvale.mpc.party.SharedPlane;
+import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.query.QueryCompiler;
+import org.ruvale.query.QuerySettings;
+import org.ruvale.query.plan.Plan;
+import org.ruvale.query.schema.DataDictionary;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs all three parties of a few queries on generated records, so that the JIT compiler has
+ * compiled the circuits before the first real query. Uncompiled vector code is many times
+ * slower, which only a large network notices.
+ */
+final class WarmUp {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
+  private static final long MIN_NETWORK_ROW_COUNT = 5_000_000;
+  private static final int PASS_COUNT = 3;
+  private static final int WORD_COUNT = 2048;
+
+  private boolean started;
+  private volatile boolean running;
+
+  /** Starts the warm-up in the background, the first time that the sites have enough rows. */
+  synchronized void startIfNeeded(NetworkState state) {
+    long rowCount = state.heads().values().stream().mapToLong(ControlWatermark::getRowCount).sum();
+    if (rowCount >= MIN_NETWORK_ROW_COUNT && !started) {
+      started = true;
+      running = true;
+      Thread.ofPlatform().name("warm-up").daemon().start(this::runPasses);
+    }
+  }
+
+  boolean isRunning() {
+    return running;
+  }
+
+  /** Runs each query once, and returns the names of the routes that its chunks took. */
+  static List<String> runQueries() throws IOException {
+    var compiler =
+        new QueryCompiler(
+            new QuerySettings(
+                DataDictionary.DEFAULT,
+                IntStream.range(0, 16).mapToObj(index -> "site-" + index).toList(),
+                BigDecimal.ONE,
+                new BigDecimal("1e-9"),
+                10));
+    return Splitter.on("\n---\n")
+        .splitToStream(
+            Resources.toString(Resources.getResource(WarmUp.class, "warm-up-queries.yaml"), UTF_8))
+        .map(text -> compiler.compile(text).plan())
+        .flatMap(plan -> {
+          // Sparse and dense cohorts are compacted in different ways.
+          List<Chunk> chunks =
+              List.of(createChunk(plan, 1, 9), createChunk(plan, 3, 9), createChunk(plan, 2, 3));
+          return new InMemoryNetwork()
+              .runParties(party -> runParty(party, plan, chunks)).getFirst().stream();
+        })
+        .toList();
+  }
+
+  private void runPasses() {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    try {
+      for (int pass = 0; pass < PASS_COUNT; pass++) {
+        var _ = runQueries();
+      }
+      LOGGER.info("warmed up in {}", stopwatch);
+    } catch (IOException | RuntimeException e) {
+      LOGGER.error("the warm-up failed, so the first queries will be slow", e);
+    } finally {
+      running = false;
+    }
+  }
+
+  private static List<String> runParty(Party party, Plan plan, List<Chunk> chunks) {
+    QueryCircuit circuit = new QueryCircuit(plan, party.getIndex());
+    byte[] key = {0};
+    List<SelectedChunk> selected = circuit.selectPersons(party, chunks, 0);
+    List<ChunkJob> jobs = selected.stream().map(x -> ChunkJob.createDense(x.chunk())).toList();
+    if (circuit.hasCapacity(WORD_COUNT)) {
+      List<Capacity> capacities =
+          QueryCircuit.openCapacities(
+              party, selected, circuit.samplePaddings(party, chunks.size(), key, key));
+      jobs =
+          IntStream.range(0, chunks.size())
+              .mapToObj(i -> circuit.planJob(selected.get(i).chunk(), capacities.get(i), true, i))
+              .toList();
+    }
+    var _ = circuit.release(party, circuit.evaluateJobs(party, jobs, 0).totals(), key, key);
+    return jobs.stream().map(job -> job.route().getName()).toList();
+  }
+
+  /** Returns public random records, whose Boolean columns are 1 with probability 2^-sparsity. */
+  private static Chunk createChunk(Plan plan, int slotCount, int sparsity) {
+    SplittableRandom random = new SplittableRandom(slotCount);
+    int length = slotCount * WORD_COUNT;
+    Map<Integer, List<SharedPlane>> columns =
+        Maps.toMap(
+            new QueryCircuit(plan, 0)
+                .listRequiredColumns(new Chunk.Shape(slotCount, false, Set.of())),
+            column -> {
+              int width = plan.columns().get(column).getWidth();
+              return Stream.generate(() -> createPlane(length, width == 1 ? sparsity : 1, random))
+                  .limit(width)
+                  .toList();
+            });
+    return new Chunk(
+        slotCount,
+        WORD_COUNT,
+        createPlane(length, 0, random),
+        false,
+        createPlane(WORD_COUNT, 0, random),
+        columns,
+        Map.of());
+  }
+
+  private static SharedPlane createPlane(int length, int sparsity, SplittableRandom random) {
+    return SharedPlane.wrapPublic(
+        LongStream.generate(() -> random.longs(sparsity).reduce(-1, (x, y) -> x & y))
+            .limit(length)
+            .toArray());
+  }
+}

@@ -1,0 +1,23 @@
+package org.ruvale.aggregator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.ruvale.protocol.control.NetworkState;
+
+class WarmUpTest {
+  @Test
+  void generatedQueriesTakeSeveralRoutes() throws IOException {
+    assertThat(Set.copyOf(WarmUp.runQueries())).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void smallNetworkNeedsNoWarmUp() {
+    WarmUp warmUp = new WarmUp();
+    warmUp.startIfNeeded(NetworkState.EMPTY);
+
+    assertThat(warmUp.isRunning()).isFalse();
+  }
+}
