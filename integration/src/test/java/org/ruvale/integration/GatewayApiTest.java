@@ -36,6 +36,7 @@ import org.ruvale.client.HttpsClients;
 import org.ruvale.gateway.GatewayNode;
 import org.ruvale.gateway.execution.ExecutionRefusedException;
 import org.ruvale.gateway.execution.ExecutionRequest;
+import org.ruvale.gateway.execution.OverloadedException;
 import org.ruvale.gateway.execution.QueryExecutor;
 import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.control.ControlClient;
@@ -75,6 +76,15 @@ class GatewayApiTest {
   private static final class ScriptedExecutor implements QueryExecutor {
     volatile Runnable beforeDebit = () -> {};
     volatile Runnable afterDebit = () -> {};
+    volatile boolean overloaded;
+
+    @Override
+    public Reservation reserveCapacity(String project, long weight, Duration timeout) {
+      if (overloaded) {
+        throw new OverloadedException("scripted", Duration.ofSeconds(7));
+      }
+      return () -> {};
+    }
 
     @Override
     public CompletableFuture<long[]> execute(ExecutionRequest request, DebitCommitter committer) {
@@ -153,6 +163,7 @@ class GatewayApiTest {
     for (ScriptedExecutor executor : EXECUTORS) {
       executor.beforeDebit = () -> {};
       executor.afterDebit = () -> {};
+      executor.overloaded = false;
     }
   }
 
@@ -204,6 +215,21 @@ class GatewayApiTest {
     assertThat(results).hasSize(40);
     assertThat(Set.copyOf(results)).hasSize(10);
     assertBudget("1", "0");
+  }
+
+  @Test
+  void overloadRefusesOnlyNewQueriesAndLeavesNoLedgerEntry() throws Exception {
+    Reply stored = submitQuery(0, createQuery(1, "0.25"), "", 20);
+    EXECUTORS[0].overloaded = true;
+
+    Reply refused = submitQuery(0, createQuery(2, "0.25"), "", 20);
+
+    assertThat(refused.getCode()).isEqualTo("429 overloaded");
+    assertThat(refused.getHeader("Retry-After")).isEqualTo("7");
+    assertThat(getPath(0, getProjectPath() + "/queries", 0).json().path("queries")).hasSize(1);
+    assertThat(submitQuery(0, createQuery(1, "0.25"), "", 20).response().body())
+        .isEqualTo(stored.response().body());
+    assertBudget("0.25", "0");
   }
 
   @Test

@@ -3,8 +3,6 @@ package org.ruvale.gateway.admission;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_DEBITED;
 
 import com.google.common.collect.Comparators;
-import com.google.common.collect.ConcurrentHashMultiset;
-import com.google.common.collect.Multiset;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.List;
@@ -41,8 +39,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class QueryRunner {
   private static final Logger LOG = LoggerFactory.getLogger(QueryRunner.class);
-  private static final int MAX_RUNS = 4096;
-  private static final int MAX_RUNS_PER_PROJECT = 256;
 
   /** The least time for an adopted query, whatever the difference between the clocks. */
   private static final Duration MIN_ADOPTED_TIMEOUT = Duration.ofSeconds(2);
@@ -63,13 +59,16 @@ public final class QueryRunner {
   private final Map<ControlAttempt, CompletableFuture<ControlResponse>> runs =
       new ConcurrentHashMap<>();
   private final Map<ControlAttempt, Future<?>> executions = new ConcurrentHashMap<>();
-  private final Multiset<String> runsByProject = ConcurrentHashMultiset.create();
 
   public QueryRunner(NodeContext context, LedgerClient ledger, QueryExecutor executor) {
     this.context = context;
     this.ledger = ledger;
     this.executor = executor;
     context.metrics().gaugeMapSize("ruvale.gateway.running.queries", List.of(), runs);
+  }
+
+  QueryExecutor.Reservation reserveCapacity(String project, CompiledQuery compiled, Duration timeout) {
+    return executor.reserveCapacity(project, getWeight(compiled), timeout);
   }
 
   Optional<CompletableFuture<ControlResponse>> findRun(ControlQuery query) {
@@ -129,12 +128,10 @@ public final class QueryRunner {
     if (existing != null) {
       return existing;
     }
-    runsByProject.add(query.getProject());
     var _ =
         CompletableFuture.supplyAsync(task, Thread::startVirtualThread)
             .whenComplete((response, failure) -> {
               runs.remove(attempt);
-              runsByProject.remove(query.getProject());
               if (failure == null) {
                 run.complete(response);
               } else {
@@ -180,15 +177,6 @@ public final class QueryRunner {
   private ControlResponse releaseQuery(
       ControlQuery query, CompiledQuery compiled, Duration timeout) {
     boolean debited = QueryStates.isDebited(query);
-    if (!debited
-        && (runs.size() > MAX_RUNS
-            || runsByProject.count(query.getProject()) > MAX_RUNS_PER_PROJECT)) {
-      throw new ExecutionRefusedException(
-          ExecutionRefusedException.Reason.OVERLOADED,
-          null,
-          "A gateway runs at most %d queries, and %d of one project"
-              .formatted(MAX_RUNS, MAX_RUNS_PER_PROJECT));
-    }
     ExecutionRequest request =
         new ExecutionRequest(
             query.getProject(),
@@ -196,7 +184,7 @@ public final class QueryRunner {
             compiled.canonicalText(),
             AdmittedPlans.fromQuery(query),
             query.getEpoch(),
-            1 + compiled.estimatedGatesPerRecord(),
+            getWeight(compiled),
             context.clock().instant().plus(debited ? DEBITED_TIMEOUT : timeout),
             query.getTicket());
     QueryExecutor.DebitCommitter committer =
@@ -240,6 +228,10 @@ public final class QueryRunner {
     } catch (InvalidQueryException e) {
       throw new ControlException(code, message + ": " + e.getMessage());
     }
+  }
+
+  private static long getWeight(CompiledQuery compiled) {
+    return 1 + compiled.estimatedGatesPerRecord();
   }
 
   private static Duration getTimeout(ControlQuery query) {

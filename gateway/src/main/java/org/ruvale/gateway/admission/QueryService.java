@@ -10,11 +10,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.ruvale.gateway.execution.OverloadedException;
+import org.ruvale.gateway.execution.QueryExecutor;
 import org.ruvale.protocol.control.AdmittedPlans;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.node.NodeContext;
+import org.ruvale.protocol.wire.ControlAdmitQuery;
 import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.protocol.wire.ControlResponse;
 import org.ruvale.query.CompiledQuery;
@@ -44,7 +47,11 @@ public record QueryService(
       ControlQuery debited = findDebitedQuery(submission, settings).orElseThrow(() -> e);
       return awaitOutcome(ledger.readQuery(debited.getId()), waitEndNanos);
     }
-    ControlResponse response = ledger.admitQuery(submission.createAdmission(settings, compiled));
+    ControlAdmitQuery.Builder admission = submission.createAdmission(settings, compiled);
+    ControlResponse response;
+    try (var _ = reserveCapacity(submission, admission, compiled)) {
+      response = ledger.admitQuery(admission);
+    }
     Failpoints.hit("gateway.admitted");
     ControlQuery query = response.getQueries(0);
     if (query.getState() == CONTROL_QUERY_RESERVED
@@ -75,6 +82,22 @@ public record QueryService(
       throw new ControlException(ControlException.NOT_FOUND, "No such query");
     }
     return awaitOutcome(response, System.nanoTime() + wait.toNanos());
+  }
+
+  /** Refuses a new query under overload, without a log entry. One in the ledger needs no capacity. */
+  private QueryExecutor.Reservation reserveCapacity(
+      Submission submission, ControlAdmitQuery.Builder admission, CompiledQuery compiled) {
+    try {
+      return runner.reserveCapacity(
+          submission.credential().getProject(), compiled, submission.timeout());
+    } catch (OverloadedException e) {
+      ControlQuery known = ledger.previewQuery(admission);
+      if (known.getAttempt() != 0 && (QueryStates.isOpen(known) || QueryStates.isDebited(known))) {
+        return () -> {};
+      }
+      context.metrics().counter("ruvale.gateway.overload.refusals").increment();
+      throw e;
+    }
   }
 
   /** Finds an invalid query that was debited under an earlier release or other limits. */

@@ -8,7 +8,7 @@ public final class OverloadedException extends RuntimeException {
 
   private final Duration retryDelay;
 
-  OverloadedException(String message, Duration retryDelay) {
+  public OverloadedException(String message, Duration retryDelay) {
     super(message);
     this.retryDelay = retryDelay;
   }

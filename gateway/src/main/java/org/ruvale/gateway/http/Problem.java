@@ -4,6 +4,7 @@ import io.javalin.http.Context;
 import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import org.ruvale.gateway.admission.UnfinishedQueryException;
+import org.ruvale.gateway.execution.OverloadedException;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.wire.ControlError;
@@ -47,6 +48,9 @@ record Problem(ObjectNode document) {
     return switch (exception) {
       case ControlException e -> fromError(e.getError());
       case UnfinishedQueryException e -> fromError(e.getError()).addQuery(e.getQueryId(), true);
+      case OverloadedException e ->
+          new Problem(
+              create("overloaded", detail).document.put("retry_after", e.getRetryDelay().toSeconds()));
       case InvalidQueryException e ->
           new Problem(create("invalid_query", detail).document.put("position", e.getPosition()));
       case HttpResponseException e -> create(e.getStatus(), getCode(e.getStatus()), detail);
@@ -68,7 +72,7 @@ record Problem(ObjectNode document) {
       http.header("WWW-Authenticate", "Bearer");
     }
     if (document.required("retryable").asBoolean()) {
-      http.header("Retry-After", "1");
+      http.header("Retry-After", document.path("retry_after").asString("1"));
     }
     http.status(status).contentType("application/problem+json").result(Documents.toBytes(document));
   }
