@@ -9,10 +9,11 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param sliceCachePercent replicated shares in layout order
  * @param rowCachePercent the sites' shares in row order
  * @param queryMemoryPercent the shares that running queries hold outside the caches
- * @param maxConcurrentBatches full batches of one query in flight on the triple that this worker leads; more
- *     hide a longer round trip, and take more memory
+ * @param maxConcurrentBatches full batches of one query in flight on the triple that this worker
+ *     leads; more hide a longer round trip, and take more memory
  * @param maxQueuedQueries beyond this many unfinished queries, a new one is refused as overloaded
- * @param peerTimeoutMillis the least time without a worker's heartbeat after which their sessions fail
+ * @param peerTimeoutMillis the least time without a worker's heartbeat after which their sessions
+ *     fail
  */
 public record AggregatorSettings(
     int sliceCachePercent,
@@ -32,9 +33,7 @@ public record AggregatorSettings(
             && sliceCachePercent + rowCachePercent + queryMemoryPercent <= 80,
         "slice_cache_percent, row_cache_percent and query_memory_percent must add up to 1 to 80");
     checkArgument(
-        maxConcurrentBatches > 0
-            && maxQueuedQueries > 0
-            && peerTimeoutMillis > 0,
+        maxConcurrentBatches > 0 && maxQueuedQueries > 0 && peerTimeoutMillis > 0,
         "max_concurrent_batches, max_queued_queries and peer_timeout_millis must be positive");
   }
 

@@ -34,13 +34,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs all three parties of a few queries on generated records, so that the JIT compiler has
- * compiled the circuits before the first real query. Uncompiled vector code is many times
- * slower, which only a large network notices.
+ * compiled the circuits before the first real query. Uncompiled vector code is many times slower,
+ * which only a large network notices.
  */
 final class WarmUp {
   private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
   private static final long MIN_NETWORK_ROW_COUNT = 5_000_000;
-  private static final int PASS_COUNT = 3;
+  private static final int PASS_COUNT = 5;
   private static final int WORD_COUNT = 2048;
 
   private boolean started;

@@ -99,7 +99,16 @@ public final class LinkNetwork implements AutoCloseable {
       failPeer(peer.name(), "its address changed");
       linksByPeer.remove(peer.name());
     }
-    return linksByPeer.computeIfAbsent(peer.name(), _ -> new PeerLinks(peer, tls, new FailureDetector(minPeerTimeout, minPeerTimeout.multipliedBy(MAX_TIMEOUT_FACTOR), Ticker.systemTicker())));
+    return linksByPeer.computeIfAbsent(
+        peer.name(),
+        _ ->
+            new PeerLinks(
+                peer,
+                tls,
+                new FailureDetector(
+                    minPeerTimeout,
+                    minPeerTimeout.multipliedBy(MAX_TIMEOUT_FACTOR),
+                    Ticker.systemTicker())));
   }
 
   private Mailbox getMailbox(long sessionId) {
@@ -194,7 +203,8 @@ public final class LinkNetwork implements AutoCloseable {
     if (!detector.hasTimedOut(1)) {
       return false;
     }
-    failPeer(links.getPeer().name(), "no heartbeat for " + detector.getTimeout().toMillis() + " ms");
+    failPeer(
+        links.getPeer().name(), "no heartbeat for " + detector.getTimeout().toMillis() + " ms");
     // A saturated peer gets a longer timeout in the rerun.
     detector.recordHeartbeat();
     return true;

@@ -41,7 +41,9 @@ final class PeerLinks {
     return pool;
   }
 
-  /** Any bytes from the peer count as a heartbeat, because pings queue behind data on a full link. */
+  /**
+   * Any bytes from the peer count as a heartbeat, because pings queue behind data on a full link.
+   */
   void recordActivity() {
     if (!hasActivity) {
       hasActivity = true;

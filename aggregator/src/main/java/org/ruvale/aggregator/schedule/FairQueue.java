@@ -64,7 +64,8 @@ public final class FairQueue {
   }
 
   /** Returns the query's ticket, or nothing if the queue is full. */
-  public synchronized Optional<Ticket> enqueue(String project, Duration estimatedDuration, boolean background) {
+  public synchronized Optional<Ticket> enqueue(
+      String project, Duration estimatedDuration, boolean background) {
     long startNanos = nanoClock.getAsLong();
     int projectQueryCount = 0;
     for (Ticket ticket : tickets) {
@@ -74,8 +75,7 @@ public final class FairQueue {
       }
     }
     long finishNanos = startNanos + estimatedDuration.toNanos();
-    if (tickets.size() >= maxQueryCount
-        || 2 * projectQueryCount >= maxQueryCount) {
+    if (tickets.size() >= maxQueryCount || 2 * projectQueryCount >= maxQueryCount) {
       return Optional.empty();
     }
     Ticket ticket = new Ticket(project, background, finishNanos);
@@ -83,8 +83,11 @@ public final class FairQueue {
     return Optional.of(ticket);
   }
 
-  /** Returns whether a project other than {@code project} has a query that is not in the background. */
+  /**
+   * Returns whether a project other than {@code project} has a query that is not in the background.
+   */
   synchronized boolean hasOtherForegroundQuery(String project) {
-    return tickets.stream().anyMatch(ticket -> !ticket.background && !ticket.project.equals(project));
+    return tickets.stream()
+        .anyMatch(ticket -> !ticket.background && !ticket.project.equals(project));
   }
 }

@@ -35,10 +35,7 @@ public final class Scheduler {
   public Scheduler(AggregatorSettings settings, ThroughputMeter meter) {
     this.meter = meter;
     memoryBytes = AggregatorSettings.computeHeapBytes(settings.queryMemoryPercent());
-    queue =
-        new FairQueue(
-            settings.maxQueuedQueries(),
-            System::nanoTime);
+    queue = new FairQueue(settings.maxQueuedQueries(), System::nanoTime);
     memoryGate = new PriorityGate(memoryBytes);
     long windowBytes = settings.maxConcurrentBatches() * FULL_BATCH_BYTES;
     batchGate = new PriorityGate(windowBytes);
@@ -51,7 +48,10 @@ public final class Scheduler {
     long measured = meter.getBytesPerSecond();
     long sentBytesPerSecond = measured == 0 ? UNMEASURED_BYTES_PER_SECOND : measured;
     return queue
-        .enqueue(project, FIXED_DURATION.plusNanos((long) (sentBytes * 1e9 / sentBytesPerSecond)), background)
+        .enqueue(
+            project,
+            FIXED_DURATION.plusNanos((long) (sentBytes * 1e9 / sentBytesPerSecond)),
+            background)
         .orElseThrow(() -> new SessionFailure(Kind.OVERLOADED, "The aggregators' queue is full"));
   }
 
@@ -69,14 +69,16 @@ public final class Scheduler {
   }
 
   /** Waits until a batch that sends {@code sentBytes} may start, or its session fails. */
-  public PriorityGate.Permit awaitBatch(FairQueue.Ticket ticket, long sentBytes, SessionLinks links) {
+  public PriorityGate.Permit awaitBatch(
+      FairQueue.Ticket ticket, long sentBytes, SessionLinks links) {
     long weight = Math.clamp(sentBytes, MIN_BATCH_BYTES, FULL_BATCH_BYTES);
     long priority = ticket.getPriority();
     if (!ticket.isBackground()) {
       return awaitPermit(batchGate.request(priority, weight), links);
     }
     int factor = queue.hasOtherForegroundQuery(ticket.getProject()) ? BACKGROUND_WEIGHT_FACTOR : 1;
-    PriorityGate.Permit outer = awaitPermit(backgroundGate.request(priority, factor * weight), links);
+    PriorityGate.Permit outer =
+        awaitPermit(backgroundGate.request(priority, factor * weight), links);
     return awaitPermit(batchGate.request(priority, weight), links).attachPermit(outer);
   }
 

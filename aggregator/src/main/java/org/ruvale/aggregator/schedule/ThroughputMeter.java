@@ -67,7 +67,8 @@ public final class ThroughputMeter {
 
   private synchronized void recordCompletion(long bytes) {
     long now = nanoClock.getAsLong();
-    double retainedFraction = Math.exp(-bytes / WINDOW_BYTES - (now - completedAtNanos) / 1e9 / WINDOW_SECONDS);
+    double retainedFraction =
+        Math.exp(-bytes / WINDOW_BYTES - (now - completedAtNanos) / 1e9 / WINDOW_SECONDS);
     completedAtNanos = now;
     measuredBytes += (double) bytes;
     busySeconds = busySeconds * retainedFraction + (now - updatedAtNanos) / 1e9;

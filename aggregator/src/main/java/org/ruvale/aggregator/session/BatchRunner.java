@@ -88,8 +88,7 @@ record BatchRunner(
       channel.getControlLink().getStream(assignment.getLeaderPeer()).receiveMessage();
       return null;
     }
-    PriorityGate.Permit permit =
-        worker.scheduler().awaitBatch(ticket, sentBytes, links);
+    PriorityGate.Permit permit = worker.scheduler().awaitBatch(ticket, sentBytes, links);
     channel.getControlLink().broadcastMessage(START_SIGNAL);
     return permit;
   }

@@ -127,7 +127,12 @@ final class Session {
 
   private Agreement leadHandshake(InputPlan estimate) {
     FairQueue.Ticket ticket =
-        worker.scheduler().enqueueQuery(task.request().getProject(), estimate.estimateSentBytes(), task.request().getBackground());
+        worker
+            .scheduler()
+            .enqueueQuery(
+                task.request().getProject(),
+                estimate.estimateSentBytes(),
+                task.request().getBackground());
     links.addEndListener(_ -> ticket.close());
     // Row-order shares and staging buffers together are at most as large as the replicated shares.
     PriorityGate.Permit memory =

@@ -20,7 +20,8 @@ class SchedulingTest {
     Duration cheap = Duration.ofMillis(50);
     assertThat(queue.enqueue("b", cheap, false).orElseThrow().getPriority()).isLessThan(expensive);
     clock.set(SECOND.toNanos());
-    assertThat(queue.enqueue("c", cheap, false).orElseThrow().getPriority()).isGreaterThan(expensive);
+    assertThat(queue.enqueue("c", cheap, false).orElseThrow().getPriority())
+        .isGreaterThan(expensive);
   }
 
   @Test
@@ -50,7 +51,8 @@ class SchedulingTest {
     for (int i = 0; i < 200; i++) {
       queue.enqueue("a", SECOND, false).orElseThrow().close();
     }
-    assertThat(queue.enqueue("a", SECOND, false).orElseThrow().getPriority()).isEqualTo(SECOND.toNanos());
+    assertThat(queue.enqueue("a", SECOND, false).orElseThrow().getPriority())
+        .isEqualTo(SECOND.toNanos());
   }
 
   @Test

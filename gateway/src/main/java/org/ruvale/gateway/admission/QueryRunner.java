@@ -67,7 +67,8 @@ public final class QueryRunner {
     context.metrics().gaugeMapSize("ruvale.gateway.running.queries", List.of(), runs);
   }
 
-  QueryExecutor.Reservation reserveCapacity(String project, CompiledQuery compiled, Duration timeout) {
+  QueryExecutor.Reservation reserveCapacity(
+      String project, CompiledQuery compiled, Duration timeout) {
     return executor.reserveCapacity(project, getWeight(compiled), timeout);
   }
 

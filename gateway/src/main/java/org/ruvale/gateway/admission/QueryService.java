@@ -84,7 +84,9 @@ public record QueryService(
     return awaitOutcome(response, System.nanoTime() + wait.toNanos());
   }
 
-  /** Refuses a new query under overload, without a log entry. One in the ledger needs no capacity. */
+  /**
+   * Refuses a new query under overload, without a log entry. One in the ledger needs no capacity.
+   */
   private QueryExecutor.Reservation reserveCapacity(
       Submission submission, ControlAdmitQuery.Builder admission, CompiledQuery compiled) {
     try {

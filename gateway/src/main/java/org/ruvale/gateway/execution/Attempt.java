@@ -83,7 +83,8 @@ final class Attempt {
    *
    * @param commitDebit runs once all workers have their inputs, and before they open anything
    */
-  long[] run(ExecutionRequest query, boolean background, Runnable commitDebit) throws FailedException {
+  long[] run(ExecutionRequest query, boolean background, Runnable commitDebit)
+      throws FailedException {
     AggregatorEvaluateRequest request =
         AggregatorEvaluateRequest.newBuilder()
             .setProject(query.project())

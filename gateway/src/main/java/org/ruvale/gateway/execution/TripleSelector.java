@@ -72,9 +72,7 @@ final class TripleSelector {
   /** Returns the number of triples, or of groups of shards, that can run queries side by side. */
   int countGroups() {
     List<Triple> triples = formBestTriples();
-    return triples.isEmpty()
-        ? 0
-        : Triple.groupTriples(triples, countNeededShards(triples)).size();
+    return triples.isEmpty() ? 0 : Triple.groupTriples(triples, countNeededShards(triples)).size();
   }
 
   /**
@@ -87,12 +85,12 @@ final class TripleSelector {
     if (serving.isEmpty() || hasSharedHosts(all)) {
       return List.of();
     }
-    double rate =
-        running.stream().mapToDouble(this::getCurrentRate).max().orElseThrow();
+    double rate = running.stream().mapToDouble(this::getCurrentRate).max().orElseThrow();
     TripleLoads loads = getLoads(serving);
     List<Triple> others =
         serving.stream()
-            // Which of several shards is slow is unknown, so the hedge may use any of their triples.
+            // Which of several shards is slow is unknown, so the hedge may use any of their
+            // triples.
             .filter(triple -> running.size() > 1 || !running.contains(triple))
             .filter(triple -> rate < STALLED_RATE_SHARE * getPeakRate(triple))
             .toList();
@@ -215,7 +213,10 @@ final class TripleSelector {
    */
   private int countShards(List<Triple> triples, TripleLoads loads) {
     int neededCount = countNeededShards(triples);
-    return neededCount == 1 && !hasSharedHosts(triples) && loads.isIdle() && loads.isShardingFaster()
+    return neededCount == 1
+            && !hasSharedHosts(triples)
+            && loads.isIdle()
+            && loads.isShardingFaster()
         ? IDLE_SHARD_COUNT
         : neededCount;
   }

@@ -57,7 +57,9 @@ public final class WorkerQueryExecutor implements QueryExecutor {
     warmer = new WorkerWarmer(context.channels(), selector);
     queue = new QueryQueue(selector::countGroups, ticker);
     dispatcher = new AttemptDispatcher(context, monitor, selector, queue, ticker);
-    context.metrics().gauge("ruvale.gateway.waiting.queries", queue, QueryQueue::countWaitingQueries);
+    context
+        .metrics()
+        .gauge("ruvale.gateway.waiting.queries", queue, QueryQueue::countWaitingQueries);
     context.metrics().gauge("ruvale.gateway.capacity", queue, QueryQueue::getCapacity);
   }
 
@@ -145,7 +147,9 @@ public final class WorkerQueryExecutor implements QueryExecutor {
     private void awaitSlot() {
       CompletableFuture<Void> slot = entry.requestSlot();
       while (!slot.isDone()) {
-        slot.copy().completeOnTimeout(null, MAX_RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS).join();
+        slot.copy()
+            .completeOnTimeout(null, MAX_RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS)
+            .join();
         checkActive();
       }
     }
@@ -156,7 +160,11 @@ public final class WorkerQueryExecutor implements QueryExecutor {
         long[] output =
             dispatcher.runJob(
                 new AttemptDispatcher.Job(
-                    request, entry.isBackground(), timeoutCount, this::checkActive, this::commitDebit),
+                    request,
+                    entry.isBackground(),
+                    timeoutCount,
+                    this::checkActive,
+                    this::commitDebit),
                 triples);
         completed = true;
         return output;

@@ -12,9 +12,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Replays recent queries on a triple that gets none. After a worker's restart, that compiles its code
- * and fills its caches. On a slow triple, it renews the measurement that shows a recovery. A replay
- * repeats a debited query's noise, so it reveals nothing new.
+ * Replays recent queries on a triple that gets none. After a worker's restart, that compiles its
+ * code and fills its caches. On a slow triple, it renews the measurement that shows a recovery. A
+ * replay repeats a debited query's noise, so it reveals nothing new.
  */
 final class WorkerWarmer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerWarmer.class);

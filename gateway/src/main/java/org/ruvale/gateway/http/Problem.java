@@ -50,7 +50,9 @@ record Problem(ObjectNode document) {
       case UnfinishedQueryException e -> fromError(e.getError()).addQuery(e.getQueryId(), true);
       case OverloadedException e ->
           new Problem(
-              create("overloaded", detail).document.put("retry_after", e.getRetryDelay().toSeconds()));
+              create("overloaded", detail)
+                  .document
+                  .put("retry_after", e.getRetryDelay().toSeconds()));
       case InvalidQueryException e ->
           new Problem(create("invalid_query", detail).document.put("position", e.getPosition()));
       case HttpResponseException e -> create(e.getStatus(), getCode(e.getStatus()), detail);

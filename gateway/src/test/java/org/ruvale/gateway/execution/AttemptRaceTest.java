@@ -43,9 +43,9 @@ class AttemptRaceTest {
     CompletableFuture<Void> hedgeStarted = new CompletableFuture<>();
     AttemptRace race =
         createRace(_ -> {
-              hedgeStarted.complete(null);
-              throw new IllegalStateException();
-            });
+          hedgeStarted.complete(null);
+          throw new IllegalStateException();
+        });
 
     assertThatThrownBy(() ->
             race.runRace(checkpoint -> {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link QueryQueue} in virtual time. Running queries share the workers equally, and one
- * alone can use a third of them. A query's true cost is its price times a long-tailed random factor.
+ * alone can use a third of them. A query's true cost is its price times a long-tailed random
+ * factor.
  */
 final class QueueSimulation extends Ticker {
   static final Duration TIMEOUT = Duration.ofSeconds(60);

@@ -49,7 +49,9 @@ public final class FailureDetector {
   public synchronized Duration getTimeout() {
     return Duration.ofNanos(
         Math.clamp(
-            (long) (TIMEOUT_PER_INTERVAL * longestIntervalNanos), minTimeoutNanos, maxTimeoutNanos));
+            (long) (TIMEOUT_PER_INTERVAL * longestIntervalNanos),
+            minTimeoutNanos,
+            maxTimeoutNanos));
   }
 
   /** Returns whether the last heartbeat is older than {@code timeoutCount} timeouts. */

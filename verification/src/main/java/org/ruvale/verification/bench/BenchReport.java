@@ -208,22 +208,22 @@ record BenchReport(
 
     String formatSummary() {
       return "%s: %d queries, %d refused, p50 %.3f s, p99 %.3f s, %.3f core-s and %.2f MB a query%s%s%n  core-s %s"
-          .formatted(
-              phase,
-              waits.count(),
-              outcomes.countRefusals(),
-              waits.p50(),
-              waits.p99(),
-              coreSeconds,
-              operatorBytes / 1e6,
-              operatorMegabytes == null
-                  ? ""
-                  : " (median %.1f, largest %.1f)"
-                      .formatted(operatorMegabytes.p50(), operatorMegabytes.max()),
-              unmeasuredNodes == 0
-                  ? ""
-                  : " (without " + unmeasuredNodes + " nodes that did not answer)",
-              Maps.transformValues(coreSecondsByRole, "%.2f"::formatted))
+              .formatted(
+                  phase,
+                  waits.count(),
+                  outcomes.countRefusals(),
+                  waits.p50(),
+                  waits.p99(),
+                  coreSeconds,
+                  operatorBytes / 1e6,
+                  operatorMegabytes == null
+                      ? ""
+                      : " (median %.1f, largest %.1f)"
+                          .formatted(operatorMegabytes.p50(), operatorMegabytes.max()),
+                  unmeasuredNodes == 0
+                      ? ""
+                      : " (without " + unmeasuredNodes + " nodes that did not answer)",
+                  Maps.transformValues(coreSecondsByRole, "%.2f"::formatted))
           + (outcomes.countRefusals() == 0
               ? ""
               : "%n  %.2f answers/s: %s".formatted(queriesPerSecond, outcomes.formatOutcomes()))

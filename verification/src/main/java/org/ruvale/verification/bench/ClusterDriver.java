@@ -83,11 +83,7 @@ final class ClusterDriver {
       if (!code.equals("overloaded")) {
         System.err.println("refused: " + request.queryClass().getLabel() + ": " + e.getMessage());
       }
-      return new Answer(
-          request,
-          Tasks.getSecondsSince(startNanos),
-          0,
-code);
+      return new Answer(request, Tasks.getSecondsSince(startNanos), 0, code);
     }
   }
 

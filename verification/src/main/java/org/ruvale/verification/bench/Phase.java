@@ -98,7 +98,8 @@ final class Phase {
         sequentialCount >= 0 && burstSize >= 0 && sweepSize >= 0 && batchRowCount >= 0,
         "--sequential, --burst, --sweep and --batch-rows must not be negative");
     checkArgument(
-        sequentialCount == 0 || (killTarget == null && pauseTarget == null && burstSize + sweepSize == 0),
+        sequentialCount == 0
+            || (killTarget == null && pauseTarget == null && burstSize + sweepSize == 0),
         "--sequential excludes --kill, --pause, --burst and --sweep");
   }
 
