@@ -22,7 +22,10 @@ final class HouseholdBlock {
   private static final double NAMESAKE_SON_RATE = 0.06;
   private static final double NAMESAKE_DAUGHTER_RATE = 0.01;
 
+  private static final double RELATED_TWIN_NAME_RATE = 0.1;
+
   private final RandomGenerator random;
+  private final RandomGenerator twinNameRandom;
   private final long firstId;
   private final List<Person> persons = new ArrayList<>();
 
@@ -30,6 +33,7 @@ final class HouseholdBlock {
 
   private HouseholdBlock(long seed, long blockIndex) {
     random = Randomness.createStream(seed, Randomness.Purpose.HOUSEHOLD_BLOCK, blockIndex);
+    twinNameRandom = Randomness.createStream(seed, Randomness.Purpose.TWIN_NAMES, blockIndex);
     firstId = blockIndex * SIZE;
   }
 
@@ -77,9 +81,40 @@ final class HouseholdBlock {
             namesake
                 ? parentName
                 : Person.getGivenNames(sex).sampleNameOtherThan(siblingName, random);
-        addPerson(household, siblingName, sex, birthDate, twins, namesake);
+        Person added = addPerson(household, siblingName, sex, birthDate, twins, namesake);
+        if (namesake && son) {
+          renamePerson(father, father.givenName(), "Sr");
+          renamePerson(added, added.givenName(), "Jr");
+        }
+      }
+      if (twins && drawBernoulli(twinNameRandom, RELATED_TWIN_NAME_RATE)) {
+        relateTwinNames(persons.get(persons.size() - 2), persons.getLast());
       }
     }
+  }
+
+  /** Gives twins one first word, as Maria Jose and Maria Luisa, or a name and its feminine form. */
+  private void relateTwinNames(Person first, Person second) {
+    if (first.namesake() || second.namesake()) {
+      return;
+    }
+    if (first.sex().equals(second.sex())) {
+      String firstWord = Person.getGivenNames(first.sex()).sampleName(twinNameRandom);
+      renamePerson(first, firstWord + " " + first.givenName(), "");
+      renamePerson(second, firstWord + " " + second.givenName(), "");
+    } else if (first.sex().equals("male")) {
+      renamePerson(second, toFeminineForm(first.givenName()), "");
+    } else {
+      renamePerson(first, toFeminineForm(second.givenName()), "");
+    }
+  }
+
+  private static String toFeminineForm(String name) {
+    return name + (name.endsWith("a") ? "na" : "a");
+  }
+
+  private void renamePerson(Person person, String givenName, String suffix) {
+    persons.set((int) (person.id() - firstId), person.withName(givenName, suffix));
   }
 
   private Person addAdult(Household household, String sex, double age) {
@@ -104,7 +139,8 @@ final class HouseholdBlock {
             birthDate,
             household.address(),
             twin,
-            namesake));
+            namesake,
+            ""));
     return persons.getLast();
   }
 

@@ -7,6 +7,7 @@ import java.time.LocalDate;
  *
  * @param householdId the id of the first person of the household
  * @param namesake whether the person carries a parent's given name
+ * @param suffix "Sr", "Jr" or empty
  */
 record Person(
     long id,
@@ -17,7 +18,8 @@ record Person(
     LocalDate birthDate,
     Address address,
     boolean twin,
-    boolean namesake) {
+    boolean namesake,
+    String suffix) {
 
   static NameDistribution getGivenNames(String sex) {
     return sex.equals("male") ? NameDistribution.MALE : NameDistribution.FEMALE;
@@ -29,6 +31,29 @@ record Person(
 
   Person withResidence(String newFamilyName, Address newAddress) {
     return new Person(
-        id, householdId, givenName, newFamilyName, sex, birthDate, newAddress, twin, namesake);
+        id,
+        householdId,
+        givenName,
+        newFamilyName,
+        sex,
+        birthDate,
+        newAddress,
+        twin,
+        namesake,
+        suffix);
+  }
+
+  Person withName(String newGivenName, String newSuffix) {
+    return new Person(
+        id,
+        householdId,
+        newGivenName,
+        familyName,
+        sex,
+        birthDate,
+        address,
+        twin,
+        namesake,
+        newSuffix);
   }
 }

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Simulates one person's records in date order, with moves, name changes and readmissions. */
@@ -21,8 +22,12 @@ final class PersonHistory {
       new WeightedSampler(1, 0.548, 0.3003, 0.1646, 0.0902, 0.0494, 0.0271, 0.0148);
   private static final double OTHER_HOSPITAL_RATE = 0.2;
 
+  /** Of the cancer patients with two or more records. */
+  private static final double CANCER_COURSE_SHARE = 0.5;
+
   private final SiteNetwork network;
   private final HealthProfile health;
+  private final IdentityVariants variants;
   private final List<SyntheticRecord> records = new ArrayList<>();
   private final Map<Integer, String> patientIds = new HashMap<>();
   private Person person;
@@ -31,6 +36,7 @@ final class PersonHistory {
   private PersonHistory(Person person, SiteNetwork network, RandomGenerator random) {
     this.person = person;
     this.network = network;
+    variants = new IdentityVariants(person);
     health = HealthProfile.sampleProfile(person.getAgeOn(Population.LAST_DAY), random);
   }
 
@@ -43,7 +49,16 @@ final class PersonHistory {
   static PersonHistory simulateHistory(Person person, SiteNetwork network, long seed) {
     RandomGenerator random = Randomness.createStream(seed, Randomness.Purpose.HISTORY, person.id());
     PersonHistory history = new PersonHistory(person, network, random);
-    history.addInitialRecords(random);
+    int recordCount = sampleRecordCount(random);
+    RandomGenerator courseRandom =
+        Randomness.createStream(seed, Randomness.Purpose.CANCER_COURSE, person.id());
+    if (recordCount > 1
+        && history.health.condition().equals(Condition.CANCER)
+        && drawBernoulli(courseRandom, CANCER_COURSE_SHARE)) {
+      history.addCancerRecords(recordCount, CancerCourse.sampleCourse(courseRandom), random);
+    } else {
+      history.addInitialRecords(recordCount, random);
+    }
     return history;
   }
 
@@ -75,8 +90,48 @@ final class PersonHistory {
     return addRecord(recordId, recordType, date, reason, random);
   }
 
-  private void addInitialRecords(RandomGenerator random) {
-    int recordCount = sampleRecordCount(random);
+  /** Adds the diagnosis, visits, and the death if it occurs by {@link Population#LAST_DAY}. */
+  private void addCancerRecords(int recordCount, CancerCourse course, RandomGenerator random) {
+    long dayCount = DAYS.between(Population.FIRST_DAY, Population.LAST_DAY);
+    LocalDate diagnosisDate = Population.FIRST_DAY.plusDays(random.nextLong(dayCount));
+    long daysLeft = DAYS.between(diagnosisDate, Population.LAST_DAY);
+    boolean dies = course.survivalDays() <= daysLeft;
+    addRecord(
+        formatRecordId(recordCount),
+        "registry",
+        diagnosisDate,
+        Condition.CANCER,
+        () -> course.createDiagnosis(diagnosisDate),
+        random);
+    long[] visitDays =
+        random
+            .longs(recordCount - (dies ? 2 : 1), 0, Math.min(daysLeft, course.survivalDays()))
+            .sorted()
+            .toArray();
+    for (long day : visitDays) {
+      addRecord(
+          formatRecordId(recordCount - records.size()),
+          "outpatient",
+          diagnosisDate.plusDays(day),
+          Condition.CANCER,
+          random);
+    }
+    if (dies) {
+      addRecord(
+          formatRecordId(1),
+          "death",
+          diagnosisDate.plusDays(course.survivalDays()),
+          Condition.CANCER,
+          random);
+    }
+  }
+
+  private String formatRecordId(int remainingCount) {
+    return Randomness.formatIdentifier(
+        'r', person.id() * SERIAL_NUMBERS_PER_PERSON + remainingCount);
+  }
+
+  private void addInitialRecords(int recordCount, RandomGenerator random) {
     int age = person.getAgeOn(Population.LAST_DAY);
     double deathRisk =
         Math.min(0.6, 0.00068 * Math.exp(0.07 * age) * Math.min(2.5, 0.4 + 0.3 * recordCount));
@@ -87,8 +142,7 @@ final class PersonHistory {
             : Population.FIRST_DAY;
     boolean discharged = false;
     for (int remaining = recordCount; remaining > 0; remaining--) {
-      String recordId =
-          Randomness.formatIdentifier('r', person.id() * SERIAL_NUMBERS_PER_PERSON + remaining);
+      String recordId = formatRecordId(remaining);
       long daysLeft = DAYS.between(date, Population.LAST_DAY);
       // The earliest of the remaining records, if their dates are uniform.
       long gap = (long) ((daysLeft + 1) * (1 - Math.pow(1 - random.nextDouble(), 1.0 / remaining)));
@@ -121,6 +175,22 @@ final class PersonHistory {
       LocalDate date,
       Condition reason,
       RandomGenerator random) {
+    return addRecord(
+        recordId,
+        recordType,
+        date,
+        reason,
+        () -> health.createEncounter(recordType, date, reason, random),
+        random);
+  }
+
+  private SyntheticRecord addRecord(
+      String recordId,
+      String recordType,
+      LocalDate date,
+      Condition reason,
+      Supplier<Encounter> createEncounter,
+      RandomGenerator random) {
     Set<ErrorKind> errors = EnumSet.noneOf(ErrorKind.class);
     ErrorProfile profile = new ErrorProfile(random, errors);
     if (!records.isEmpty()) {
@@ -130,8 +200,17 @@ final class PersonHistory {
     if (!patientIds.containsKey(site)
         || profile.drawError(ErrorKind.NEW_PATIENT_ID, ErrorProfile.NEW_PATIENT_ID_RATE)) {
       // Record ids are unique, so the id of the record that opens a chart gives a unique number.
-      patientIds.put(site, "m" + recordId.substring(1));
+      boolean isShared = variants.hasSharedPatientId() && !patientIds.containsKey(site);
+      if (isShared) {
+        errors.add(ErrorKind.SHARED_PATIENT_ID);
+      }
+      patientIds.put(
+          site,
+          isShared
+              ? Randomness.formatIdentifier('h', person.householdId())
+              : "m" + recordId.substring(1));
     }
+    boolean isBirthRecord = records.isEmpty() && person.birthDate().isAfter(Population.FIRST_DAY);
     Identifiers trueIdentifiers = Identifiers.copyFrom(person);
     records.add(
         new SyntheticRecord(
@@ -139,8 +218,9 @@ final class PersonHistory {
             recordId,
             false,
             patientIds.getOrDefault(site, ""),
-            profile.corruptIdentifiers(trueIdentifiers),
-            health.createEncounter(recordType, date, reason, random),
+            variants.applyVariants(
+                profile.corruptIdentifiers(trueIdentifiers), site, isBirthRecord, errors),
+            createEncounter.get(),
             new SyntheticRecord.Truth(
                 person.id(),
                 person.householdId(),

@@ -14,7 +14,11 @@ final class Randomness {
     HOUSEHOLD_BLOCK,
     HISTORY,
     ROW_ORDER,
-    DAILY_BATCH
+    DAILY_BATCH,
+    PERSON_VARIANTS,
+    HOUSEHOLD_VARIANTS,
+    TWIN_NAMES,
+    CANCER_COURSE
   }
 
   private Randomness() {}

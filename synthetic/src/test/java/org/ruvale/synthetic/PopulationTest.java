@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -47,7 +48,11 @@ class PopulationTest {
     "MISSING_SEX, 0.02",
     "MISSING_STREET, 0.025",
     "MISSING_CITY, 0.025",
-    "MISSING_POSTAL_CODE, 0.025"
+    "MISSING_POSTAL_CODE, 0.025",
+    "MIDDLE_NAME_ADDED, 0.0435",
+    "SECOND_SURNAME, 0.0148",
+    "ALIAS, 0.0003",
+    "SITE_DEFAULT_DATE, 0.001"
   })
   void recordErrorsHaveTheFixedRates(ErrorKind kind, double expectedRate) {
     assertShare(RECORDS, record -> record.truth().errors().contains(kind), expectedRate);
@@ -86,6 +91,55 @@ class PopulationTest {
         .isBetween(9.0, 11.0);
     assertThat(RECORDS.stream().map(SyntheticRecord::recordId).distinct().count())
         .isEqualTo(RECORDS.size());
+  }
+
+  @Test
+  void everyKindOfErrorOccurs() {
+    assertThat(RECORDS.stream().flatMap(record -> record.truth().errors().stream()).distinct())
+        .containsExactlyInAnyOrder(ErrorKind.values());
+  }
+
+  @Test
+  void treatmentHasItsHazardRatioOnlyWithinStages() {
+    // By stage, and then untreated or treated.
+    double[][] deathCounts = new double[3][2];
+    double[][] personDays = new double[3][2];
+    for (List<SyntheticRecord> person : PERSONS) {
+      Encounter first = person.getFirst().encounter();
+      if (first.diagnoses().startsWith(CancerCourse.DIAGNOSIS)) {
+        int stage = CancerCourse.STAGE_CODES.indexOf(first.diagnoses().substring(3));
+        int treated = first.medications().equals(CancerCourse.TREATMENT) ? 1 : 0;
+        Encounter last = person.getLast().encounter();
+        boolean died = last.recordType().equals("death");
+        deathCounts[stage][treated] += died ? 1 : 0;
+        personDays[stage][treated] +=
+            (double) DAYS.between(first.startDate(), died ? last.startDate() : Population.LAST_DAY);
+      }
+    }
+    assertThat(estimateRateRatio(deathCounts, personDays)).isCloseTo(0.7, within(0.15));
+    assertThat(estimateRateRatio(poolStrata(deathCounts), poolStrata(personDays)))
+        .isGreaterThan(1.5);
+  }
+
+  /** The Mantel-Haenszel estimator. */
+  private static double estimateRateRatio(double[][] deathCounts, double[][] personDays) {
+    double numerator = 0;
+    double denominator = 0;
+    for (int stratum = 0; stratum < deathCounts.length; stratum++) {
+      double[] days = personDays[stratum];
+      numerator += deathCounts[stratum][1] * days[0] / (days[0] + days[1]);
+      denominator += deathCounts[stratum][0] * days[1] / (days[0] + days[1]);
+    }
+    return numerator / denominator;
+  }
+
+  private static double[][] poolStrata(double[][] values) {
+    return new double[][] {
+      {
+        Arrays.stream(values).mapToDouble(row -> row[0]).sum(),
+        Arrays.stream(values).mapToDouble(row -> row[1]).sum()
+      }
+    };
   }
 
   @Test
