@@ -28,8 +28,10 @@ public final class ClusterCommand {
           "persons",
           "estimated_precision",
           "estimated_recall",
+          "estimated_person_count_error",
           "implausible_cluster_share",
           "oversized_persons",
+          "shared_identities",
           "linkage_alarm");
 
   /** The cluster and those of its nodes that a subcommand acts on. */

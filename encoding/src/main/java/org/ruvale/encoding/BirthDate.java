@@ -8,6 +8,9 @@ import java.util.Set;
 record BirthDate(int year, int month, int day) {
   static final BirthDate MISSING = new BirthDate(0, 0, 0);
 
+  /** Hardly any patient was born before this year. */
+  static final int MIN_LIVING_YEAR = 1915;
+
   private static final Set<Integer> PLACEHOLDERS =
       Set.of(
           1_01_01,
@@ -22,21 +25,47 @@ record BirthDate(int year, int month, int day) {
           1970_01_01,
           2000_01_01);
 
-  /** Reads year-first dates, whole or partial, and dates whose last part is a four-digit year. */
+  /** Reads year-first dates, whole or partial, and year-last dates in either order of the rest. */
   static BirthDate parse(String text) {
     List<String> parts = TextNormalizer.splitWords(text);
     if (parts.isEmpty()) {
       return MISSING;
     }
     String first = parts.getFirst();
-    if (first.length() == 8) {
+    if (first.length() == 8 && isYearLast(first)) {
+      return parseYearLast(
+          List.of(first.substring(0, 2), first.substring(2, 4), first.substring(4)));
+    } else if (first.length() == 8) {
       parts = List.of(first.substring(0, 4), first.substring(4, 6), first.substring(6));
     } else if (first.length() == 6 && parts.size() == 1) {
       parts = List.of(first.substring(0, 4), first.substring(4));
-    } else if (first.length() <= 2 && parts.getLast().length() == 4) {
-      parts = parts.reversed();
+    } else if (first.length() <= 2
+        && (parts.getLast().length() == 4 || (parts.size() == 3 && parsePart(parts, 0, 2) <= 31))) {
+      return parseYearLast(parts);
     }
-    return new BirthDate(parsePart(parts, 0, 4), parsePart(parts, 1, 2), parsePart(parts, 2, 2));
+    return new BirthDate(parseYear(parts), parsePart(parts, 1, 2), parsePart(parts, 2, 2));
+  }
+
+  /** Eight digits with the year first cannot have a century as their month. */
+  private static boolean isYearLast(String digits) {
+    return digits.startsWith("19", 4) || digits.startsWith("20", 4);
+  }
+
+  private static BirthDate parseYearLast(List<String> parts) {
+    List<String> reversed = parts.reversed();
+    int month = parsePart(reversed, 1, 2);
+    int day = parsePart(reversed, 2, 2);
+    return month > 12 && day != 0
+        ? new BirthDate(parseYear(reversed), day, month)
+        : new BirthDate(parseYear(reversed), month, day);
+  }
+
+  /** Any century will do for two digits, since comparisons ignore it. */
+  private static int parseYear(List<String> parts) {
+    return parsePart(parts, 0, 4)
+        + (parts.size() == 3 && parts.getFirst().length() == 2 && parsePart(parts, 1, 2) != 0
+            ? 2000
+            : 0);
   }
 
   private static int parsePart(List<String> parts, int index, int maxDigits) {
@@ -56,6 +85,19 @@ record BirthDate(int year, int month, int day) {
     return year == 9999 || PLACEHOLDERS.contains(toNumber());
   }
 
+  /**
+   * Returns whether this is a date such as 1850-01-01 or 1911-11-11: too early, and easy to type.
+   */
+  boolean isEarlyPattern() {
+    return isComplete()
+        && year < MIN_LIVING_YEAR
+        && (getMonthDay() == 101 || (month == day && day == year % 100));
+  }
+
+  int getMonthDay() {
+    return month * 100 + day;
+  }
+
   boolean isComplete() {
     return year != 0 && month != 0 && day != 0;
   }
@@ -64,9 +106,8 @@ record BirthDate(int year, int month, int day) {
     return isComplete() && month <= 12 && YearMonth.of(year, month).isValidDay(day);
   }
 
-  /** Drops 1 January, which registries enter when they know only the year. */
-  BirthDate dropDefaultDay() {
-    return month == 1 && day == 1 ? new BirthDate(year, 0, 0) : this;
+  BirthDate dropMonthDay() {
+    return new BirthDate(year, 0, 0);
   }
 
   /** Returns month and day in either order, or 0 if one is unknown. */
@@ -74,9 +115,19 @@ record BirthDate(int year, int month, int day) {
     return month == 0 || day == 0 ? 0 : Math.min(month, day) * 100 + Math.max(month, day);
   }
 
+  /** Returns {@link #getUnorderedMonthDay}, or 0 if neither order is possible: it has a typo. */
+  int getPossibleMonthDay() {
+    return Math.min(month, day) > 12 || Math.max(month, day) > 31 ? 0 : getUnorderedMonthDay();
+  }
+
   /** Returns a number that is equal for dates with month and day swapped, or 0 without a year. */
   int getBlockingValue() {
     return year == 0 ? 0 : getShortYear() * 10_000 + getUnorderedMonthDay();
+  }
+
+  /** Returns a number for the year and one further part, or 0 if either is unknown. */
+  int combineWithYear(int part) {
+    return year == 0 || part == 0 ? 0 : getShortYear() * 100 + part;
   }
 
   /** Returns 100 to 199, or 0 if unknown. The century is often wrong and says almost nothing. */
@@ -84,7 +135,7 @@ record BirthDate(int year, int month, int day) {
     return year == 0 ? 0 : 100 + year % 100;
   }
 
-  private int toNumber() {
+  int toNumber() {
     return year * 10_000 + month * 100 + day;
   }
 }

@@ -5,8 +5,6 @@ import org.ruvale.linkage.EncodingLayout;
 
 /** Applies a site's name counts and the name table to an identity, without the key. Immutable. */
 record BlockSelector(EncodingSettings settings, NameCounts nameCounts) {
-  /** A complete date that more of a site's people have is a default value of that site. */
-  private static final double MAX_BIRTH_DATE_FREQUENCY = 0.01;
 
   /**
    * Fixed, so that early and late rows take the same passes, and so that a low {@code
@@ -14,22 +12,30 @@ record BlockSelector(EncodingSettings settings, NameCounts nameCounts) {
    */
   private static final long SMALL_NETWORK_PEOPLE = 50_000;
 
-  /** Normalizes an identity, and drops a birth date that is a default value of the site. */
   NormalizedIdentity parseIdentity(Identity identity) {
-    NormalizedIdentity normalized = NormalizedIdentity.parse(identity);
-    boolean isDefaultDate =
-        normalized.birthDate().isComplete()
-            && nameCounts.getFrequency(Feature.BIRTH_DATE, Part.DATE.getValue(normalized))
-                > MAX_BIRTH_DATE_FREQUENCY;
-    return isDefaultDate ? normalized.dropBirthDate() : normalized;
+    return NormalizedIdentity.parse(identity, nameCounts);
   }
 
   NormalizedIdentity correctGivenName(NormalizedIdentity identity) {
     return identity.withGiven(settings.nameTable().getCorrector().correctName(identity.given()));
   }
 
-  LongArrayList selectSmallNetworkBlocks(NormalizedIdentity identity, BlockingPasses passes) {
+  PartValues computeValues(NormalizedIdentity identity) {
+    return new PartValues(identity, settings.nameTable(), nameCounts, settings.expectedPeople());
+  }
+
+  LongArrayList selectGeneralBlocks(PartValues values) {
+    return BlockingPasses.GENERAL.selectBlocks(
+        values, settings.expectedPeople(), EncodingLayout.GENERAL_SLOTS);
+  }
+
+  /** Also fills the slots that the general blocks leave, which a record with few fields needs. */
+  LongArrayList selectSmallNetworkBlocks(
+      NormalizedIdentity identity, BlockingPasses passes, int generalBlockCount) {
     var values = new PartValues(identity, settings.nameTable(), nameCounts, SMALL_NETWORK_PEOPLE);
-    return passes.selectBlocks(values, SMALL_NETWORK_PEOPLE, EncodingLayout.SMALL_NETWORK_SLOTS);
+    return passes.selectBlocks(
+        values,
+        SMALL_NETWORK_PEOPLE,
+        EncodingLayout.SMALL_NETWORK_SLOTS + EncodingLayout.GENERAL_SLOTS - generalBlockCount);
   }
 }

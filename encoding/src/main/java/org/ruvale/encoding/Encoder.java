@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.ruvale.linkage.BlockKind;
-import org.ruvale.linkage.EncodingLayout;
 import org.ruvale.linkage.NameFrequency;
 import org.ruvale.linkage.SketchField;
 
@@ -24,6 +23,9 @@ import org.ruvale.linkage.SketchField;
  */
 public final class Encoder {
   private static final int MIN_INSTITUTION_RESIDENTS = 12;
+
+  /** Keeps a listed name out of the rarest class, whose names may be typos. */
+  private static final double MIN_LISTED_NAME_FREQUENCY = 1e-4;
 
   private static final long SMALL_NETWORK_DOMAIN = hashText("small network");
 
@@ -53,7 +55,7 @@ public final class Encoder {
 
   /** Returns the mask of an identity's {@link DataQualityFlag}s. Needs no key. */
   public static int inspect(Identity identity) {
-    return NormalizedIdentity.parse(identity).flags();
+    return NormalizedIdentity.parse(identity, NameCounts.EMPTY).flags();
   }
 
   /**
@@ -67,6 +69,9 @@ public final class Encoder {
     double givenFrequency =
         PartValues.estimateFrequency(
             Feature.NAME, normalized.given().root(), settings.nameTable(), nameCounts);
+    if (Name.getKnownSpellings().contains(normalized.given().spelling())) {
+      givenFrequency = Math.max(givenFrequency, MIN_LISTED_NAME_FREQUENCY);
+    }
     writeEntries(identity, selector.correctGivenName(normalized), givenFrequency);
     ByteBuffer buffer =
         ByteBuffer.wrap(output, offset, getEncodingBytes()).order(ByteOrder.LITTLE_ENDIAN);
@@ -80,14 +85,12 @@ public final class Encoder {
       Identity identity, NormalizedIdentity normalized, double givenFrequency) {
     List<IdentifierKind> kinds = settings.extraIdentifiers();
     long[] identifiers = hashExtraIdentifiers(identity.extraIdentifiers());
-    var values =
-        new PartValues(normalized, settings.nameTable(), nameCounts, settings.expectedPeople());
+    PartValues values = selector.computeValues(normalized);
+    LongArrayList generalBlocks = selector.selectGeneralBlocks(values);
     blocks.clear();
     blockKinds.clear();
     addBlock(getPatientBlock(identity), BlockKind.PATIENT_ID);
-    BlockingPasses.GENERAL
-        .selectBlocks(values, settings.expectedPeople(), EncodingLayout.GENERAL_SLOTS)
-        .forEach((long block) -> addBlock(block, BlockKind.DEMOGRAPHIC));
+    generalBlocks.forEach((long block) -> addBlock(block, BlockKind.DEMOGRAPHIC));
     for (int index = 0; index < identifiers.length; index++) {
       if (identifiers[index] != MISSING) {
         addBlock(
@@ -100,7 +103,8 @@ public final class Encoder {
     if (settings.smallNetwork()) {
       BlockingPasses passes =
           settings.coarseBlocks() ? BlockingPasses.COARSE : BlockingPasses.NARROW;
-      for (long block : selector.selectSmallNetworkBlocks(normalized, passes)) {
+      for (long block :
+          selector.selectSmallNetworkBlocks(normalized, passes, generalBlocks.size())) {
         addBlock(hashParts(SMALL_NETWORK_DOMAIN, block), BlockKind.SMALL_NETWORK);
       }
     }
@@ -158,7 +162,7 @@ public final class Encoder {
 
   private boolean isPlaceholder(String identifier) {
     return NormalizedIdentity.isPlaceholderIdentifier(identifier)
-        || nameCounts.isSharedIdentifier(identifier);
+        || nameCounts.hasTrait(SiteTrait.SHARED_IDENTIFIER, hashText(identifier));
   }
 
   private void addBlock(long block, BlockKind kind) {

@@ -36,6 +36,7 @@ final class EntryWriter {
   private static final int MASKS_OFFSET = 8;
   private static final int COLUMN_BITS_OFFSET = 16;
   private static final int PERMUTATION_BITS_OFFSET = 40;
+  private static final int FLAG_BITS_OFFSET = 56;
 
   private static final SketchField[] HASHED_FIELDS = {
     SketchField.GIVEN_FIRST_WORD,
@@ -86,10 +87,9 @@ final class EntryWriter {
       LongList blocks, NormalizedIdentity identity, long personalIdentifier, long[] words) {
     for (int index = 0; index < HASHED_FIELDS.length; index++) {
       values[index] = getFieldValue(HASHED_FIELDS[index], identity, personalIdentifier);
-      // The first two fields share a domain, which lets a linker recognize swapped names.
       input.putLong(
           (SALT_INPUTS + index) * AES_BLOCK_BYTES + Long.BYTES,
-          values[index] + ((long) Math.max(index, 1) << 56));
+          values[index] + ((long) getDomain(HASHED_FIELDS[index], identity).ordinal() << 56));
     }
     for (int index = 0; index < blocks.size(); index++) {
       evaluateFunction(blocks.getLong(index));
@@ -109,11 +109,12 @@ final class EntryWriter {
       }
     }
     writeLetters(identity, words, offset);
+    writeFlags(identity, words, offset);
     BirthDate date = identity.birthDate();
     boolean hasYear = date.year() != 0;
     randomBits = output.getLong(PERMUTATION_BITS_OFFSET);
     SketchField.BIRTH_DECADE.setValue(
-        words, offset, permuteValue(hasYear, date.getShortYear() / 10, 31));
+        words, offset, permuteValue(hasYear, date.getShortYear() / 10, 13));
     SketchField.BIRTH_YEAR_DIGIT.setValue(
         words, offset, permuteValue(hasYear, date.year() % 10, 13));
     SketchField.BIRTH_MONTH.setValue(
@@ -134,14 +135,39 @@ final class EntryWriter {
     }
   }
 
+  /** Masks the flags, so that a linker sees only whether two records of a block differ in them. */
+  private void writeFlags(NormalizedIdentity identity, long[] words, int offset) {
+    randomBits = output.getLong(FLAG_BITS_OFFSET);
+    SketchField.GIVEN_COMPOUND.setValue(
+        words, offset, drawBelow(2) ^ (identity.given().isCompound() ? 1 : 0));
+    SketchField.FAMILY_COMPOUND.setValue(
+        words, offset, drawBelow(2) ^ (identity.family().isCompound() ? 1 : 0));
+    int width = SketchField.ORDINAL.getWidth();
+    int ordinalBit = 1 << ((identity.getOrdinal() + drawBelow(width)) % width);
+    SketchField.ORDINAL.setValue(
+        words, offset, drawBelow(1 << width) ^ (identity.getOrdinal() == 0 ? 0 : ordinalBit));
+  }
+
+  /** Returns the field whose hash function a field uses: equal words in both get equal values. */
+  private static SketchField getDomain(SketchField field, NormalizedIdentity identity) {
+    return switch (field) {
+      case FAMILY_FIRST_WORD -> SketchField.GIVEN_FIRST_WORD;
+      case FAMILY_TAIL -> identity.family().isCompound() ? SketchField.GIVEN_FIRST_WORD : field;
+      case GIVEN_PREFIX -> identity.given().isCompound() ? SketchField.GIVEN_ROOT : field;
+      default -> field;
+    };
+  }
+
   private static long getFieldValue(
       SketchField field, NormalizedIdentity identity, long personalIdentifier) {
     return switch (field) {
       case GIVEN_FIRST_WORD -> identity.given().firstWord();
       case GIVEN_ROOT -> identity.given().root();
-      case GIVEN_PREFIX -> identity.given().prefix();
+      case GIVEN_PREFIX ->
+          Fingerprints.selectPresent(identity.given().secondRoot(), identity.given().prefix());
       case FAMILY_FIRST_WORD -> identity.family().firstWord();
-      case FAMILY_TAIL -> identity.family().tail();
+      case FAMILY_TAIL ->
+          Fingerprints.selectPresent(identity.family().secondWord(), identity.family().tail());
       case FAMILY_SOUND -> identity.family().sound();
       case BIRTH_MONTH_DAY -> identity.birthDate().getUnorderedMonthDay();
       case HOUSE_NUMBER -> identity.address().houseNumber();

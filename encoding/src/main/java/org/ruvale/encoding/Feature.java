@@ -14,7 +14,13 @@ enum Feature {
   BIRTH_DATE(5e-5, true),
   BIRTH_YEAR(1 / 70.0, false),
   BIRTH_MONTH_DAY(1 / 260.0, false),
+  BIRTH_YEAR_MONTH(1 / 800.0, false),
+  BIRTH_YEAR_DAY(1 / 2000.0, false),
   SEX(1 / 2.0, false),
+  /** One value, which only the frequent patients of a site have. */
+  FREQUENT_PATIENT(1 / 30.0, false),
+  /** One value, which only records without a building have. */
+  NO_BUILDING(1, false),
   /** House number and postal code, or what the address has in their place. */
   LOCATION(1e-6, true),
   /** House number and street. */

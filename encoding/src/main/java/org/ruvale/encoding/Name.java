@@ -2,10 +2,8 @@ package org.ruvale.encoding;
 
 import static org.ruvale.encoding.Fingerprints.hashText;
 
-import com.google.common.base.CharMatcher;
 import com.google.common.collect.ImmutableMap;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,19 +16,25 @@ import org.jspecify.annotations.Nullable;
  * features, so that swapped names still meet in a block.
  *
  * @param spelling the first word, with folded spelling
+ * @param secondSpelling the second word without its particles, or empty
  * @param root the formal name of which the first word is a nickname, or else that word
+ * @param secondWord the second of several words; missing for a single word
+ * @param secondRoot the root of that word without its particles
  * @param sound the Soundex code of the root
  * @param initial the first letter of the root
  * @param ending the last two letters of the last word
  * @param head the first four letters of the root; a typo in a long name spares it or the tail
  * @param tail the last four letters of the last word
- * @param letters the multiset of all letters, folded into 22 bits
- * @param placeholder whether the text was on the stop list
+ * @param letters the multiset of the letters outside optional words, folded into 22 bits
+ * @param ordinal see {@link NameWords#ordinal}
  */
 record Name(
     String spelling,
+    String secondSpelling,
     long firstWord,
     long root,
+    long secondWord,
+    long secondRoot,
     long prefix,
     long sound,
     long initial,
@@ -38,26 +42,13 @@ record Name(
     long head,
     long tail,
     int letters,
-    boolean placeholder) {
-  static final Name MISSING = new Name("", 0, 0, 0, 0, 0, 0, 0, 0, 0, false);
-  static final Name PLACEHOLDER = new Name("", 0, 0, 0, 0, 0, 0, 0, 0, 0, true);
+    int ordinal,
+    NameWords.Kind kind) {
+  static final Name MISSING = createMissing(0, NameWords.Kind.NAME);
+  static final Name PLACEHOLDER = createMissing(0, NameWords.Kind.PLACEHOLDER);
 
-  private static final Set<String> PLACEHOLDER_WORDS =
-      WordLists.splitToSet(
-          "unknown unk unkown unidentified unnamed anonymous anon noname none null nil missing"
-              + " notknown notgiven notstated notavailable test testpatient patient dummy trauma"
-              + " baby babyboy babygirl boy girl infant newborn twin male female refused withheld"
-              + " confidential redacted firstname lastname surname fnu lnu nn xx xxx xxxx zz zzz"
-              + " zzzz zztest unbekannt inconnu inconnue desconocido desconocida onbekend");
-  private static final Set<String> TITLES =
-      WordLists.splitToSet("mr mrs ms miss dr prof sir dame rev jr sr jnr snr ii iii iv");
-  private static final Set<String> PARTICLES =
-      WordLists.splitToSet("van von der den de del della di da dos du la le el al bin mc mac st");
   private static final Map<String, String> ROOTS = loadRoots();
-
   private static final int AFFIX_LETTERS = 4;
-  private static final String DIGIT_LETTERS = "olseasbtbg";
-  private static final String FOLDED_LETTERS = "abkdefghijklmnopkrstuvwxis";
 
   // The bit of each letter from a to z, at its first and at any later occurrence. Frequent letters
   // have a bit of their own; rare letters and repetitions share. Folded letters do not occur.
@@ -68,7 +59,7 @@ record Name(
    * Recent results, indexed by the hash of their text. Names are so skewed that most are found.
    * Threads may race on a slot, which is safe because its entries are immutable.
    */
-  private static final @Nullable Parsed[] CACHE = new Parsed[1 << 14];
+  private static final @Nullable Parsed[] CACHE = new Parsed[1 << 16];
 
   private static final int MAX_CACHED_CHARACTERS = 40;
 
@@ -76,48 +67,52 @@ record Name(
 
   static Name parse(String text) {
     if (text.length() > MAX_CACHED_CHARACTERS) {
-      return parseUncached(text);
+      return fromWords(NameWords.parse(text));
     }
     int index = HashCommon.mix(text.hashCode()) & (CACHE.length - 1);
     Parsed parsed = CACHE[index];
     if (parsed == null || !parsed.text.equals(text)) {
-      parsed = new Parsed(text, parseUncached(text));
+      parsed = new Parsed(text, fromWords(NameWords.parse(text)));
       CACHE[index] = parsed;
     }
     return parsed.name;
   }
 
-  private static Name parseUncached(String text) {
-    List<String> rawWords = TextNormalizer.splitWords(text);
-    if (PLACEHOLDER_WORDS.contains(TextNormalizer.concatenateWords(rawWords))
-        || (!rawWords.isEmpty() && PLACEHOLDER_WORDS.contains(rawWords.getFirst()))
-        || text.strip().equalsIgnoreCase("n/a")) {
-      return PLACEHOLDER;
-    }
-    List<String> words = groupWords(rawWords);
-    if (words.isEmpty()) {
-      return MISSING;
-    }
-    return fromWords(words);
+  /** Creates a name of one word, whose spelling is folded already. */
+  static Name fromSpelling(String spelling) {
+    return fromWords(new NameWords(List.of(spelling), "", false, 0, NameWords.Kind.NAME));
   }
 
-  /** Creates a name from at least one word, each with folded spelling. */
-  static Name fromWords(List<String> words) {
+  private static Name fromWords(NameWords parsed) {
+    List<String> words = parsed.words();
+    if (words.isEmpty()) {
+      return createMissing(parsed.ordinal(), parsed.kind());
+    }
+    boolean compound = words.size() > 1;
     String first = words.getFirst();
     String root = ROOTS.getOrDefault(first, first);
-    String last = words.size() == 1 ? root : words.getLast();
+    String last = compound ? words.getLast() : root;
+    String bareSecond = parsed.bareSecondWord();
     return new Name(
         first,
+        bareSecond,
         hashText(first),
         hashText(root),
+        hashText(compound ? words.get(1) : ""),
+        hashText(compound ? ROOTS.getOrDefault(bareSecond, bareSecond) : ""),
         hashText(first.substring(0, Math.min(3, first.length()))),
         hashText(Soundex.US_ENGLISH.soundex(root)),
         hashText(root.substring(0, 1)),
         hashText(last.substring(last.length() - 2)),
         hashText(root.substring(0, Math.min(AFFIX_LETTERS, root.length()))),
         hashText(last.substring(Math.max(0, last.length() - AFFIX_LETTERS))),
-        foldLetters(TextNormalizer.concatenateWords(words)),
-        false);
+        foldLetters(parsed.hasOptionalWords() ? first : TextNormalizer.concatenateWords(words)),
+        parsed.ordinal(),
+        parsed.kind());
+  }
+
+  private static Name createMissing(int ordinal, NameWords.Kind kind) {
+    return new Name("", "", 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, ordinal, kind);
   }
 
   /** Returns the folded spellings of the built-in formal names and nicknames. */
@@ -125,14 +120,15 @@ record Name(
     return ROOTS.keySet();
   }
 
-  /**
-   * Returns this name as it was typed, but with the root and blocking features of {@code other}.
-   */
-  Name withRootOf(Name other) {
+  /** Returns this name as it was typed, but with the roots and blocking features of other words. */
+  Name withRootsOf(Name other, long otherSecondRoot) {
     return new Name(
         spelling,
+        secondSpelling,
         firstWord,
         other.root,
+        secondWord,
+        otherSecondRoot,
         prefix,
         other.sound,
         other.initial,
@@ -140,52 +136,20 @@ record Name(
         other.head,
         other.tail,
         letters,
-        placeholder);
+        ordinal,
+        kind);
   }
 
   boolean isMissing() {
     return firstWord == Fingerprints.MISSING;
   }
 
-  /** Drops titles and initials, and joins particles such as "van" to the following word. */
-  private static List<String> groupWords(List<String> rawWords) {
-    var words = new ArrayList<String>(rawWords.size());
-    String pending = "";
-    for (int index = 0; index < rawWords.size(); index++) {
-      String word = rawWords.get(index);
-      boolean last = index == rawWords.size() - 1;
-      if (!last && (PARTICLES.contains(word) || word.equals("o"))) {
-        pending += word;
-      } else if (word.length() > 1 && !TITLES.contains(word)) {
-        String folded = foldSpelling(pending + word);
-        if (folded.length() > 1) {
-          words.add(folded);
-        }
-        pending = "";
-      }
-    }
-    return words;
+  boolean isPlaceholder() {
+    return kind == NameWords.Kind.PLACEHOLDER;
   }
 
-  /** Unifies spellings of one sound, and reads digits as the letters that scanners confuse. */
-  private static String foldSpelling(String word) {
-    if (CharMatcher.inRange('0', '9').matchesAllOf(word)) {
-      return "";
-    }
-    String replaced = word.replace("ph", "f").replace("rn", "m").replace("vv", "w");
-    char[] folded = new char[replaced.length()];
-    int length = 0;
-    for (int index = 0; index < replaced.length(); index++) {
-      char character = replaced.charAt(index);
-      char letter =
-          character <= '9'
-              ? DIGIT_LETTERS.charAt(character - '0')
-              : FOLDED_LETTERS.charAt(character - 'a');
-      if (length < 2 || folded[length - 1] != letter) {
-        folded[length++] = letter;
-      }
-    }
-    return new String(folded, 0, length);
+  boolean isCompound() {
+    return secondWord != Fingerprints.MISSING;
   }
 
   private static int foldLetters(String letters) {
@@ -204,7 +168,7 @@ record Name(
     var roots = new HashMap<String, String>();
     for (List<String> group : WordLists.readLines("nicknames.txt")) {
       for (String name : group) {
-        roots.putIfAbsent(foldSpelling(name), foldSpelling(group.getFirst()));
+        roots.putIfAbsent(NameWords.foldSpelling(name), NameWords.foldSpelling(group.getFirst()));
       }
     }
     return ImmutableMap.copyOf(roots);

@@ -1,7 +1,6 @@
 package org.ruvale.encoding;
 
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
@@ -16,14 +15,16 @@ import java.nio.ByteBuffer;
 public final class NameCounts {
   public static final NameCounts EMPTY = builder(0).build();
 
+  /** Keeps early dates while a sample is read, since the sample decides whether they are real. */
+  private static final NameCounts HISTORICAL =
+      new NameCounts(
+          new Long2IntOpenHashMap(), 0, 0, LongSet.of(SiteTrait.HISTORICAL_COHORT.toKey(0)));
+
   private static final long MAX_SAMPLED_ROWS = 500_000;
   private static final int ENTRY_BYTES = Long.BYTES + Integer.BYTES;
 
   /** Keeps two equal values in a very small sample from counting as a frequent value. */
   private static final int PRIOR_PEOPLE = 500;
-
-  /** More birth years than the typos in one person's records give. */
-  private static final int MIN_SHARED_IDENTIFIER_YEARS = 24;
 
   /** A person with a mistyped record is in the sample twice. */
   private static final int OWN_COUNT = 2;
@@ -31,11 +32,12 @@ public final class NameCounts {
   private final Long2IntOpenHashMap counts;
   private final int personCount;
   private final long horizon;
-  private final LongSet sharedIdentifiers;
 
-  private NameCounts(
-      Long2IntOpenHashMap counts, int personCount, long horizon, LongSet sharedIdentifiers) {
-    this.sharedIdentifiers = sharedIdentifiers;
+  /** The keys of the {@link SiteTrait}s. */
+  private final LongSet traits;
+
+  private NameCounts(Long2IntOpenHashMap counts, int personCount, long horizon, LongSet traits) {
+    this.traits = traits;
     this.horizon = horizon;
     this.counts = counts;
     this.personCount = personCount;
@@ -51,24 +53,23 @@ public final class NameCounts {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     int personCount = buffer.getInt();
     long horizon = buffer.getLong();
-    var shared = new LongOpenHashSet();
+    var traits = new LongOpenHashSet();
     for (int remainingCount = buffer.getInt(); remainingCount > 0; remainingCount--) {
-      shared.add(buffer.getLong());
+      traits.add(buffer.getLong());
     }
     var counts = new Long2IntOpenHashMap(buffer.remaining() / ENTRY_BYTES);
     while (buffer.hasRemaining()) {
       counts.put(buffer.getLong(), buffer.getInt());
     }
-    return new NameCounts(counts, personCount, horizon, shared);
+    return new NameCounts(counts, personCount, horizon, traits);
   }
 
   /** Returns the counts in a form that is as sensitive as the names themselves. */
   public byte[] toBytes() {
     ByteBuffer buffer =
-        ByteBuffer.allocate(
-            (2 + sharedIdentifiers.size()) * Long.BYTES + counts.size() * ENTRY_BYTES);
-    buffer.putInt(personCount).putLong(horizon).putInt(sharedIdentifiers.size());
-    sharedIdentifiers.longStream().forEach(buffer::putLong);
+        ByteBuffer.allocate((2 + traits.size()) * Long.BYTES + counts.size() * ENTRY_BYTES);
+    buffer.putInt(personCount).putLong(horizon).putInt(traits.size());
+    traits.longStream().forEach(buffer::putLong);
     counts
         .long2IntEntrySet()
         .fastForEach(entry -> buffer.putLong(entry.getLongKey()).putInt(entry.getIntValue()));
@@ -90,9 +91,8 @@ public final class NameCounts {
     return Math.min(1, 2.0 * horizon / expectedPeople);
   }
 
-  /** Returns whether many people have this patient number or identifier, as a default value. */
-  boolean isSharedIdentifier(String identifier) {
-    return sharedIdentifiers.contains(Fingerprints.hashText(identifier));
+  boolean hasTrait(SiteTrait trait, long value) {
+    return traits.contains(trait.toKey(value));
   }
 
   /** Returns the sampled people with a value, or 0 if there is only one. */
@@ -109,12 +109,12 @@ public final class NameCounts {
     private final Long2IntOpenHashMap counts = new Long2IntOpenHashMap();
     private final LongOpenHashSet people = new LongOpenHashSet();
 
-    /** For each patient number and extra identifier, the birth years of its rows, modulo 64. */
-    private final Long2LongOpenHashMap yearMasks = new Long2LongOpenHashMap();
+    private final TraitLearner traitLearner;
 
     private Builder(long horizon) {
       this.horizon = horizon;
       stride = Math.max(1, Math.ceilDiv(horizon, MAX_SAMPLED_ROWS));
+      traitLearner = new TraitLearner(stride);
     }
 
     public boolean isSampled(long rowIndex) {
@@ -123,24 +123,17 @@ public final class NameCounts {
 
     /** Adds a sampled row; rows must come in row order. A repeated person counts once. */
     public void add(Identity identity) {
-      NormalizedIdentity normalized = NormalizedIdentity.parse(identity);
-      long yearBit = 1L << (normalized.birthDate().getShortYear() % Long.SIZE);
-      addIdentifier(identity.patientId(), yearBit);
-      identity.extraIdentifiers().forEach(identifier -> addIdentifier(identifier, yearBit));
+      NormalizedIdentity normalized = NormalizedIdentity.parse(identity, HISTORICAL);
+      traitLearner.addRow(identity, normalized);
       if (people.add(normalized.hashPerson())) {
         for (Part part : PARTS) {
           Feature feature = part.getFeature();
           long value = part.getValue(normalized);
-          if (feature.isCounted() && value != Fingerprints.MISSING) {
+          if (part.isCounted() && value != Fingerprints.MISSING) {
             counts.addTo(feature.toKey(value), 1);
           }
         }
       }
-    }
-
-    private void addIdentifier(String identifier, long yearBit) {
-      yearMasks.mergeLong(
-          Fingerprints.hashText(identifier), yearBit, (left, right) -> left | right);
     }
 
     public NameCounts build() {
@@ -152,15 +145,7 @@ public final class NameCounts {
               repeated.put(entry.getLongKey(), entry.getIntValue());
             }
           });
-      var shared = new LongOpenHashSet();
-      yearMasks
-          .long2LongEntrySet()
-          .fastForEach(entry -> {
-            if (Long.bitCount(entry.getLongValue()) >= MIN_SHARED_IDENTIFIER_YEARS) {
-              shared.add(entry.getLongKey());
-            }
-          });
-      return new NameCounts(repeated, people.size(), horizon, shared);
+      return new NameCounts(repeated, people.size(), horizon, traitLearner.findTraits());
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.ruvale.encoding;
 
+import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
+
 import com.google.common.base.CharMatcher;
 import java.util.Set;
 
@@ -7,10 +9,17 @@ import java.util.Set;
  * The demographic fields of an identity after normalization and the stop lists.
  *
  * @param sex 0 when unknown, else 1 to 3
+ * @param frequent whether the site has many rows with these names and this birth date
  * @param flags the mask of {@link DataQualityFlag}s
  */
 record NormalizedIdentity(
-    Name given, Name family, BirthDate birthDate, int sex, Address address, int flags) {
+    Name given,
+    Name family,
+    BirthDate birthDate,
+    int sex,
+    Address address,
+    boolean frequent,
+    int flags) {
   private static final Set<Long> PLACEHOLDER_FULL_NAMES =
       Set.of(
           hashFullName(Name.parse("John"), Name.parse("Doe")),
@@ -22,15 +31,42 @@ record NormalizedIdentity(
   private static final Set<String> PLACEHOLDER_IDENTIFIERS =
       WordLists.splitToSet("unknown unk none null na nan missing test 123456789 1234567890");
 
-  static NormalizedIdentity parse(Identity identity) {
+  private static final long ALIAS_FAMILY_NAME = Name.parse("Doe").firstWord();
+
+  /** Applies the built-in stop lists and the placeholders that the site's counts show. */
+  static NormalizedIdentity parse(Identity identity, NameCounts counts) {
     Name given = Name.parse(identity.givenName());
+    if (given.kind() == NameWords.Kind.AMBIGUOUS
+        || counts.hasTrait(SiteTrait.TEMPORARY_NAME, given.firstWord())) {
+      given = Name.PLACEHOLDER;
+    }
     Name family = Name.parse(identity.familyName());
+    if (family.kind() == NameWords.Kind.AMBIGUOUS && given.isMissing()) {
+      family = Name.PLACEHOLDER;
+    }
     BirthDate date = BirthDate.parse(identity.birthDate());
     int sex = parseSex(identity.sex());
     Address address = Address.parse(identity.street(), identity.city(), identity.postalCode());
-    boolean placeholderName = given.placeholder() || family.placeholder();
+    boolean placeholderDate =
+        date.isPlaceholder()
+            || counts.hasTrait(SiteTrait.DEFAULT_DATE, date.toNumber())
+            || (date.isEarlyPattern() && !counts.hasTrait(SiteTrait.HISTORICAL_COHORT, 0));
+    // Registries enter 1 January when they know only the year.
+    boolean bareYear =
+        date.getMonthDay() == 101
+            || counts.hasTrait(SiteTrait.DEFAULT_MONTH_DAY, date.getMonthDay());
+    BirthDate usableDate =
+        placeholderDate ? BirthDate.MISSING : bareYear ? date.dropMonthDay() : date;
+    boolean placeholderName = given.isPlaceholder() || family.isPlaceholder();
+    boolean alias =
+        !usableDate.isComplete()
+            && (family.firstWord() == ALIAS_FAMILY_NAME
+                || counts.hasTrait(SiteTrait.ALIAS_NAME, family.firstWord()));
+    long person = hashPerson(given, family, usableDate);
     boolean placeholderIdentity =
         (placeholderName && given.isMissing() && family.isMissing())
+            || alias
+            || counts.hasTrait(SiteTrait.SHARED_IDENTITY, person)
             || PLACEHOLDER_FULL_NAMES.contains(hashFullName(given, family));
     boolean missingDate = date.equals(BirthDate.MISSING);
     int flags =
@@ -46,17 +82,24 @@ record NormalizedIdentity(
                     ? !identity.birthDate().isBlank()
                     : date.isComplete() && !date.isValid(),
                 DataQualityFlag.INVALID_BIRTH_DATE)
-            | maskIf(date.isPlaceholder(), DataQualityFlag.PLACEHOLDER_BIRTH_DATE)
+            | maskIf(placeholderDate, DataQualityFlag.PLACEHOLDER_BIRTH_DATE)
             | maskIf(sex == 0, DataQualityFlag.UNKNOWN_SEX)
             | maskIf(address.equals(Address.MISSING), DataQualityFlag.MISSING_ADDRESS)
             | maskIf(identity.patientId().isBlank(), DataQualityFlag.MISSING_PATIENT_ID);
     if (placeholderIdentity) {
       // The date and address beside an invented name are usually invented too.
       return new NormalizedIdentity(
-          Name.MISSING, Name.MISSING, BirthDate.MISSING, sex, Address.MISSING, flags);
+          Name.MISSING, Name.MISSING, BirthDate.MISSING, sex, Address.MISSING, false, flags);
     }
-    BirthDate usableDate = date.isPlaceholder() ? BirthDate.MISSING : date.dropDefaultDay();
-    return new NormalizedIdentity(given, family, usableDate, sex, address, flags);
+
+    return new NormalizedIdentity(
+        given,
+        family,
+        usableDate,
+        sex,
+        address,
+        counts.hasTrait(SiteTrait.FREQUENT_PATIENT, person),
+        flags);
   }
 
   /** Returns whether an exact identifier is empty or a default such as "unknown" or "000000". */
@@ -69,23 +112,24 @@ record NormalizedIdentity(
 
   /** Returns a fingerprint that most records of one person share. */
   long hashPerson() {
-    return Fingerprints.hashParts(
-        given.sound() | 1, family.sound() | 1, birthDate.getBlockingValue() + 1L);
+    return hashPerson(given, family, birthDate);
+  }
+
+  private static long hashPerson(Name given, Name family, BirthDate date) {
+    return murmurHash3(murmurHash3(given.sound() + date.getBlockingValue()) + family.sound());
+  }
+
+  /** Returns the birth order or generation in either name, or 0. */
+  int getOrdinal() {
+    return given.ordinal() != 0 ? given.ordinal() : family.ordinal();
   }
 
   NormalizedIdentity withGiven(Name name) {
-    return new NormalizedIdentity(name, family, birthDate, sex, address, flags);
-  }
-
-  NormalizedIdentity dropBirthDate() {
-    int newFlags = flags | DataQualityFlag.PLACEHOLDER_BIRTH_DATE.getMask();
-    return new NormalizedIdentity(given, family, BirthDate.MISSING, sex, address, newFlags);
+    return new NormalizedIdentity(name, family, birthDate, sex, address, frequent, flags);
   }
 
   private static long hashFullName(Name given, Name family) {
-    return Fingerprints.hashParts(
-        Math.min(given.firstWord(), family.firstWord()),
-        Math.max(given.firstWord(), family.firstWord()));
+    return given.firstWord() + family.firstWord();
   }
 
   private static int parseSex(String text) {

@@ -5,6 +5,11 @@ enum Part {
   /** Given names have a shorter tail than surnames: one that a sample lacks is less rare. */
   GIVEN(Feature.NAME, 3e-5),
   GIVEN_SOUND(Feature.NAME_SOUND),
+  GIVEN_INITIAL(Feature.NAME_INITIAL),
+  GIVEN_ENDING(Feature.NAME_ENDING),
+  /** The second word of a compound name. */
+  GIVEN_SECOND(Feature.NAME, 3e-5),
+  FAMILY_SECOND(Feature.NAME),
   FAMILY(Feature.NAME),
   FAMILY_SOUND(Feature.NAME_SOUND),
   FAMILY_HEAD(Feature.NAME_HEAD),
@@ -14,7 +19,11 @@ enum Part {
   DATE(Feature.BIRTH_DATE),
   YEAR(Feature.BIRTH_YEAR),
   MONTH_DAY(Feature.BIRTH_MONTH_DAY),
+  YEAR_MONTH(Feature.BIRTH_YEAR_MONTH),
+  YEAR_DAY(Feature.BIRTH_YEAR_DAY),
   SEX(Feature.SEX),
+  FREQUENT_PATIENT(Feature.FREQUENT_PATIENT),
+  NO_BUILDING(Feature.NO_BUILDING),
   LOCATION(Feature.LOCATION),
   BUILDING(Feature.BUILDING),
   FULL_ADDRESS(Feature.FULL_ADDRESS),
@@ -43,6 +52,15 @@ enum Part {
     return feature;
   }
 
+  /** Returns whether sites count this part. The others take the frequencies of their feature. */
+  boolean isCounted() {
+    return feature.isCounted()
+        && this != GIVEN_INITIAL
+        && this != GIVEN_ENDING
+        && this != GIVEN_SECOND
+        && this != FAMILY_SECOND;
+  }
+
   int getMask() {
     return 1 << ordinal();
   }
@@ -51,11 +69,13 @@ enum Part {
   int getImpliedMask() {
     return getMask()
         | switch (this) {
-          case GIVEN -> GIVEN_SOUND.getMask();
+          case GIVEN -> GIVEN_SOUND.getImpliedMask();
+          case GIVEN_SOUND -> GIVEN_INITIAL.getMask();
           case FAMILY -> FAMILY_SOUND.getImpliedMask() | FAMILY_HEAD.getMask();
           case FAMILY_SOUND, FAMILY_HEAD -> FAMILY_INITIAL.getMask();
           case FAMILY_TAIL -> FAMILY_ENDING.getMask();
           case DATE -> YEAR.getMask() | MONTH_DAY.getMask();
+          case YEAR_MONTH, YEAR_DAY -> YEAR.getMask();
           case POSTAL_CODE -> REGION.getMask();
           default -> 0;
         };
@@ -66,6 +86,11 @@ enum Part {
     return switch (this) {
       case GIVEN -> identity.given().root();
       case GIVEN_SOUND -> identity.given().sound();
+      case GIVEN_INITIAL -> identity.given().initial();
+      case GIVEN_ENDING -> identity.given().ending();
+      case GIVEN_SECOND -> identity.given().secondRoot();
+      case FAMILY_SECOND -> identity.family().secondRoot();
+      case FREQUENT_PATIENT -> identity.frequent() ? 1 : Fingerprints.MISSING;
       case FAMILY -> identity.family().root();
       case FAMILY_SOUND -> identity.family().sound();
       case FAMILY_HEAD -> identity.family().head();
@@ -74,7 +99,10 @@ enum Part {
       case FAMILY_ENDING -> identity.family().ending();
       case DATE -> identity.birthDate().getBlockingValue();
       case YEAR -> identity.birthDate().getShortYear();
-      case MONTH_DAY -> identity.birthDate().getUnorderedMonthDay();
+      case MONTH_DAY -> identity.birthDate().getPossibleMonthDay();
+      case YEAR_MONTH -> identity.birthDate().combineWithYear(identity.birthDate().month());
+      case YEAR_DAY -> identity.birthDate().combineWithYear(identity.birthDate().day());
+      case NO_BUILDING -> address.getBuilding() == Fingerprints.MISSING ? 1 : Fingerprints.MISSING;
       case SEX -> identity.sex();
       case LOCATION -> address.getLocation();
       case BUILDING -> Fingerprints.selectPresent(address.getBuilding(), address.postalCode());

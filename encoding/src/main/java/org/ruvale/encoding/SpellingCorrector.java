@@ -3,9 +3,9 @@ package org.ruvale.encoding;
 import com.google.common.collect.ImmutableSet;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces an unknown given name by a frequent one that is one edit away, so that a mistyped name
@@ -38,7 +38,7 @@ final class SpellingCorrector {
     knownSpellings = ImmutableSet.copyOf(frequencies.keySet());
     frequencies.forEach((spelling, frequency) -> {
       if (frequency >= MIN_FREQUENCY && spelling.length() >= MIN_LETTERS) {
-        var candidate = new Candidate(Name.fromWords(List.of(spelling)), frequency);
+        var candidate = new Candidate(Name.fromSpelling(spelling), frequency);
         for (int index = 0; index <= spelling.length(); index++) {
           candidates.merge(deleteLetter(spelling, index), candidate, Candidate::selectMoreFrequent);
         }
@@ -47,15 +47,26 @@ final class SpellingCorrector {
   }
 
   Name correctName(Name name) {
-    String spelling = name.spelling();
+    Name first = findCorrection(name.spelling());
+    Name second = findCorrection(name.secondSpelling());
+    return first == null && second == null
+        ? name
+        : name.withRootsOf(
+            first == null ? name : first, second == null ? name.secondRoot() : second.root());
+  }
+
+  private @Nullable Name findCorrection(String spelling) {
     if (spelling.length() < MIN_LETTERS - 1 || knownSpellings.contains(spelling)) {
-      return name;
+      return null;
     }
-    var best = new Candidate(name, 0);
+    Candidate best = null;
     for (int index = 0; index <= spelling.length(); index++) {
-      best = best.selectMoreFrequent(candidates.getOrDefault(deleteLetter(spelling, index), best));
+      Candidate candidate = candidates.get(deleteLetter(spelling, index));
+      if (candidate != null) {
+        best = best == null ? candidate : best.selectMoreFrequent(candidate);
+      }
     }
-    return name.withRootOf(best.name());
+    return best == null ? null : best.name();
   }
 
   /** Returns {@code spelling} itself if {@code index} is its length. */

@@ -43,7 +43,9 @@ public final class StrangerSurvey {
     }
     int index = persons.size();
     persons.add(person);
-    for (long block : selector.selectSmallNetworkBlocks(person, BlockingPasses.COARSE)) {
+    int generalBlockCount = selector.selectGeneralBlocks(selector.computeValues(person)).size();
+    for (long block :
+        selector.selectSmallNetworkBlocks(person, BlockingPasses.COARSE, generalBlockCount)) {
       IntArrayList members = membersByBlock.computeIfAbsent(block, _ -> new IntArrayList(1));
       members.forEach((int member) -> comparePersons(member, index));
       if (members.size() < MAX_COMPARED_MEMBERS) {

@@ -1,11 +1,17 @@
 package org.ruvale.encoding;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.ibm.icu.text.Transliterator;
+import java.nio.charset.Charset;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Reduces text in any script to words of lower-case ASCII letters and digits. */
 final class TextNormalizer {
@@ -14,7 +20,16 @@ final class TextNormalizer {
 
   private static final CharMatcher ACCENTS = CharMatcher.inRange('\u0300', '\u036f');
   private static final ThreadLocal<Transliterator> TO_ASCII =
-      ThreadLocal.withInitial(() -> Transliterator.getInstance("Any-Latin; Latin-ASCII"));
+      ThreadLocal.withInitial(() ->
+          Transliterator.getInstance(
+              "Russian-Latin/BGN; Any-Latin; [\\u00b7] Remove; Latin-ASCII"));
+
+  private static final Charset WINDOWS_1252 = Charset.forName("windows-1252");
+
+  /** The two bytes of a UTF-8 letter, each read as a character of its own. */
+  private static final Pattern MISDECODED_LETTER =
+      Pattern.compile(
+          "[\\u00c3-\\u00c5\\u00d0\\u00d1][\\u0080-\\u00bf\\u0152-\\u0192\\u02c6\\u02dc\\u2013-\\u2122]");
 
   private TextNormalizer() {}
 
@@ -58,10 +73,22 @@ final class TextNormalizer {
     return allBits <= Ascii.MAX;
   }
 
-  private static String convertToAscii(String text) {
-    if (isAscii(text)) {
-      return text;
+  /** Restores "José" from "JosÃ©", which a source system stored after reading UTF-8 as Latin-1. */
+  private static String repairLetters(String text) {
+    return MISDECODED_LETTER
+        .matcher(text)
+        .replaceAll(match -> {
+          String pair = match.group();
+          return Matcher.quoteReplacement(
+              new String(pair.getBytes(pair.charAt(1) > 0xff ? WINDOWS_1252 : ISO_8859_1), UTF_8));
+        });
+  }
+
+  private static String convertToAscii(String typed) {
+    if (isAscii(typed)) {
+      return typed;
     }
+    String text = repairLetters(typed);
     // Removing accents is about 50 times faster than transliteration, and is enough for most names.
     String unaccented = ACCENTS.removeFrom(Normalizer.normalize(text, Normalizer.Form.NFKD));
     if (isAscii(unaccented)) {

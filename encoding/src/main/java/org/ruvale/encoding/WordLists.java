@@ -3,11 +3,13 @@ package org.ruvale.encoding;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.io.Resources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** Reads the built-in lists: lines of words, with {@code #} before a comment line. */
@@ -26,6 +28,17 @@ final class WordLists {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read resource " + resourceName, e);
     }
+  }
+
+  /** Maps each word of the first group to 1, each of the second to 2, and so on. */
+  static Map<String, Integer> indexGroups(String... groups) {
+    var indexes = ImmutableMap.<String, Integer>builder();
+    for (int index = 0; index < groups.length; index++) {
+      for (String word : WORDS.split(groups[index])) {
+        indexes.put(word, index + 1);
+      }
+    }
+    return indexes.buildOrThrow();
   }
 
   static Set<String> splitToSet(String words) {

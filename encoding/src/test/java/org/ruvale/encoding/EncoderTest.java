@@ -50,7 +50,7 @@ class EncoderTest {
     }
     assertThat(settings.computeEncoderId(List.of("health_number")) + " " + hasher.hash())
         .isEqualTo(
-            "4-e62269dcd68b5654 a4016dd5a283967497e6a9136537669359780adf61e7e727e88981ec4f24263f");
+            "5-e62269dcd68b5654 da1d398c5c33b9f40d447c07dca97f04a649576cb3c577a0b482e4f42b429f18");
   }
 
   /** If this fails, raise {@link EncodingLayout#VERSION} too. */
@@ -58,7 +58,7 @@ class EncoderTest {
   void narrowBlocksChangeOnlyWithTheVersion() {
     byte[] encoding = encodeLine(LARGE_NETWORK.withNetworkRowCount(1000), "r", LINE);
     assertThat(EncodingLayout.VERSION + " " + Hashing.sha256().hashBytes(encoding))
-        .isEqualTo("4 04f0fb4c7d1e6973101018d3b66dcff905015d80ab61cd22e6ada9bead712c82");
+        .isEqualTo("5 3050bdd439f1e21971cb4238cd36ab5f552b568378fc3dc1791b367510703733");
   }
 
   @Test
@@ -155,6 +155,23 @@ class EncoderTest {
       sketches.add(SketchField.FAMILY_LETTERS.getValue(words, 0));
     }
     assertThat(sketches).hasSize(Encodings.countEntries(encoding));
+  }
+
+  @Test
+  void masksWhetherANameHasAnOrdinalOrASecondWord() {
+    for (SketchField field :
+        List.of(SketchField.ORDINAL, SketchField.GIVEN_COMPOUND, SketchField.FAMILY_COMPOUND)) {
+      for (String names : List.of("Ada|Okafor", "Ada Grace|Okafor Eze Jr")) {
+        Set<Integer> values = new HashSet<>();
+        long[] words = new long[ENTRY_WORDS];
+        for (int record = 0; record < 200; record++) {
+          Encodings.copyEntry(
+              encodeLine(LARGE_NETWORK, "r" + record, names + "|||||"), 0, words, 0);
+          values.add(field.getValue(words, 0));
+        }
+        assertThat(values).as("%s of %s", field, names).hasSize(1 << field.getWidth());
+      }
+    }
   }
 
   @Test

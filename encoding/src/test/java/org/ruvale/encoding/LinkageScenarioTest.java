@@ -6,6 +6,8 @@ import static org.ruvale.encoding.TestIdentities.encodeLine;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +20,7 @@ import org.ruvale.linkage.NetworkSize;
 class LinkageScenarioTest {
   private static final String BASE =
       "William|Henderson|1961-04-09|M|12 Oakfield Road|Leeds|LS1 4AB";
+  private static final String HOME = "|12 Oakfield Road|Leeds|LS1 4AB";
   private static final EncodingSettings WITH_IDENTIFIERS =
       new EncodingSettings(
           18_000_000,
@@ -67,6 +70,112 @@ class LinkageScenarioTest {
       })
   void separatesEqualPlaceholders(String line) {
     assertThat(clusterLines(LARGE_NETWORK, line, line, line)).containsExactly(0, 1, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Baby Boy A|Adeyemi|2024-06-17|M,Baby Boy B|Adeyemi|2024-06-17|M",
+    "TWIN ONE|Adeyemi|2024-06-17|M,TWIN TWO|Adeyemi|2024-06-17|M",
+    "BOYA|Adeyemi|2024-06-17|M,BOYC|Adeyemi|2024-06-17|M",
+    "Boy2Funke|Adeyemi|2024-06-17|M,Boy3Funke|Adeyemi|2024-06-17|M",
+    "1Funkesgirl|Adeyemi|2024-06-17|F,2Funkesgirl|Adeyemi|2024-06-17|F",
+    "Juan Pablo|Quiroga|2001-03-14|M,Juan Esteban|Quiroga|2001-03-14|M",
+    "Ji Woo|Seo|2001-03-14|F,Ji Hyun|Seo|2001-03-14|F",
+    "Paul|Brandt|1988-10-02|M,Paula|Brandt|1988-10-02|F",
+    "Christian|Brandt|1988-10-02|M,Christina|Brandt|1988-10-02|F",
+    "Edward|Brandt|1988-10-02|M,Theodore|Brandt|1988-10-02|M",
+    "Walter|Brandt Sr.|1951-10-02|M,Walter Jr|Brandt||M",
+    "Walter|Brandt II|1951-10-02|M,Walter|Brandt III|1981-10-02|M",
+    "Sierra|Doe|1905-01-01|F,Sierra|Doe|1905-01-01|F"
+  })
+  void separatesTwoPersonsAtOneAddress(String left, String right) {
+    assertThat(clusterLines(LARGE_NETWORK, left + HOME, right + HOME)).containsExactly(0, 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NB Girl|Adeyemi|2024-06-17|F,Temi|Adeyemi|2024-06-17|F",
+    "Funke Girl 2|Adeyemi|2024-06-17|F,Temi|Adeyemi|2024-06-17|F",
+    "Peter Alastair|Brandt|1988-10-02|M,Alastair|Brandt|1988-10-02|M",
+    "Ana de Lourdes|Quiroga|1988-10-02|F,Lourdes|Quiroga|1988-10-02|F",
+    "Brother Walter|Brandt|1951-10-02|M,Walter|Brandt Sr|1951-10-02|M",
+    "Walter|Brandt|1951-10-22|M,Walter|Brandt|10/22/51|M"
+  })
+  void linksOnePersonAtOneAddress(String left, String right) {
+    assertThat(clusterLines(LARGE_NETWORK, left + HOME, right + HOME)).containsExactly(0, 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Irene|Vega-Thorsby,Irene|Thorsby",
+    "Irene|Vega Thorsby,Irene|Thorsby Vega",
+    "Мария|Шаповалова,Mariya|Shapovalova",
+    "Renée|Köhler,RenÃ©e|KÃ¶hler",
+    "Mahmoud|El Sharif,Mahmud|Al-Sharif",
+    "Irene|Null,Irene|Null"
+  })
+  void linksOnePersonAfterAMove(String left, String right) {
+    assertThat(
+            clusterLines(
+                LARGE_NETWORK,
+                left + "|1971-08-23|F" + HOME,
+                right + "|1971-08-23|F|7 Mill Lane|York|YO1 7HH"))
+        .containsExactly(0, 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Baby Boy|Henderson|2024-06-17|M", "Susan|Henderson|1963-07-15|F"})
+  void separatesRelativesWhoShareAPatientNumber(String relative) {
+    assertThat(clusterLines(LARGE_NETWORK, BASE + "|p1", relative + HOME + "|p1"))
+        .containsExactly(0, 1);
+  }
+
+  @Test
+  void keepsTwinsApartThroughTheirTemporaryAndShortNames() {
+    String rest = "|Quiroga|2024-06-17|F" + HOME;
+    assertThat(
+            clusterLines(
+                LARGE_NETWORK,
+                "Girl A" + rest + "|p1",
+                "Girl B" + rest + "|p2",
+                "Ana Sofia" + rest + "|p1",
+                "Ana Valentina" + rest + "|p2",
+                "Ana" + rest + "|p3"))
+        .startsWith(0, 1, 0, 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"40,1", "1500,1", "300,3"})
+  void separatesPatientNumbersThatShareOnlyNamesAndBirthDate(int personCount, int rowsPerPerson) {
+    String[] lines = new String[personCount * rowsPerPerson];
+    Arrays.setAll(
+        lines,
+        row ->
+            "Vera|Lind|1975-05-19|F|%d High Street|Leeds|LS1 4AB|p%1$d"
+                .formatted(1 + row / rowsPerPerson));
+    ComponentLinker.Clusters clusters =
+        new ComponentLinker(LinkageModel.createDefault(18_000_000))
+            .linkRecords(encodeLines(LARGE_NETWORK, lines));
+    assertThat(clusters.labels())
+        .isEqualTo(
+            IntStream.range(0, lines.length).map(row -> row - row % rowsPerPerson).toArray());
+    assertThat(clusters.sharedIdentityIndex()).isNotNegative();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5100,p1", "20000,p1", "400,"})
+  void linksAFrequentPatientWhoOftenMoves(int recordCount, @Nullable String patientId) {
+    String[] lines = new String[recordCount];
+    Arrays.setAll(
+        lines,
+        row ->
+            "Vera|Lind|1975-05-19|F|%d High Street|Leeds|LS1 4AB|%s"
+                .formatted(1 + row * 100 / recordCount, patientId == null ? "" : patientId));
+    ComponentLinker.Clusters clusters =
+        new ComponentLinker(LinkageModel.createDefault(18_000_000))
+            .linkRecords(encodeLines(LARGE_NETWORK, lines));
+    assertThat(clusters.labels()).containsOnly(0);
+    assertThat(clusters.sharedIdentityIndex()).isNegative();
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NormalizationTest {
   @ParameterizedTest
@@ -31,11 +32,21 @@ class NormalizationTest {
         "Dr. Anna M.|Anna",
         "Smith-Jones|Smith Jones",
         "Philipp|Filip",
-        "Wi1son|Wilson"
+        "Wi1son|Wilson",
+        "KŘÍŽ|Kriz",
+        "Щербаков|Shcherbakov",
+        "Ñúñez|Ã‘ÃºÃ±ez"
       })
   void parsesSpellingsOfOneNameAlike(String left, String right) {
     assertThat(Name.parse(left).isMissing()).isFalse();
     assertThat(Name.parse(left)).isEqualTo(Name.parse(right));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"Boyd", "McBoyle", "Girling", "Infanta", "Twining", "Malek", "Lord", "Bob"})
+  void keepsNamesThatResembleAStopWord(String name) {
+    assertThat(Name.parse(name).isMissing()).isFalse();
   }
 
   @Test
@@ -66,6 +77,11 @@ class NormalizationTest {
     "19840307,1984,3,7",
     "7.3.1984,1984,3,7",
     "1984-03-07T00:00:00,1984,3,7",
+    "03271984,1984,3,27",
+    "27031984,1984,3,27",
+    "19032001,2001,3,19",
+    "03/27/84,2084,3,27",
+    "84-03-27,2084,3,27",
     "1984-03,1984,3,0",
     "198403,1984,3,0",
     "1984,1984,0,0",

@@ -2,6 +2,7 @@ package org.ruvale.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -145,7 +146,7 @@ class GovernanceTest {
                   "lmnrt".charAt(patient % 5),
                   1940 + patient));
     }
-    // These rows also add the 25% of growth after which the shuffler samples the clusters.
+
     for (int row = 0; row < 2100; row++) {
       csv.append("oversized%d,P,Ilka,Varga,1971-07-09,3 Elm Road\n".formatted(row));
     }
@@ -170,6 +171,42 @@ class GovernanceTest {
     waitForLinkageStatus(linkage -> linkage.path("linkage_alarm").asInt(1) == 0);
   }
 
+  @Test
+  void linkageAlarmFiresOnOneNameInManyRowsAndClearsAfterTheirWithdrawal() throws Exception {
+    long personCount = fetchLinkageStatus().path("persons").asLong();
+
+    ingestText(
+        IntStream.range(0, 200)
+            .mapToObj(row ->
+                "namesake%d,N%1$d,Vera,Lindqvist,1975-05-19,%d Elm Road\n".formatted(row, row + 1))
+            .collect(
+                Collectors.joining(
+                    "", "record_id,patient_id,given_name,family_name,birth_date,street\n", "")));
+
+    JsonNode status = waitForLinkageStatus(linkage -> linkage.path("linkage_alarm").asInt() == 1);
+    assertThat(status.path("shared_identities").asInt()).isEqualTo(1);
+    waitForLinkageStatus(linkage -> linkage.path("persons").asLong() > personCount + 190);
+    withdrawRecords("namesake", 200);
+    waitForLinkageStatus(linkage -> linkage.path("linkage_alarm").asInt(1) == 0);
+  }
+
+  @Test
+  void resultHasTheRoundedLinkageEstimatesOfItsEpoch() throws Exception {
+    runSuccessfully("project create estimates --epsilon 1");
+    JsonNode status = fetchLinkageStatus();
+
+    JsonNode linkage =
+        addMember("estimates", "ada").runQuery(createQuery("0.5")).parseBody().path("linkage");
+
+    for (String name :
+        List.of("estimated_precision", "estimated_recall", "estimated_person_count_error")) {
+      assertThat(linkage.path(name).asDouble())
+          .isCloseTo(status.path(name).asDouble(), within(0.01));
+      assertThat(linkage.path(name).toString()).matches("-?[01]\\.\\d{1,2}5?");
+    }
+    assertThat(linkage.path("estimated_recall").asDouble()).isGreaterThan(0.95);
+  }
+
   private static void ingestText(String csv) throws Exception {
     cluster
         .createSiteClient("south")
@@ -188,10 +225,14 @@ class GovernanceTest {
   }
 
   private static JsonNode waitForLinkageStatus(Predicate<JsonNode> condition) throws Exception {
-    TestCluster.waitUntil(
-        "the expected linkage status",
-        Duration.ofMinutes(1),
-        () -> condition.test(fetchLinkageStatus()));
+    try {
+      TestCluster.waitUntil(
+          "the expected linkage status",
+          Duration.ofMinutes(1),
+          () -> condition.test(fetchLinkageStatus()));
+    } catch (AssertionError e) {
+      throw new AssertionError("unexpected linkage status " + fetchLinkageStatus(), e);
+    }
     return fetchLinkageStatus();
   }
 

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.ruvale.client.GatewayClient;
@@ -32,9 +31,9 @@ import tools.jackson.databind.json.JsonMapper;
 class StoredFormatsTest {
   private static final Path FIXTURE_DIRECTORY = Path.of("src/test/resources/stored-clusters");
 
-  /** Log messages of a node that discards, repairs or recomputes stored data. */
+  /** Log messages of a node that discards or repairs stored data. */
   private static final Pattern REPAIR_MESSAGE =
-      Pattern.compile("(?i)corrupt|unreadable|Repairing|Relinking|name counts|Copied \\d+ shards");
+      Pattern.compile("(?i)corrupt|unreadable|Repairing|name counts");
 
   private final List<Path> storedFiles = new ArrayList<>();
 
@@ -75,35 +74,20 @@ class StoredFormatsTest {
                   .as("modification time of %s", file)
                   .isEqualTo(ClusterFixture.UNPACKED_TIME));
 
-      assertThat(ingestNextBatch(cluster, expected)).isEqualTo(expected.latestEpoch() + 1);
-      assertCounts(researcher, expected.countsAfterNextBatch());
+      // The upgrade step of a new encoding version.
+      cluster.createSiteClient(STANDBY_SITE).rotateLinkageKey();
+      long epoch = ingestNextBatch(cluster, expected);
+      assertCounts(
+          researcher,
+          expected.countsAfterNextBatch().stream()
+              .map(count -> new ExpectedCount(count.query(), epoch, count.count()))
+              .toList());
       for (NodeProcess node : local.getNodes()) {
         assertThat(Files.readAllLines(node.getLogFile()))
             .as("log of %s", node.getDescriptor().name())
             .filteredOn(REPAIR_MESSAGE.asPredicate())
             .isEmpty();
       }
-    }
-  }
-
-  @Test
-  void relinksAClusterOfAnEarlierEncodingAfterAKeyRotation() throws Exception {
-    Path archive = Path.of("src/test/resources/earlier-encodings/version-2.zip");
-    try (TestCluster cluster =
-        TestCluster.start("earlier-encoding", directory -> unpackCluster(archive, directory))) {
-      Expectations expected = readExpectations(cluster.local);
-      GatewayClient researcher =
-          GatewayClient.create(cluster.local.getProfile(), ClusterFixture.PROJECT);
-      assertCounts(researcher, expected.counts());
-
-      cluster.createSiteClient(STANDBY_SITE).rotateLinkageKey();
-      long epoch = ingestNextBatch(cluster, expected);
-
-      assertCounts(
-          researcher,
-          expected.countsAfterNextBatch().stream()
-              .map(count -> new ExpectedCount(count.query(), epoch, count.count()))
-              .toList());
     }
   }
 
@@ -122,7 +106,9 @@ class StoredFormatsTest {
   private LocalCluster unpackCluster(Path archive, Path directory) throws IOException {
     LocalCluster cluster = ClusterFixture.unpackCluster(archive, directory);
     for (NodeProcess node : cluster.getNodes()) {
-      if (node.getDescriptor().role() != Role.CONTROL) {
+      // Linkers discard the encodings of an earlier version.
+      if (node.getDescriptor().role() != Role.CONTROL
+          && node.getDescriptor().role() != Role.LINKER) {
         Path dataDirectory = node.getDirectory().getDataDirectory();
         // The top level has only the lock, the control log position and the batch order.
         ClusterFixture.listFiles(dataDirectory).stream()

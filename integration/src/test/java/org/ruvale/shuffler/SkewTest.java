@@ -28,6 +28,7 @@ import org.ruvale.encoding.NameTable;
 import org.ruvale.linkage.ComponentLinker;
 import org.ruvale.linkage.LinkageModel;
 import org.ruvale.linker.InProcessLinker;
+import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
 import org.ruvale.shuffler.layout.MergePolicy;
 import org.ruvale.synthetic.Population;
 import org.ruvale.synthetic.SyntheticRecord;
@@ -35,6 +36,9 @@ import org.ruvale.synthetic.SyntheticRecord.Truth;
 
 /** Oversized blocks cost a bounded number of comparisons, on all linkers alike. */
 class SkewTest {
+  private static final EncodingSettings SETTINGS =
+      new EncodingSettings(1_000_000, List.of(), NameTable.getBuiltIn());
+
   @TempDir Path directory;
   private final TestSites sites = new TestSites();
   private final Random random = new Random(1);
@@ -108,6 +112,70 @@ class SkewTest {
     }
   }
 
+  /** Cities and postal codes overlap at random, so their blocks could chain all rows. */
+  @Test
+  void keeps50000PatientsWithOneNameApartAndLinksLaterRowsAlone() throws Exception {
+    List<Identity> identities = IntStream.range(0, 50_000).mapToObj(this::createNamesake).toList();
+    appendIdentities(identities);
+    try (TestLinkage linkage = new TestLinkage(directory, sites, 3, 64_000, MergePolicy.DEFAULT)) {
+      Draft draft = linkage.linkNewRows();
+      assertThat(draft.clusters().streamSharedIdentitySerials()).isNotEmpty();
+      linkage.publishDraft(draft);
+      assertThat(linkage.readPersons().size()).isEqualTo(identities.size());
+
+      double clusteredBefore =
+          summarize(linkage, InProcessLinker::getClusteredRecordCount).getSum();
+      sites.appendRow(identities.size(), encodeIdentity(createNamesake(identities.size())));
+      sites.appendRow(7, null);
+      linkage.publishDraft(linkage.linkNewRows());
+      assertThat(linkage.readPersons().size()).isEqualTo(identities.size());
+      assertThat(summarize(linkage, InProcessLinker::getClusteredRecordCount).getSum())
+          .isLessThan(clusteredBefore + 1000);
+    }
+  }
+
+  /** The identity crosses the limits of a group count and of a split block, in both directions. */
+  @Test
+  void reportsASharedIdentityOnlyWhileItHasManyPatientNumbers() throws Exception {
+    try (TestLinkage linkage = new TestLinkage(directory, sites, 3, 64_000, MergePolicy.DEFAULT)) {
+      int liveCount = 0;
+      for (int nextCount : new int[] {5, 60, 128, 129, 400, 399, 130, 100, 5}) {
+        for (; liveCount < nextCount; liveCount++) {
+          sites.appendRow(liveCount, encodeIdentity(createNamesake(liveCount)));
+        }
+        while (liveCount > nextCount) {
+          sites.appendRow(--liveCount, null);
+        }
+        Draft draft = linkage.linkNewRows();
+        assertThat(draft.clusters().streamSharedIdentitySerials().findAny().isPresent())
+            .as("reported at %s rows", liveCount)
+            .isEqualTo(liveCount > 5);
+        linkage.publishDraft(draft);
+        assertThat(linkage.readPersons()).hasSize(liveCount > 5 ? liveCount : 1);
+      }
+    }
+  }
+
+  private Identity createNamesake(int record) {
+    return new Identity(
+        "r" + record,
+        "p" + record,
+        "Vera",
+        "Lindqvist",
+        "1975-05-19",
+        "F",
+        record + 1 + " Elm Road",
+        "City" + random.nextInt(100),
+        Integer.toString(random.nextInt(10_000, 99_000)),
+        List.of());
+  }
+
+  private static byte[] encodeIdentity(Identity identity) {
+    byte[] encoding = new byte[SETTINGS.getEncodingBytes()];
+    new Encoder(new byte[32], "site", SETTINGS, NameCounts.EMPTY).encode(identity, encoding, 0);
+    return encoding;
+  }
+
   /** Each resident has three records under different patient numbers, and all share an address. */
   @Test
   void separatesTheResidentsOfACareHome() throws Exception {
@@ -163,11 +231,11 @@ class SkewTest {
   private List<Long> appendIdentities(List<Identity> identities) {
     NameCounts.Builder counts = NameCounts.builder(identities.size());
     identities.forEach(counts::add);
-    var settings = new EncodingSettings(1_000_000, List.of(), NameTable.getBuiltIn());
-    Encoder encoder = new Encoder(new byte[32], "site", settings, counts.build());
+
+    Encoder encoder = new Encoder(new byte[32], "site", SETTINGS, counts.build());
     List<Long> rowIds = new ArrayList<>();
     for (Identity identity : identities) {
-      byte[] encoding = new byte[settings.getEncodingBytes()];
+      byte[] encoding = new byte[SETTINGS.getEncodingBytes()];
       encoder.encode(identity, encoding, 0);
       rowIds.add(sites.appendRow(rowIds.size(), encoding));
     }

@@ -30,7 +30,9 @@ final class TestEncodings {
     for (SketchField field : SketchField.values()) {
       if (field.name().endsWith("_CLASS")) {
         field.setValue(words, 0, 2);
-      } else if (field.getWidth() > 2 && field != SketchField.BLOCK_KIND) {
+      } else if (field.getWidth() > 2
+          && field != SketchField.BLOCK_KIND
+          && field != SketchField.ORDINAL) {
         int group = 0;
         while (!field.name().startsWith(FIELD_GROUPS.get(group))) {
           group++;

@@ -89,7 +89,7 @@ final class TestLinkage implements AutoCloseable {
                 directory.resolve("scratch"),
                 () -> {}),
             fleet,
-            new ModelSelector(fleet, status),
+            new ModelSelector(fleet),
             status);
     files =
         new ShufflerFiles(

@@ -14,5 +14,16 @@ public enum BlockKind {
    * A coarse demographic conjunction. Only the rows of a small network have such blocks, and the
    * model of a large network ignores them, so its clusters do not depend on which rows came first.
    */
-  SMALL_NETWORK
+  SMALL_NETWORK;
+
+  private static final BlockKind[] KINDS = values();
+
+  /** Returns the kind of the entry at {@code words[offset]}. */
+  static BlockKind fromEntry(long[] words, int offset) {
+    return KINDS[SketchField.BLOCK_KIND.getValue(words, offset)];
+  }
+
+  boolean isDemographic() {
+    return this == DEMOGRAPHIC || this == SMALL_NETWORK;
+  }
 }

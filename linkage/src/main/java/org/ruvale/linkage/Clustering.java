@@ -16,7 +16,7 @@ import java.util.Arrays;
  */
 final class Clustering {
   /** No merge creates a larger cluster. */
-  static final int MAX_CLUSTER_RECORDS = 5_000;
+  static final int MAX_CLUSTER_RECORDS = 32_768;
 
   private final MatchGraph graph;
   private final LinkageModel model;
@@ -26,11 +26,14 @@ final class Clustering {
   private final int[] scores;
   private final Int2IntOpenHashMap[] neighbors;
   private final LongHeapPriorityQueue queue = new LongHeapPriorityQueue();
-  private final IntList mergeScores = new IntArrayList();
 
-  /** Receives the aggregated edge of two clusters that stayed apart. */
-  interface RejectedMergeVisitor {
-    void visitEdge(int evidence, int score);
+  /** Triples of evidence, score and counted pairs: the merges that were not certain. */
+  private final IntList merges = new IntArrayList();
+
+  /** Receives the aggregated edge of two clusters. */
+  interface MergeVisitor {
+    /** {@code pairCount} is the pairs between them, as {@link PairCollector} counts. */
+    void visitEdge(int evidence, int score, int pairCount);
   }
 
   private Clustering(MatchGraph graph, LinkageModel model) {
@@ -66,17 +69,22 @@ final class Clustering {
     return labels;
   }
 
-  /** Returns the scores of the merges that were not certain. */
-  IntList getMergeScores() {
-    return mergeScores;
+  /** Visits the merges that were not certain. */
+  void visitMerges(MergeVisitor visitor) {
+    for (int index = 0; index < merges.size(); index += 3) {
+      visitor.visitEdge(merges.getInt(index), merges.getInt(index + 1), merges.getInt(index + 2));
+    }
   }
 
-  void visitRejectedMerges(RejectedMergeVisitor visitor) {
+  void visitRejectedMerges(MergeVisitor visitor) {
     for (int root = 0; root < neighbors.length; root++) {
       if (neighbors[root] != null) {
         for (Int2IntMap.Entry entry : neighbors[root].int2IntEntrySet()) {
           if (root < entry.getIntKey()) {
-            visitor.visitEdge(evidences[entry.getIntValue()], scores[entry.getIntValue()]);
+            visitor.visitEdge(
+                evidences[entry.getIntValue()],
+                scores[entry.getIntValue()],
+                countPairs(root, entry.getIntKey()));
           }
         }
       }
@@ -107,7 +115,9 @@ final class Clustering {
       int left = findRoot(graph.lefts()[edge]);
       int right = findRoot(graph.rights()[edge]);
       if (scores[edge] == -(int) (key >> 32) && canMerge(left, right)) {
-        mergeScores.add(scores[edge]);
+        merges.add(evidences[edge]);
+        merges.add(scores[edge]);
+        merges.add(countPairs(left, right));
         mergeClusters(left, right);
       }
     }
@@ -158,6 +168,12 @@ final class Clustering {
     return neighbors[root];
   }
 
+  private int countPairs(int left, int right) {
+    double scale =
+        Math.min(1, (double) PairCollector.MAX_COUNTED_RECORDS / (sizes[left] + sizes[right]));
+    return (int) Math.round(scale * sizes[left] * scale * sizes[right]);
+  }
+
   private boolean canMerge(int left, int right) {
     return left != right && sizes[left] + sizes[right] <= MAX_CLUSTER_RECORDS;
   }
@@ -171,6 +187,11 @@ final class Clustering {
   }
 
   private int findRoot(int record) {
+    return findRoot(parents, record);
+  }
+
+  /** Finds a root in a disjoint-set forest, and halves the path to it. */
+  static int findRoot(int[] parents, int record) {
     int current = record;
     while (parents[current] != current) {
       parents[current] = parents[parents[current]];

@@ -7,6 +7,14 @@ public final class ComponentLinker {
   private final LinkageModel model;
   private final CandidateFilter filter;
 
+  /**
+   * The clusters of some encodings.
+   *
+   * @param labels for each encoding, the smallest index in its cluster
+   * @param sharedIdentityIndex an encoding whose identity has too many persons or records, or -1
+   */
+  public record Clusters(int[] labels, int sharedIdentityIndex) {}
+
   public ComponentLinker(LinkageModel model) {
     this.model = model;
     this.filter = new CandidateFilter(model.getNetworkSize());
@@ -14,37 +22,33 @@ public final class ComponentLinker {
 
   /** Returns whether a block that two records share gives them an edge. Symmetric. */
   public boolean isCandidate(byte[] left, byte[] right) {
-    long[] words = new long[2 * ENTRY_WORDS];
-    int leftCount = Encodings.countEntries(left);
-    int rightCount = Encodings.countEntries(right);
-    for (int leftSlot = 0; leftSlot < leftCount; leftSlot++) {
-      long token = Encodings.getToken(left, leftSlot);
-      for (int rightSlot = 0; rightSlot < rightCount; rightSlot++) {
-        if (token == Encodings.getToken(right, rightSlot)) {
-          Encodings.copyEntry(left, leftSlot, words, 0);
-          Encodings.copyEntry(right, rightSlot, words, ENTRY_WORDS);
-          if (filter.isBlockUsed(words, 0)
-              && filter.isCandidate(
-                  EntryComparison.compareEntries(words, 0, ENTRY_WORDS)
-                      | EntryComparison.getBlockFlag(words, 0, ENTRY_WORDS))) {
-            return true;
-          }
-        }
-      }
-    }
-    return false;
+    return Encodings.findCommonBlock(
+        left,
+        right,
+        new long[2 * ENTRY_WORDS],
+        words ->
+            filter.isBlockUsed(words, 0)
+                && filter.isCandidate(
+                    EntryComparison.compareEntries(words, 0, ENTRY_WORDS)
+                        | EntryComparison.getBlockFlag(words, 0, ENTRY_WORDS)));
   }
 
-  /**
-   * Forms the blocks of the encodings, compares within them and clusters. Ties break by index.
-   *
-   * @return for each encoding, the smallest index in its cluster
-   */
-  public int[] cluster(byte[][] encodings) {
+  /** Forms the blocks of the encodings, compares within them and clusters. Ties break by index. */
+  public Clusters linkRecords(byte[][] encodings) {
     if (encodings.length == 1) {
-      return new int[1];
+      return new Clusters(new int[1], -1);
     }
-    return Clustering.clusterGraph(buildGraph(encodings), model).getLabels();
+    MatchGraph graph = MatchGraph.build(encodings, filter);
+    return new Clusters(
+        Clustering.clusterGraph(graph, model).getLabels(),
+        encodings.length > Clustering.MAX_CLUSTER_RECORDS
+            ? 0
+            : graph.sharedRecords().nextSetBit(0));
+  }
+
+  /** Returns the {@link Clusters#labels} of {@link #linkRecords}. */
+  public int[] cluster(byte[][] encodings) {
+    return linkRecords(encodings).labels();
   }
 
   /**
@@ -52,13 +56,11 @@ public final class ComponentLinker {
    * describe the clusters of this linker's model.
    */
   public void accumulate(byte[][] encodings, long[] counts) {
-    MatchGraph graph = buildGraph(encodings);
+    MatchGraph graph = MatchGraph.build(encodings, filter);
+    Clustering clustering = Clustering.clusterGraph(graph, model);
     var statistics = new LinkageStatistics(counts);
     StatisticsCollector.addNameClasses(encodings, statistics);
-    StatisticsCollector.addComponent(graph, Clustering.clusterGraph(graph, model), statistics);
-  }
-
-  private MatchGraph buildGraph(byte[][] encodings) {
-    return MatchGraph.build(encodings, new BlockComparator(filter));
+    StatisticsCollector.addComponent(graph, clustering, statistics);
+    PairCollector.addComponent(encodings, clustering, statistics);
   }
 }

@@ -8,7 +8,7 @@ package org.ruvale.linkage;
  */
 public final class EncodingLayout {
   /** Changes whenever encodings of the previous version can no longer be compared with new ones. */
-  public static final int VERSION = 4;
+  public static final int VERSION = 5;
 
   public static final int ENTRY_WORDS = 3;
   public static final int ENTRY_BYTES = ENTRY_WORDS * Long.BYTES;
@@ -18,7 +18,7 @@ public final class EncodingLayout {
   public static final int GENERAL_SLOTS = 13;
 
   /** The further slots for {@link BlockKind#SMALL_NETWORK} blocks. */
-  public static final int SMALL_NETWORK_SLOTS = 16;
+  public static final int SMALL_NETWORK_SLOTS = 24;
 
   public static final int MAX_SMALL_NETWORK_ROWS = 150_000;
 

@@ -6,6 +6,7 @@ import static org.ruvale.linkage.EncodingLayout.ENTRY_WORDS;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.function.Predicate;
 
 /**
  * Reads serialized encodings. Empty slots come last, so an encoding may be cut to {@link
@@ -27,6 +28,29 @@ public final class Encodings {
 
   public static long getToken(byte[] encoding, int slot) {
     return EncodingLayout.getToken((long) WORDS.get(encoding, slot * ENTRY_BYTES));
+  }
+
+  /**
+   * Copies the two entries of each common block to {@code words}, until {@code isAccepted} holds
+   * for them, and returns whether it did.
+   */
+  static boolean findCommonBlock(
+      byte[] left, byte[] right, long[] words, Predicate<long[]> isAccepted) {
+    int leftCount = countEntries(left);
+    int rightCount = countEntries(right);
+    for (int leftSlot = 0; leftSlot < leftCount; leftSlot++) {
+      long token = getToken(left, leftSlot);
+      for (int rightSlot = 0; rightSlot < rightCount; rightSlot++) {
+        if (token == getToken(right, rightSlot)) {
+          copyEntry(left, leftSlot, words, 0);
+          copyEntry(right, rightSlot, words, ENTRY_WORDS);
+          if (isAccepted.test(words)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
   }
 
   /** Copies the entry in {@code slot} to {@code words[offset]}. */

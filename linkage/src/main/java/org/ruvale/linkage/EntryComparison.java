@@ -6,7 +6,7 @@ import static org.ruvale.linkage.Evidence.MISSING;
 
 /** Derives the {@link Evidence} for two entries of one block from their sketches. */
 public final class EntryComparison {
-  private static final BlockKind[] BLOCK_KINDS = BlockKind.values();
+
   private static final int RAREST_CLASS = NameFrequency.CLASS_COUNT - 1;
 
   private final long[] words;
@@ -26,7 +26,9 @@ public final class EntryComparison {
     int institutions =
         SketchField.INSTITUTION.getValue(words, leftOffset)
             + SketchField.INSTITUTION.getValue(words, rightOffset);
+    boolean ordinalConflict = Integer.bitCount(comparison.getDifference(SketchField.ORDINAL)) == 2;
     return comparison.compareNames()
+        | Evidence.ORDINAL_CONFLICT.packValue(ordinalConflict ? 1 : 0)
         | Evidence.BIRTH_DATE.packValue(comparison.compareDates())
         | Evidence.SEX.packValue(comparison.compareField(SketchField.SEX))
         | Evidence.ADDRESS.packValue(address)
@@ -37,11 +39,11 @@ public final class EntryComparison {
 
   /** Returns the evidence that sharing this kind of block gives by itself. */
   static int getBlockFlag(long[] words, int leftOffset, int rightOffset) {
-    int kind = SketchField.BLOCK_KIND.getValue(words, leftOffset);
-    if (kind != SketchField.BLOCK_KIND.getValue(words, rightOffset)) {
+    BlockKind kind = BlockKind.fromEntry(words, leftOffset);
+    if (kind != BlockKind.fromEntry(words, rightOffset)) {
       return 0;
     }
-    return switch (BLOCK_KINDS[kind]) {
+    return switch (kind) {
       case DEMOGRAPHIC, SMALL_NETWORK -> 0;
       case PATIENT_ID -> Evidence.PATIENT_ID_BLOCK.packValue(1);
       case PERSONAL_IDENTIFIER -> Evidence.PERSONAL_IDENTIFIER_BLOCK.packValue(1);
@@ -52,6 +54,7 @@ public final class EntryComparison {
   private int compareNames() {
     int given = compareGivenNames();
     int family = compareFamilyNames();
+    boolean compoundConflict = given == Evidence.NAME_TYPO && hasCompoundConflict();
     if (given <= Evidence.NAME_CLOSE && family <= Evidence.NAME_CLOSE) {
       int crossMatches =
           countCrossMatch(SketchField.GIVEN_FIRST_WORD, SketchField.FAMILY_FIRST_WORD)
@@ -74,8 +77,26 @@ public final class EntryComparison {
         family = Evidence.NAME_CLOSE;
       }
     }
-    return Evidence.GIVEN_NAME.packValue(addClass(given, SketchField.GIVEN_CLASS))
+    return Evidence.COMPOUND_CONFLICT.packValue(compoundConflict ? 1 : 0)
+        | Evidence.GIVEN_NAME.packValue(addClass(given, SketchField.GIVEN_CLASS))
         | Evidence.FAMILY_NAME.packValue(addClass(family, SketchField.FAMILY_CLASS));
+  }
+
+  /** Two single words with one first word have one prefix, so these two names are both compound. */
+  private boolean hasCompoundConflict() {
+    int distance = LetterCode.decodeDistance(getDifference(SketchField.GIVEN_LETTERS));
+    // Distances 1 and 2 are a typo in a second word whose letters are in the sketch.
+    return isEqual(SketchField.GIVEN_FIRST_WORD)
+        && getDifference(SketchField.GIVEN_COMPOUND) == 0
+        && !isEqual(SketchField.GIVEN_PREFIX)
+        && (distance == 0 || distance > 2);
+  }
+
+  /** Returns whether exactly one name is compound, and its second word is the other name. */
+  private boolean isSecondWord(
+      SketchField compoundField, SketchField secondField, SketchField firstField) {
+    return getDifference(compoundField) == 1
+        && countCrossMatch(secondField, firstField) + countCrossMatch(firstField, secondField) > 0;
   }
 
   private int compareGivenNames() {
@@ -87,11 +108,17 @@ public final class EntryComparison {
     boolean sameRoot = isEqual(SketchField.GIVEN_ROOT);
     if (firstWord == EQUAL && sameRoot) {
       // A middle name on one side only is about as frequent, and as conclusive, as a typo.
-      return distance == 0 ? Evidence.NAME_EQUAL : Evidence.NAME_TYPO;
+      return distance == 0 && isEqual(SketchField.GIVEN_PREFIX)
+          ? Evidence.NAME_EQUAL
+          : Evidence.NAME_TYPO;
     }
     int spelling =
         gradeSpelling(distance, isEqual(SketchField.GIVEN_PREFIX), SketchField.GIVEN_CLASS);
-    return sameRoot ? Math.max(spelling, Evidence.NAME_VARIANT) : spelling;
+    boolean variant =
+        sameRoot
+            || isSecondWord(
+                SketchField.GIVEN_COMPOUND, SketchField.GIVEN_PREFIX, SketchField.GIVEN_ROOT);
+    return variant ? Math.max(spelling, Evidence.NAME_VARIANT) : spelling;
   }
 
   private int compareFamilyNames() {
@@ -106,7 +133,13 @@ public final class EntryComparison {
     }
     boolean confirmed = sameSound || isEqual(SketchField.FAMILY_TAIL);
     int spelling = gradeSpelling(distance, confirmed, SketchField.FAMILY_CLASS);
-    return firstWord == EQUAL && sameSound ? Math.max(spelling, Evidence.NAME_VARIANT) : spelling;
+    boolean variant =
+        (firstWord == EQUAL && sameSound)
+            || isSecondWord(
+                SketchField.FAMILY_COMPOUND,
+                SketchField.FAMILY_TAIL,
+                SketchField.FAMILY_FIRST_WORD);
+    return variant ? Math.max(spelling, Evidence.NAME_VARIANT) : spelling;
   }
 
   /** Grades two different names; {@code confirmed} says that their sound or one end agrees. */

@@ -23,7 +23,11 @@ public enum Evidence {
   /** 1 if the addresses agree at least in part, and neither is that of an institution. */
   PRIVATE_ADDRESS(25, 1),
   /** The number of shared blocks beyond the first, at most 3. */
-  FURTHER_BLOCKS(26, 2);
+  FURTHER_BLOCKS(26, 2),
+  /** 1 if the birth orders or generations conflict, as in "Twin A" and "Twin B". */
+  ORDINAL_CONFLICT(28, 1),
+  /** 1 if compound given names agree only in their first word. */
+  COMPOUND_CONFLICT(29, 1);
 
   public static final int MISSING = 0;
   public static final int DIFFERENT = 1;
@@ -90,6 +94,11 @@ public enum Evidence {
 
   int packValue(int value) {
     return value << shift;
+  }
+
+  /** Returns {@code evidence} with this field set to {@code value}. */
+  int withValue(int evidence, int value) {
+    return (evidence & ~mask) | packValue(value);
   }
 
   /**

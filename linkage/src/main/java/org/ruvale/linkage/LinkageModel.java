@@ -19,13 +19,17 @@ public final class LinkageModel {
   // probability that the stranger has the same name.
   private static final double[] GIVEN_U = {1, .95, .03, .004, .002, .013, .0003, 0};
   private static final double[] FAMILY_U = {1, .97, .06, .0014, .00035, .0002, .00015, 0};
-  private static final double[] DATE_U = {1, .98, .011, .004, .002, .012, 6e-4, 2e-5, 4e-5};
+  private static final double[] DATE_U = {1, .98, .011, .004, .002, .012, .002, 2e-5, 4e-5};
 
   /** By the number of further shared blocks: agreement in several is no hash collision. */
   private static final int[] BLOCK_WEIGHTS = {-BIT / 2, 0, BIT / 2, 2 * BIT};
 
   private static final double SAME_CITY_RATIO = 2.7;
   private static final int MIN_CERTAIN_SCORE = 8 * BIT;
+  private static final int ORDINAL_CONFLICT_WEIGHT = -14 * BIT;
+
+  /** How much less often relatives share a patient number than the records of one person do. */
+  private static final int SHARED_PATIENT_ID_WEIGHT = -4 * BIT;
 
   private final NetworkSize networkSize;
   private final ModelParameters parameters;
@@ -72,8 +76,7 @@ public final class LinkageModel {
     sizeWeights = new ClusterSizeWeights(networkSize, parameters.largeClusterShare());
     double scale = 1 / parameters.matchPrior();
     double households = scale * parameters.householdDensity();
-    // Strangers in a small network share several blocks too, so that confirms less.
-    strangers = toWeight(scale * parameters.personCount() * (networkSize.small() ? 1.7 : 1));
+    strangers = toWeight(scale * parameters.personCount());
     coResidents = toWeight(0.1 * scale + 1.5 * households);
     institutionResidents = toWeight(300 * scale);
     relatives = toWeight(2 * households);
@@ -154,7 +157,8 @@ public final class LinkageModel {
   }
 
   /** Scores the best agreement between two clusters of the given record counts. */
-  public int scoreClusters(int evidence, int leftSize, int rightSize) {
+  public int scoreClusters(int bestEvidence, int leftSize, int rightSize) {
+    int evidence = applyCompoundConflict(bestEvidence);
     int givenLevel = Evidence.GIVEN_NAME.getLevel(evidence);
     int dateLevel = Evidence.BIRTH_DATE.getLevel(evidence);
     int given = givenWeights[Evidence.GIVEN_NAME.getValue(evidence)];
@@ -167,7 +171,10 @@ public final class LinkageModel {
     if (Evidence.HOUSEHOLD_IDENTIFIER_BLOCK.getValue(evidence) == 1) {
       address = Math.max(address, strangers);
     }
-    int samePerson = given + family + date + sex + address + weighIdentifiers(evidence);
+    int ordinal = Evidence.ORDINAL_CONFLICT.getValue(evidence) * ORDINAL_CONFLICT_WEIGHT;
+    int patientId = Evidence.PATIENT_ID_BLOCK.getValue(evidence) * (strangers + 10 * BIT);
+    int samePerson =
+        given + family + date + sex + address + ordinal + weighIdentifiers(evidence, patientId);
 
     int residents =
         Evidence.PRIVATE_ADDRESS.getValue(evidence) == 1 ? coResidents : institutionResidents;
@@ -175,10 +182,38 @@ public final class LinkageModel {
     int distinctDate = dateLevel >= Evidence.DATE_TYPO ? -3 * BIT : 0;
     int confirmation = BLOCK_WEIGHTS[Evidence.FURTHER_BLOCKS.getValue(evidence)];
     int others = addRatios(strangers - confirmation, residents + address);
-    others = addRatios(others, relatives + family + address + distinctGiven);
+    others =
+        addRatios(
+            others,
+            relatives
+                + family
+                + address
+                + distinctGiven
+                + Math.max(0, patientId + SHARED_PATIENT_ID_WEIGHT));
     others = addRatios(others, namesakes + given + family + sex + address + distinctDate);
-    others = addRatios(others, twins + family + date + address + distinctGiven);
+    others =
+        addRatios(
+            others, twins + family + date + address + weighTwins(evidence, given, distinctGiven));
     return samePerson - others + sizeWeights.weighSizes(evidence, smallerSize, largerSize);
+  }
+
+  /**
+   * "Maria" resembles both "Maria Jose" and "Maria Luisa", so only an equal name outweighs them.
+   */
+  private static int applyCompoundConflict(int evidence) {
+    return Evidence.COMPOUND_CONFLICT.getValue(evidence) == 1
+            && Evidence.GIVEN_NAME.getLevel(evidence) < Evidence.NAME_EQUAL
+        ? Evidence.GIVEN_NAME.withValue(evidence, Evidence.DIFFERENT * NameFrequency.CLASS_COUNT)
+        : evidence;
+  }
+
+  /** A brother and a sister may have two forms of one name. Twins rarely have two surnames. */
+  private static int weighTwins(int evidence, int given, int distinctGiven) {
+    if (Evidence.SEX.getLevel(evidence) == Evidence.DIFFERENT && distinctGiven == 0) {
+      return Math.max(0, given + 2 * BIT);
+    }
+    return distinctGiven
+        + (Evidence.FAMILY_NAME.getLevel(evidence) == Evidence.DIFFERENT ? -BIT : BIT);
   }
 
   private int weighAddress(int level, int smallerSize, int largerSize) {
@@ -195,11 +230,10 @@ public final class LinkageModel {
     return level == Evidence.EQUAL && givenLevel < Evidence.NAME_VARIANT ? BIT : 0;
   }
 
-  private int weighIdentifiers(int evidence) {
+  private int weighIdentifiers(int evidence, int patientId) {
     if (Evidence.PERSONAL_IDENTIFIER_BLOCK.getValue(evidence) == 1) {
       return strangers + 12 * BIT;
     }
-    int patientId = Evidence.PATIENT_ID_BLOCK.getValue(evidence) * (strangers + 10 * BIT);
     boolean conflict = Evidence.PERSONAL_IDENTIFIER.getLevel(evidence) == Evidence.DIFFERENT;
     return patientId - (conflict ? 10 * BIT : 0);
   }

@@ -28,7 +28,9 @@ public record LinkageStatistics(long[] counts) {
   private static final int LEVELS_SIZE = FIELDS.size() * MAX_LEVELS;
   private static final int MIN_PATIENT_ID_PAIRS = 1000;
 
-  public static final int SIZE = COUNTER_COUNT + 2 * LEVELS_SIZE;
+  private static final int MASKS_OFFSET = COUNTER_COUNT + 2 * LEVELS_SIZE;
+
+  public static final int SIZE = MASKS_OFFSET + 2 * PairCollector.MISSING_MASK_COUNT;
 
   enum Counter {
     RECORDS,
@@ -49,8 +51,25 @@ public record LinkageStatistics(long[] counts) {
     IMPLAUSIBLE_CLUSTERS,
     /** The sum over merges of the probability that they are wrong, times {@link #SCALE}. */
     EXPECTED_FALSE_MERGES,
-    /** The sum over rejected merges of the probability that they are right, times the scale. */
-    EXPECTED_MISSED_MERGES
+    /** The same, with each merge weighted by its pairs of records. */
+    EXPECTED_FALSE_PAIRS,
+    /** The same for the probability that a rejected merge is right. */
+    EXPECTED_MISSED_PAIRS,
+    LINKED_PAIRS,
+    /** The pairs of the merges with errors in several fields that one demographic block found. */
+    SINGLE_BLOCK_PAIRS,
+    /** The pairs without a block, of each complete record that has one with one partner only. */
+    LEAF_PAIRS,
+    /** Linked pairs that agree in both names and the birth date. */
+    EXACT_PAIRS,
+    /** Those whose family name is so rare that they would meet with an error in another field. */
+    RARE_FAMILY_EXACT_PAIRS,
+    /** Pairs with such a family name and an error in the named field only. */
+    GIVEN_ERROR_PAIRS,
+    DATE_ERROR_PAIRS,
+    /** The same for a rare given name. */
+    RARE_GIVEN_EXACT_PAIRS,
+    FAMILY_ERROR_PAIRS
   }
 
   public LinkageStatistics {
@@ -61,6 +80,10 @@ public record LinkageStatistics(long[] counts) {
     return getCount(Counter.RECORDS);
   }
 
+  long getRecordCount(int missingMask) {
+    return counts[MASKS_OFFSET + 2 * missingMask];
+  }
+
   public long getClusterCount() {
     return getCount(Counter.CLUSTERS);
   }
@@ -68,21 +91,6 @@ public record LinkageStatistics(long[] counts) {
   /** Returns the share of clusters that are too large for one person, or whose records conflict. */
   public double getImplausibleClusterShare() {
     return (double) getCount(Counter.IMPLAUSIBLE_CLUSTERS) / Math.max(1, getClusterCount());
-  }
-
-  /** Returns the model's estimate of the share of merges that join records of one person. */
-  public double getEstimatedPrecision() {
-    long merges = getRecordCount() - getClusterCount();
-    return merges == 0 ? 1 : getCorrectMerges() / merges;
-  }
-
-  /**
-   * Returns the model's estimate of the share of due merges that were made. It is an upper bound,
-   * since it cannot see records of one person that share no block.
-   */
-  public double getEstimatedRecall() {
-    double dueMerges = getCorrectMerges() + getExpected(Counter.EXPECTED_MISSED_MERGES);
-    return dueMerges == 0 ? 1 : getCorrectMerges() / dueMerges;
   }
 
   /** Returns a copy in which at least {@code share} of the clusters have a relative. */
@@ -128,11 +136,17 @@ public record LinkageStatistics(long[] counts) {
     return preferred ? samePatient : linked;
   }
 
-  private double getCorrectMerges() {
-    return getRecordCount() - getClusterCount() - getExpected(Counter.EXPECTED_FALSE_MERGES);
+  /** Counts a record and the other records of its cluster, by the fields that it lacks. */
+  void addRecord(int missingMask, int partnerCount) {
+    counts[MASKS_OFFSET + 2 * missingMask]++;
+    counts[MASKS_OFFSET + 2 * missingMask + 1] += partnerCount;
   }
 
-  private double getExpected(Counter counter) {
+  long getPartnerCount(int missingMask) {
+    return counts[MASKS_OFFSET + 2 * missingMask + 1];
+  }
+
+  double getExpected(Counter counter) {
     return (double) getCount(counter) / SCALE;
   }
 }

@@ -1,14 +1,13 @@
 package org.ruvale.linkage;
 
-import static org.ruvale.linkage.EncodingLayout.ENTRY_WORDS;
-
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.BitSet;
 
 /**
  * The edges among some records: one for each pair, in ascending order, with left &lt; right.
  *
- * @param comparisonCount the comparisons of distinct entries that it took to find them
+ * @param sharedRecords those with {@link SharedIdentities shared identities}
  */
 record MatchGraph(
     int recordCount,
@@ -16,57 +15,37 @@ record MatchGraph(
     int[] lefts,
     int[] rights,
     int[] evidences,
-    long comparisonCount) {
-
+    BitSet sharedRecords) {
   /** Forms the blocks of the encodings and compares within each. */
-  static MatchGraph build(byte[][] encodings, BlockComparator comparator) {
-    int entryCount = 0;
-    for (byte[] encoding : encodings) {
-      entryCount += Encodings.countEntries(encoding);
-    }
-    long[] tokens = new long[entryCount];
-    long[] sources = new long[entryCount];
-    for (int record = 0, entry = 0; record < encodings.length; record++) {
-      for (int slot = Encodings.countEntries(encodings[record]) - 1; slot >= 0; slot--) {
-        tokens[entry] = Encodings.getToken(encodings[record], slot);
-        sources[entry++] = (long) record << 32 | slot;
-      }
-    }
-    LongArrays.quickSort(tokens, sources);
-    long[] words = new long[entryCount * ENTRY_WORDS];
-    for (int entry = 0; entry < entryCount; entry++) {
-      byte[] encoding = encodings[(int) (sources[entry] >>> 32)];
-      Encodings.copyEntry(encoding, (int) sources[entry], words, entry * ENTRY_WORDS);
-    }
-
+  static MatchGraph build(byte[][] encodings, CandidateFilter filter) {
+    BlockedEntries entries = BlockedEntries.sortEntries(encodings);
+    var sharedIdentities = new SharedIdentities(entries, filter);
+    var comparator = new BlockComparator(filter);
     var pairs = new LongArrayList();
     var evidences = new LongArrayList();
-    long comparisonCount = 0;
-    for (int start = 0, end; start < entryCount; start = end) {
-      end = start + 1;
-      while (end < entryCount && tokens[end] == tokens[start]) {
-        end++;
-      }
-      int firstEntry = start;
-      EdgeSink sink =
-          (left, right, evidence) -> {
-            long leftRecord = sources[firstEntry + left] >>> 32;
-            long rightRecord = sources[firstEntry + right] >>> 32;
-            // Two blocks of one record have the same token once in 2^40 times.
-            if (leftRecord != rightRecord) {
-              pairs.add(leftRecord << 32 | rightRecord);
-              evidences.add(evidence);
-            }
-          };
+    entries.forEachBlock((start, end) -> {
       if (end - start > 1) {
-        comparisonCount += comparator.compare(words, firstEntry, end - start, sink);
+        comparator.compare(
+            entries.words(),
+            start,
+            end - start,
+            (left, right, evidence) -> {
+              int leftRecord = entries.getRecord(start + left);
+              int rightRecord = entries.getRecord(start + right);
+              // Two blocks of one record have the same token once in 2^40 times.
+              if (leftRecord != rightRecord
+                  && sharedIdentities.isTrusted(leftRecord, rightRecord, evidence)) {
+                pairs.add((long) leftRecord << 32 | rightRecord);
+                evidences.add(evidence);
+              }
+            });
       }
-    }
-    return combineDuplicates(encodings.length, pairs, evidences, comparisonCount);
+    });
+    return combineDuplicates(encodings.length, pairs, evidences, sharedIdentities.getRecords());
   }
 
   private static MatchGraph combineDuplicates(
-      int recordCount, LongArrayList pairs, LongArrayList pairEvidences, long comparisonCount) {
+      int recordCount, LongArrayList pairs, LongArrayList pairEvidences, BitSet sharedRecords) {
     LongArrays.quickSort(pairs.elements(), pairEvidences.elements(), 0, pairs.size());
     int[] lefts = new int[pairs.size()];
     int[] rights = new int[pairs.size()];
@@ -83,6 +62,6 @@ record MatchGraph(
         evidences[edgeCount++] = evidence;
       }
     }
-    return new MatchGraph(recordCount, edgeCount, lefts, rights, evidences, comparisonCount);
+    return new MatchGraph(recordCount, edgeCount, lefts, rights, evidences, sharedRecords);
   }
 }

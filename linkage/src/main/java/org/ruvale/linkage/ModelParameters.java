@@ -41,6 +41,8 @@ record ModelParameters(
   /** The default parameters weigh as much as this many observed records or pairs. */
   private static final double PRIOR_COUNT = 200;
 
+  private static final double MIN_TYPICAL_ERROR_RATE = 0.08;
+
   /** Relatives at one address for each person, from which all households count as complete. */
   private static final double DENSE_RELATIVES = 0.25;
 
@@ -99,7 +101,7 @@ record ModelParameters(
             statistics.getCount(Counter.LARGE_CLUSTERS), clusters, defaults.largeClusterShare),
         statistics.getCount(Counter.COMMON_GIVEN_NAMES) / records / COMMON_GIVEN_SHARE,
         statistics.getCount(Counter.COMMON_FAMILY_NAMES) / records / COMMON_FAMILY_SHARE,
-        Math.clamp(estimateDifferentRate(addresses, defaults.movedRate), 0.1, 0.6),
+        Math.clamp(estimateDifferentRate(addresses, defaults.movedRate), 0.02, 0.6),
         Math.clamp(estimateDifferentRate(sexes, defaults.sexErrorRate), 0.002, 0.1),
         given,
         fitLevels(statistics.getLevelCounts(Evidence.FAMILY_NAME), defaults.family),
@@ -125,13 +127,18 @@ record ModelParameters(
     return levels;
   }
 
-  /** Linked pairs show too few of the worst errors, so a level keeps most of its default. */
+  /**
+   * Linked pairs show too few of the worst errors, so a level keeps half of its default, unless
+   * they show almost no errors at all.
+   */
   private static double[] fitLevels(long[] counts, double[] defaults) {
     double total = (double) Arrays.stream(counts, 1, counts.length).sum();
+    double errorRate = 1 - blendRate(counts[defaults.length - 1], total, 0);
+    double keptShare = 0.5 * Math.min(1, errorRate / MIN_TYPICAL_ERROR_RATE);
     double[] levels = defaults.clone();
     for (int level = 1; level < levels.length; level++) {
       levels[level] =
-          Math.max(defaults[level] * 0.5, blendRate(counts[level], total, defaults[level]));
+          Math.max(defaults[level] * keptShare, blendRate(counts[level], total, defaults[level]));
     }
     return levels;
   }

@@ -32,6 +32,14 @@ public record NetworkSize(long people, boolean small) {
   }
 
   /**
+   * Returns how often a new model is fitted to the clusters of the previous one. Only in a small
+   * network does that converge; see {@code journal/linkage-model.md}.
+   */
+  public static int countFitSteps(long rowCount) {
+    return EncodingLayout.isSmallNetwork(rowCount) ? 3 : rowCount <= MAX_REFITTED_ROWS ? 1 : 0;
+  }
+
+  /**
    * Returns the rows up to which a model that was fitted at {@code rowCount} rows stays in use, or
    * 0 if the network is too large to cluster all records again unasked.
    */

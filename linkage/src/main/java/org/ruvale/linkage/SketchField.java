@@ -11,9 +11,12 @@ public enum SketchField {
   GIVEN_CLASS(0, 3, 2),
   FAMILY_CLASS(0, 5, 2),
   SEX(0, 7, 2),
-  HOUSE_NUMBER(0, 9, 6),
-  PERSONAL_IDENTIFIER(0, 15, 4),
-  FAMILY_SOUND(0, 19, 5),
+  HOUSE_NUMBER(0, 9, 5),
+  PERSONAL_IDENTIFIER(0, 14, 3),
+  FAMILY_SOUND(0, 17, 5),
+  /** Whether the name has several words, under a mask of the block. */
+  GIVEN_COMPOUND(0, 22, 1),
+  FAMILY_COMPOUND(0, 23, 1),
   /** The letter multiset in the {@link LetterCode}. One edit is a distance of at most 2. */
   GIVEN_LETTERS(1, 0, 22),
   FAMILY_LETTERS(1, 22, 22),
@@ -21,22 +24,28 @@ public enum SketchField {
   GIVEN_FIRST_WORD(1, 44, 7),
   /** The formal name of which the given name is a nickname, or else the name itself. */
   GIVEN_ROOT(1, 51, 7),
-  GIVEN_PREFIX(1, 58, 6),
-  FAMILY_FIRST_WORD(2, 0, 7),
-  /** The last four letters, which survive a typo at the start and a first name that was added. */
-  FAMILY_TAIL(2, 7, 7),
-  BIRTH_DECADE(2, 14, 5),
-  BIRTH_YEAR_DIGIT(2, 19, 4),
-  BIRTH_MONTH(2, 23, 4),
-  BIRTH_DAY(2, 27, 5),
   /** The unordered pair of month and day. */
-  BIRTH_MONTH_DAY(2, 32, 6),
-  STREET_PREFIX(2, 38, 6),
-  STREET_SUFFIX(2, 44, 5),
+  BIRTH_MONTH_DAY(1, 58, 6),
+  FAMILY_FIRST_WORD(2, 0, 7),
+  /** The last four letters, or the second word of a compound name, hashed as a first word. */
+  FAMILY_TAIL(2, 7, 7),
+  BIRTH_DECADE(2, 14, 4),
+  BIRTH_YEAR_DIGIT(2, 18, 4),
+  BIRTH_MONTH(2, 22, 4),
+  BIRTH_DAY(2, 26, 5),
+  /** The first three letters, or the second word of a compound name, hashed as a root. */
+  GIVEN_PREFIX(2, 31, 7),
+  STREET_PREFIX(2, 38, 5),
+  STREET_SUFFIX(2, 43, 4),
   /** 1 if the site has seen many people at the address, as in a care home. */
-  INSTITUTION(2, 49, 1),
-  CITY(2, 50, 6),
-  POSTAL_CODE(2, 56, 8);
+  INSTITUTION(2, 47, 1),
+  CITY(2, 48, 5),
+  POSTAL_CODE(2, 53, 8),
+  /**
+   * One bit for a birth order or generation, or none, under a mask of the block. Two entries differ
+   * in two bits if both have one and they conflict.
+   */
+  ORDINAL(2, 61, 3);
 
   private final int wordIndex;
   private final int shift;

@@ -45,11 +45,7 @@ final class StatisticsCollector {
             Counter.IMPLAUSIBLE_CLUSTERS, size > MAX_PLAUSIBLE_RECORDS || conflicting ? 1 : 0);
       }
     }
-    for (int score : clustering.getMergeScores()) {
-      statistics.addCount(Counter.EXPECTED_FALSE_MERGES, toScaledProbability(-score));
-    }
-    clustering.visitRejectedMerges((evidence, score) -> {
-      statistics.addCount(Counter.EXPECTED_MISSED_MERGES, toScaledProbability(score));
+    clustering.visitRejectedMerges((evidence, _, _) -> {
       if (CandidateFilter.isOneHousehold(evidence)) {
         addHouseholdPair(evidence, statistics);
       }
@@ -87,9 +83,5 @@ final class StatisticsCollector {
     } else if (given >= Evidence.NAME_VARIANT && date == Evidence.DIFFERENT) {
       statistics.addCount(Counter.APPARENT_NAMESAKES, 1);
     }
-  }
-
-  private static long toScaledProbability(int score) {
-    return Math.round(LinkageStatistics.SCALE / (1 + Weights.toRatio(-score)));
   }
 }

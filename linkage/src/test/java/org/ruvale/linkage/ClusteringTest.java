@@ -10,6 +10,7 @@ import static org.ruvale.linkage.TestEvidence.SAME_ADDRESS;
 import static org.ruvale.linkage.TestEvidence.createEvidence;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -61,7 +62,7 @@ class ClusteringTest {
         getColumn(edges, 0),
         getColumn(edges, 1),
         getColumn(edges, 2),
-        0);
+        new BitSet());
   }
 
   private static int[] getColumn(int[][] edges, int index) {

@@ -31,6 +31,7 @@ final class ResultDocuments {
         JSON.readTree(ResultBuilder.buildResult(compiled, query.getId(), query.getEpoch(), output))
             .asObject();
     result.set("freshness", describeFreshness(epoch, query.getSitesList()));
+    result.set("linkage", LinkageReport.describeLinkage(epoch));
     return JSON.writeValueAsBytes(result.putPOJO("sites", query.getSitesList()));
   }
 

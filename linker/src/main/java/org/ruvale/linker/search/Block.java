@@ -1,5 +1,6 @@
 package org.ruvale.linker.search;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -9,10 +10,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param members the live serials of a whole block; empty for a split one
  * @param neighbourhoods present for a split block
+ * @param sharedIdentities the keys of the identities whose records have no edges in a split block
  * @param affectedSerials the earlier records whose edges change because the block has just become
- *     split or whole
+ *     split or whole, or has other shared identities
  */
-record Block(int[] members, @Nullable SortedNeighbourhoods neighbourhoods, int[] affectedSerials) {
+record Block(
+    int[] members,
+    @Nullable SortedNeighbourhoods neighbourhoods,
+    LongSet sharedIdentities,
+    int[] affectedSerials) {
   static final int MAX_WHOLE_BLOCK_RECORDS = 128;
   static final int[] NO_SERIALS = {};
 
@@ -30,14 +36,17 @@ record Block(int[] members, @Nullable SortedNeighbourhoods neighbourhoods, int[]
         break;
       }
     }
-    return new Block(members, null, wasSplit(serials, view) ? members : NO_SERIALS);
+    return new Block(members, null, LongSet.of(), wasSplit(serials, view) ? members : NO_SERIALS);
   }
 
   static Block createSplit(int[] serials, SortedNeighbourhoods neighbourhoods, View view) {
+    LongSet sharedIdentities = neighbourhoods.findSharedIdentities(view::isLive);
     return new Block(
         NO_SERIALS,
         neighbourhoods,
+        sharedIdentities,
         wasSplit(serials, view)
+                && sharedIdentities.equals(neighbourhoods.findSharedIdentities(view::wasLive))
             ? NO_SERIALS
             : Arrays.stream(serials).filter(view::wasLive).filter(view::isLive).toArray());
   }

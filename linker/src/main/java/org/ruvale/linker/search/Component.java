@@ -3,21 +3,29 @@ package org.ruvale.linker.search;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalInt;
 import org.ruvale.linkage.ComponentLinker;
 import org.ruvale.linker.shard.Sharding;
 
 /**
  * A connected component of the match graph. Its records are ordered by their encodings, so its
  * clusters do not depend on serials, and thus not on batches or mixes.
+ *
+ * @param sharedIdentitySerial a record whose identity is shared in a split block, if there is one
  */
-record Component(int[] serials, byte[][] encodings) {
-  /** Appends the component's clusters to {@code clusters}, each with ascending serials. */
-  void appendClusters(ComponentLinker linker, List<int[]> clusters) {
+record Component(int[] serials, byte[][] encodings, OptionalInt sharedIdentitySerial) {
+  /**
+   * Appends the component's clusters to {@code clusters}, each with ascending serials.
+   *
+   * @return a record whose identity has too many persons or records, if there is one
+   */
+  OptionalInt appendClusters(ComponentLinker linker, List<int[]> clusters) {
     if (serials.length == 1) {
       clusters.add(serials);
-      return;
+      return sharedIdentitySerial;
     }
-    int[] labels = linker.cluster(encodings);
+    ComponentLinker.Clusters linked = linker.linkRecords(encodings);
+    int[] labels = linked.labels();
     labelIdenticalEncodingsAlike(labels);
     for (IntArrayList members :
         Sharding.groupIndexes(labels.length, labels.length, i -> labels[i])) {
@@ -25,6 +33,9 @@ record Component(int[] serials, byte[][] encodings) {
         clusters.add(members.intStream().map(index -> serials[index]).sorted().toArray());
       }
     }
+    return linked.sharedIdentityIndex() < 0
+        ? sharedIdentitySerial
+        : OptionalInt.of(serials[linked.sharedIdentityIndex()]);
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.ruvale.linker.search;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Sets;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
@@ -7,6 +8,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -14,6 +16,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.linkage.Encodings;
+import org.ruvale.linkage.SharedIdentities;
 import org.ruvale.linker.search.SortedNeighbourhoods.Group;
 import org.ruvale.linker.shard.ShardReader;
 import org.ruvale.linker.shard.Sharding;
@@ -22,6 +25,10 @@ import org.ruvale.linker.shard.Sharding;
  * A breadth-first search of the match graph from some seeds, with one batch of shard reads for each
  * level. Two live records have an edge if they are candidates and share a whole block, or if their
  * entries in a split block are identical, or are neighbours and candidates.
+ *
+ * <p>A record whose identity is shared in a split block has no edges there. Two such records have
+ * one in a whole block only if they have one patient number, or identical entries in the split one.
+ * So a batch with one name in all rows forms no large component.
  *
  * <p>The search also reports the earlier records that a change gave or cost an edge, unless the
  * edge leads to a new record. The components of those and of the new records are all that changed.
@@ -34,6 +41,7 @@ final class ComponentSearch {
   private static final class LoadedBlock {
     int[] memberNodes = Block.NO_SERIALS;
     @Nullable SortedNeighbourhoods neighbourhoods;
+    LongSet sharedIdentities = LongSet.of();
   }
 
   private final View view;
@@ -43,6 +51,7 @@ final class ComponentSearch {
   private final Set<Group> expandedGroups = Sets.newIdentityHashSet();
   private final BitSet reachedNodes = new BitSet();
   private final BitSet expandedNodes = new BitSet();
+  private final BitSet sharedIdentityNodes = new BitSet();
   private final IntSet affectedSerials = new IntOpenHashSet();
 
   /** For each node, the last node that was compared with it, plus 1. */
@@ -120,7 +129,10 @@ final class ComponentSearch {
       serials[index] = graph.getSerial(nodes[index]);
       encodings[index] = graph.getEncoding(nodes[index]);
     }
-    return new Component(serials, encodings);
+    return new Component(
+        serials,
+        encodings,
+        Arrays.stream(nodes).filter(sharedIdentityNodes::get).map(graph::getSerial).findFirst());
   }
 
   /** Returns the block of each slot of {@code nodes}, with its members added to the graph. */
@@ -161,6 +173,7 @@ final class ComponentSearch {
                 .loadBlock(
                     blockKey, serials.length < BATCH_LOOKUP_LIMIT ? serials : null, view, shards);
     loaded.neighbourhoods = block.neighbourhoods();
+    loaded.sharedIdentities = block.sharedIdentities();
     loaded.memberNodes = new int[block.members().length];
     Arrays.setAll(loaded.memberNodes, index -> graph.getOrAddNode(block.members()[index]));
     for (int serial : block.affectedSerials()) {
@@ -172,31 +185,49 @@ final class ComponentSearch {
     byte[] encoding = graph.getEncoding(node);
     boolean live = view.isLive(graph.getSerial(node));
     expandedNodes.set(node, live);
+    List<byte[]> sharedEntries = List.of();
     for (int slot = 0; slot < blocksBySlot.length; slot++) {
       SortedNeighbourhoods neighbourhoods = blocksBySlot[slot].neighbourhoods;
       if (neighbourhoods != null) {
         Group group = neighbourhoods.findGroup(SortedNeighbourhoods.copyEntry(encoding, slot));
+        LongSet sharedIdentities = blocksBySlot[slot].sharedIdentities;
         if (!live) {
           addAffectedSerial(group.findLiveSerial(view));
           addAffectedNeighbours(neighbourhoods, group);
+        } else if (sharedIdentities.contains(group.identityKey())) {
+          sharedIdentityNodes.set(node);
+          sharedEntries =
+              ImmutableList.<byte[]>builder().addAll(sharedEntries).add(group.entry()).build();
+          if (expandedGroups.add(group) && view.isNew(group.findLiveSerial(view))) {
+            addAffectedNeighbours(neighbourhoods, group);
+          }
         } else if (expandedGroups.add(group)) {
-          expandGroup(node, neighbourhoods, group);
+          expandGroup(node, neighbourhoods, group, sharedIdentities);
         }
       }
-      for (int member : blocksBySlot[slot].memberNodes) {
-        visitMember(node, live, member);
+    }
+    for (LoadedBlock block : blocksBySlot) {
+      for (int member : block.memberNodes) {
+        visitMember(node, live, member, sharedEntries);
       }
     }
   }
 
-  private void visitMember(int node, boolean live, int member) {
+  private void visitMember(int node, boolean live, int member, List<byte[]> sharedEntries) {
     if (comparisonStamps[member] == node + 1
         || (live
             && (expandedNodes.get(member) || graph.findRoot(member) == graph.findRoot(node)))) {
       return;
     }
     comparisonStamps[member] = node + 1;
-    if (isCandidate(graph.getEncoding(node), graph.getEncoding(member))) {
+    byte[] encoding = graph.getEncoding(node);
+    byte[] other = graph.getEncoding(member);
+    boolean isSeparated =
+        !sharedEntries.isEmpty()
+            && Encodings.getToken(encoding, 0) != Encodings.getToken(other, 0)
+            && sharedEntries.stream()
+                .anyMatch(entry -> SharedIdentities.differsOnlyOutsideIdentity(entry, other));
+    if (!isSeparated && isCandidate(encoding, other)) {
       if (live) {
         addEdge(node, member);
       } else {
@@ -205,7 +236,8 @@ final class ComponentSearch {
     }
   }
 
-  private void expandGroup(int node, SortedNeighbourhoods neighbourhoods, Group group) {
+  private void expandGroup(
+      int node, SortedNeighbourhoods neighbourhoods, Group group, LongSet sharedIdentities) {
     for (int serial : group.serials()) {
       if (view.isLive(serial)) {
         addEdge(node, graph.getOrAddNode(serial));
@@ -216,6 +248,7 @@ final class ComponentSearch {
         view,
         neighbour -> {
           if (!expandedGroups.contains(neighbour)
+              && !sharedIdentities.contains(neighbour.identityKey())
               && isCandidate(group.entry(), neighbour.entry())) {
             addEdge(node, graph.getOrAddNode(neighbour.findLiveSerial(view)));
           }

@@ -15,6 +15,7 @@ import org.ruvale.linkage.EncodingLayout;
 import org.ruvale.linkage.LinkageModel;
 import org.ruvale.linkage.LinkageStatistics;
 import org.ruvale.linkage.NetworkSize;
+import org.ruvale.linkage.QualityEstimate;
 import org.ruvale.linker.shard.ShardReader;
 import org.ruvale.protocol.wire.LinkerFitRequest;
 import org.ruvale.protocol.wire.LinkerFitResponse;
@@ -60,13 +61,15 @@ public final class LinkWorker {
 
   private LinkerLinkResponse computeClusters(ComponentSearch search, View view) {
     List<int[]> clusters = new ArrayList<>();
-    for (Component component : search.listComponents()) {
-      component.appendClusters(view.getComponentLinker(), clusters);
-    }
-    clusters.sort(Comparator.comparingInt(cluster -> cluster[0]));
     LinkerLinkResponse.Builder response =
         LinkerLinkResponse.newBuilder()
             .addAllAffectedSerials(Ints.asList(search.listAffectedSerials()));
+    for (Component component : search.listComponents()) {
+      component
+          .appendClusters(view.getComponentLinker(), clusters)
+          .ifPresent(response::addSharedIdentitySerials);
+    }
+    clusters.sort(Comparator.comparingInt(cluster -> cluster[0]));
     for (int[] cluster : clusters) {
       response.addClusterSizes(cluster.length);
       for (int serial : cluster) {
@@ -84,6 +87,7 @@ public final class LinkWorker {
             NetworkSize.estimateSize(getExpectedPeople.getAsLong(), request.getNetworkRowCount()));
     LinkerFitResponse.Builder response =
         LinkerFitResponse.newBuilder()
+            .setFitStepCount(NetworkSize.countFitSteps(request.getNetworkRowCount()))
             .setMaxRowCount(NetworkSize.computeMaxRowCount(request.getNetworkRowCount()));
     if (EncodingLayout.isSmallNetwork(request.getNetworkRowCount())) {
       response.setMaxSmallRowCount(EncodingLayout.MAX_SMALL_NETWORK_ROWS);
@@ -94,9 +98,11 @@ public final class LinkWorker {
           model.fit(
               statistics.withRelativeShare(request.getHiddenRelativeShare()),
               request.getRecordCount());
+      QualityEstimate estimate = QualityEstimate.estimateQuality(statistics);
       response
-          .putQuality("estimated_precision", statistics.getEstimatedPrecision())
-          .putQuality("estimated_recall", statistics.getEstimatedRecall())
+          .putQuality("estimated_precision", estimate.precision())
+          .putQuality("estimated_recall", estimate.recall())
+          .putQuality("estimated_person_count_error", estimate.personCountError())
           .putQuality("implausible_cluster_share", statistics.getImplausibleClusterShare());
     }
     return response.setModel(ByteString.copyFrom(model.toBytes())).build();

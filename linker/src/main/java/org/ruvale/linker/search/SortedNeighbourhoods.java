@@ -1,6 +1,15 @@
 package org.ruvale.linker.search;
 
+import com.google.common.collect.Range;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -8,10 +17,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.ruvale.linkage.BlockComparator;
 import org.ruvale.linkage.EncodingLayout;
 import org.ruvale.linkage.Encodings;
+import org.ruvale.linkage.SharedIdentities;
 import org.ruvale.linker.shard.Sharding;
 
 /**
@@ -21,6 +32,12 @@ import org.ruvale.linker.shard.Sharding;
 final class SortedNeighbourhoods {
   /** The number of neighbours on each side of an entry, in each order. */
   static final int WINDOW = 8;
+
+  /**
+   * One person has about 0.5 distinct entries for each record without a patient number, and several
+   * for each patient number.
+   */
+  private static final double MIN_ENTRIES_PER_PATIENT_ID = 0.8;
 
   private static final List<Comparator<Group>> ORDERS =
       IntStream.range(0, BlockComparator.SORT_KEY_COUNT)
@@ -36,14 +53,17 @@ final class SortedNeighbourhoods {
    * The records that have the same entry in the block.
    *
    * @param serials ascending, removed ones included
+   * @param patientTokens for each serial, the token of its patient number
    */
-  record Group(byte[] entry, long[] sortKeys, int[] serials) {
-    static Group createGroup(byte[] entry, int[] serials) {
+  record Group(
+      byte[] entry, long[] sortKeys, long identityKey, int[] serials, long[] patientTokens) {
+    static Group createGroup(byte[] entry, int[] serials, long[] patientTokens) {
       long[] words = new long[EncodingLayout.ENTRY_WORDS];
       Encodings.copyEntry(entry, 0, words, 0);
       long[] sortKeys = new long[ORDERS.size()];
       Arrays.setAll(sortKeys, order -> BlockComparator.getSortKey(words, 0, order));
-      return new Group(entry, sortKeys, serials);
+      return new Group(
+          entry, sortKeys, SharedIdentities.computeIdentityKey(words, 0), serials, patientTokens);
     }
 
     /** Returns the lowest live serial, or -1. */
@@ -80,21 +100,31 @@ final class SortedNeighbourhoods {
     if (serials.length == 0) {
       return this;
     }
-    Map<byte[], IntArrayList> serialsByEntry = new TreeMap<>(Arrays::compareUnsigned);
+    Map<byte[], IntArrayList> indexesByEntry = new TreeMap<>(Arrays::compareUnsigned);
     for (int index = 0; index < serials.length; index++) {
       for (int slot = Encodings.countEntries(encodings[index]) - 1; slot >= 0; slot--) {
         if (Sharding.getBlockKey(encodings[index], slot) == blockKey) {
-          serialsByEntry
-              .computeIfAbsent(
-                  copyEntry(encodings[index], slot),
-                  entry -> new IntArrayList(findGroup(entry).serials()))
-              .add(serials[index]);
+          indexesByEntry
+              .computeIfAbsent(copyEntry(encodings[index], slot), _ -> new IntArrayList(1))
+              .add(index);
         }
       }
     }
     List<Group> changedGroups = new ArrayList<>();
-    serialsByEntry.forEach(
-        (entry, members) -> changedGroups.add(Group.createGroup(entry, members.toIntArray())));
+    indexesByEntry.forEach((entry, indexes) -> {
+      Group group = findGroup(entry);
+      changedGroups.add(
+          Group.createGroup(
+              entry,
+              Ints.concat(
+                  group.serials(), indexes.intStream().map(index -> serials[index]).toArray()),
+              Longs.concat(
+                  group.patientTokens(),
+                  indexes
+                      .intStream()
+                      .mapToLong(index -> Encodings.getToken(encodings[index], 0))
+                      .toArray())));
+    });
     Group[][] newOrders = new Group[orders.length][];
     Arrays.setAll(newOrders, order -> mergeGroups(order, changedGroups));
     return new SortedNeighbourhoods(newOrders, recordCount + serials.length);
@@ -102,9 +132,48 @@ final class SortedNeighbourhoods {
 
   /** Returns the group of an entry, which is empty if the block lacks the entry. */
   Group findGroup(byte[] entry) {
-    Group emptyGroup = Group.createGroup(entry, Block.NO_SERIALS);
+    Group emptyGroup = Group.createGroup(entry, Block.NO_SERIALS, LongArrays.EMPTY_ARRAY);
     int index = Arrays.binarySearch(orders[0], emptyGroup, ORDERS.getFirst());
     return index >= 0 ? orders[0][index] : emptyGroup;
+  }
+
+  /**
+   * Returns the keys of the identities that too many of the included records have: those with more
+   * patient numbers than any person, and those whose many patient numbers mostly differ in address.
+   */
+  LongSet findSharedIdentities(IntPredicate isIncluded) {
+    var recordCounts = new Long2IntOpenHashMap();
+    for (Group group : orders[0]) {
+      recordCounts.addTo(group.identityKey(), group.serials().length);
+    }
+    recordCounts.remove(SharedIdentities.NO_IDENTITY);
+    Long2ObjectMap<LongSet> patientTokens = new Long2ObjectOpenHashMap<>();
+    var entryCounts = new Long2IntOpenHashMap();
+    for (Group group : orders[0]) {
+      if (recordCounts.get(group.identityKey()) > Block.MAX_WHOLE_BLOCK_RECORDS) {
+        LongSet tokens =
+            patientTokens.computeIfAbsent(group.identityKey(), _ -> new LongOpenHashSet());
+        boolean isPresent = false;
+        for (int index = 0; index < group.serials().length; index++) {
+          if (isIncluded.test(group.serials()[index])) {
+            tokens.add(group.patientTokens()[index]);
+            isPresent = true;
+          }
+        }
+        entryCounts.addTo(group.identityKey(), isPresent ? 1 : 0);
+      }
+    }
+    return LongOpenHashSet.toSet(
+        patientTokens
+            .keySet()
+            .longStream()
+            .filter(key -> {
+              int patientIdCount = patientTokens.get(key).size();
+              return patientIdCount > SharedIdentities.MAX_PATIENT_IDS
+                  || (patientIdCount > Block.MAX_WHOLE_BLOCK_RECORDS
+                      && Range.closed(MIN_ENTRIES_PER_PATIENT_ID, 1 / MIN_ENTRIES_PER_PATIENT_ID)
+                          .contains((double) entryCounts.get(key) / patientIdCount));
+            }));
   }
 
   /** Visits the nearest live groups on both sides of one of the block's groups, in each order. */

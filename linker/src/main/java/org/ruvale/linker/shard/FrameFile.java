@@ -18,8 +18,8 @@ import org.ruvale.linkage.EncodingLayout;
 public final class FrameFile implements Closeable {
   public static final int FIRST_FRAME_OFFSET = Long.BYTES;
 
-  /** "ruvlnk", a byte for the encoding version minus 2, and one for the file version 1. */
-  private static final long FORMAT = 0x7275766c6e6b_0001L | ((EncodingLayout.VERSION - 2L) << 8);
+  /** "ruvlnk", a byte for the encoding version, and one for the file version 1. */
+  private static final long FORMAT = 0x7275766c6e6b_0001L | ((long) EncodingLayout.VERSION << 8);
 
   private static final int MAX_FRAME_BYTES = 128 << 20;
 

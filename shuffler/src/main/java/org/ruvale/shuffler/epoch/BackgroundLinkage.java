@@ -14,7 +14,6 @@ import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.ShufflerPostponement;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
 import org.ruvale.shuffler.ledger.Generation;
-import org.ruvale.shuffler.linkers.View;
 import org.ruvale.shuffler.mix.Mixer;
 import org.ruvale.shuffler.mix.RowRange;
 import org.ruvale.shuffler.mix.SiteClient;
@@ -23,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The linkage work that runs beside epochs, one task at a time: a relink from the sites, a refit of
- * the model, or a survey of the quality. Only the publisher's thread calls it.
+ * The linkage work that runs beside epochs, one task at a time: a relink from the sites, or a refit
+ * of the model. Only the publisher's thread calls it.
  */
 final class BackgroundLinkage implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BackgroundLinkage.class);
@@ -44,14 +43,14 @@ final class BackgroundLinkage implements AutoCloseable {
   private final EpochBuilder builder;
   private final SiteClient sites;
   private final TaskGroup tasks = new TaskGroup();
-  private @Nullable Future<Optional<Draft>> task;
+  private @Nullable Future<Draft> task;
   private Set<Long> unpublishedGenerations = Set.of();
 
   /** The batches of the current relink. */
   private List<ControlWatermark> relinkedWatermarks = List.of();
 
   private boolean hidesBatches;
-  private long surveyedEpoch;
+
   private long nextStartNanos = System.nanoTime();
 
   BackgroundLinkage(ShufflerContext context, EpochBuilder builder) {
@@ -72,18 +71,15 @@ final class BackgroundLinkage implements AutoCloseable {
    */
   Optional<Result> takeResult(EpochPlanner planner, boolean usable)
       throws IOException, InterruptedException {
-    Future<Optional<Draft>> finishedTask = task;
+    Future<Draft> finishedTask = task;
     if (finishedTask == null || !finishedTask.isDone()) {
       return Optional.empty();
     }
-    if (finishedTask.state() != Future.State.SUCCESS || finishedTask.resultNow().isEmpty()) {
+    if (finishedTask.state() != Future.State.SUCCESS) {
       endTask();
-      if (finishedTask.state() != Future.State.SUCCESS) {
-        nextStartNanos = System.nanoTime() + RETRY_INTERVAL.toNanos();
-      }
-      return TaskGroup.awaitResult(finishedTask).flatMap(_ -> Optional.empty());
+      nextStartNanos = System.nanoTime() + RETRY_INTERVAL.toNanos();
     }
-    Draft draft = finishedTask.resultNow().orElseThrow();
+    Draft draft = TaskGroup.awaitResult(finishedTask);
     return hidesBatches
         ? takeHidingRelink(draft, planner, usable)
         : takeOtherResult(draft, planner, usable);
@@ -173,24 +169,7 @@ final class BackgroundLinkage implements AutoCloseable {
     if (modelRevision > generation.state().getModelRevision() && !isPostponed) {
       LOGGER.info("Refitting the model for model_revision {}", modelRevision);
       startLinkage(builder.prepareRefit(generation, modelRevision));
-    } else if (isSurveyDue(published)) {
-      surveyedEpoch = published.epoch().getNumber();
-      generation.rollBackLedger();
-      View view = View.createComplete(generation);
-      task =
-          tasks.startTask(() -> {
-            builder.models().surveyRecords(generation, view);
-            return Optional.empty();
-          });
     }
-  }
-
-  /** During an alarm each epoch is surveyed, because the correction need not add records. */
-  private boolean isSurveyDue(PublishedState published) {
-    LinkageStatus status = context.status();
-    return ModelSelector.hasGrown(
-            published.generation().countLiveRecords(), status.getCount("surveyed_records"))
-        || (status.hasImplausibleClusters() && published.epoch().getNumber() > surveyedEpoch);
   }
 
   private Optional<String> findRelinkReason(Generation generation, Backlog backlog)
@@ -269,7 +248,7 @@ final class BackgroundLinkage implements AutoCloseable {
 
   private void startLinkage(Callable<Draft> linkage) {
     context.status().setValue("relinking", 1);
-    task = tasks.startTask(() -> Optional.of(linkage.call()));
+    task = tasks.startTask(linkage);
   }
 
   @Override

@@ -39,7 +39,7 @@ public record EpochBuilder(
   /** Returns a builder whose jobs use only a fraction of the linkers' workers. */
   EpochBuilder withWorkerFraction(double fraction) {
     LinkerFleet limited = linkers.withWorkerFraction(fraction);
-    return new EpochBuilder(mixer, limited, new ModelSelector(limited, status), status);
+    return new EpochBuilder(mixer, limited, new ModelSelector(limited), status);
   }
 
   /**

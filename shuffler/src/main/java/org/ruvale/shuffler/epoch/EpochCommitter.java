@@ -93,9 +93,13 @@ final class EpochCommitter {
     boolean relinked =
         generation.getPosition().getGeneration() != before.getPosition().getGeneration()
             || !generation.getModel().equals(before.getModel());
+    ControlEpoch.Builder proposal = ControlEpoch.newBuilder();
+    if (generation.getQuality().hasReleased()) {
+      proposal.setLinkage(generation.getQuality().getReleased());
+    }
     ControlEpoch epoch =
         publishEpoch(
-            ControlEpoch.newBuilder()
+            proposal
                 .setNumber(previous.epoch().getNumber() + 1)
                 .addAllWatermarks(plan.getWatermarksList())
                 .setCutAtMillis(plan.getPlannedAtMillis())

@@ -74,7 +74,7 @@ public final class EpochPublisher {
                 context.getScratchDirectory(),
                 () -> {}),
             linkers,
-            new ModelSelector(linkers, context.status()),
+            new ModelSelector(linkers),
             context.status());
     committer = new EpochCommitter(context, leaseToken);
     repairer =
@@ -247,10 +247,12 @@ public final class EpochPublisher {
 
   private void publishDraft(PublishedState current, Draft draft, ShufflerPlan plan, Backlog backlog)
       throws IOException, InterruptedException {
+    Draft assessed =
+        QualityMonitor.assessDraft(draft, current.generation().state(), builder.models());
     published = null;
     List<Double> recentRowCounts = backlog.getPolicy().addMix(backlog.listWaitingRowCounts());
     try (var _ = context.files().suspendExpiry()) {
-      setPublished(committer.publishDraft(current, draft, plan, recentRowCounts));
+      setPublished(committer.publishDraft(current, assessed, plan, recentRowCounts));
     } catch (EpochCommitter.InconsistentClustersException e) {
       clustersInconsistent = true;
       throw e;
@@ -269,7 +271,7 @@ public final class EpochPublisher {
     context.status().setValue("narrow_blocks", generation.getBlocks().getNarrow() ? 1 : 0);
     context.status().setValue("stale_blocks", generation.getHasStaleBlocks() ? 1 : 0);
     context.status().setValue("model_version", state.epoch().getModelVersion());
-    context.status().reportLayout(state.editor().listSegments());
+    context.status().reportClusters(state.editor().listSegments(), generation.getQuality());
   }
 
   private void repairShards(Generation generation) throws IOException, InterruptedException {

@@ -3,6 +3,7 @@ package org.ruvale.shuffler.epoch;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.ruvale.protocol.control.EpochSchedule;
+import org.ruvale.protocol.wire.ShufflerQuality;
 import org.ruvale.shuffler.layout.StoredSegment;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,15 +23,11 @@ public final class LinkageStatus {
   /** A bucket boundary above the record count of any plausible patient. */
   private static final int MAX_PLAUSIBLE_RECORD_COUNT = 2048;
 
-  /** Well above the 0.1% of a benchmark set in which whole names are replaced. */
-  private static final double MAX_IMPLAUSIBLE_CLUSTER_SHARE = 5e-3;
-
-  private static final String IMPLAUSIBLE_CLUSTER_SHARE = "implausible_cluster_share";
-
   private final MeterRegistry metrics;
   private final Map<String, Number> values = new ConcurrentHashMap<>();
   private final Set<String> gaugeNames = ConcurrentHashMap.newKeySet();
   private volatile String postponement = "";
+  private volatile List<String> alarmCauses = List.of();
 
   public LinkageStatus(MeterRegistry metrics) {
     this.metrics = metrics;
@@ -38,6 +36,7 @@ public final class LinkageStatus {
   public Map<String, Object> getDetails() {
     Map<String, Object> details = new TreeMap<>(values);
     details.put("postponement", postponement);
+    details.put("linkage_alarm_causes", alarmCauses);
     return details;
   }
 
@@ -51,13 +50,9 @@ public final class LinkageStatus {
     }
   }
 
-  /** Returns a value, or 0 if it was not set. */
-  int getCount(String name) {
-    return values.getOrDefault(name, 0).intValue();
-  }
-
   void clearValues() {
     values.clear();
+    alarmCauses = List.of();
     postponement = "";
   }
 
@@ -83,38 +78,36 @@ public final class LinkageStatus {
     return duration.toMillis();
   }
 
-  /** Reports the linkers' estimates, which need no labels. */
-  void reportQuality(Map<String, Double> estimates) {
-    estimates.forEach(this::setValue);
-    if (hasImplausibleClusters()) {
-      LOGGER.warn(
-          "{} of the clusters are implausible for one person; look for a shared identifier",
-          values.get(IMPLAUSIBLE_CLUSTER_SHARE));
-    }
-    updateAlarm();
-  }
-
-  boolean hasImplausibleClusters() {
-    return values.getOrDefault(IMPLAUSIBLE_CLUSTER_SHARE, 0).doubleValue()
-        > MAX_IMPLAUSIBLE_CLUSTER_SHARE;
-  }
-
-  private synchronized void updateAlarm() {
-    setValue(
-        "linkage_alarm", hasImplausibleClusters() || getCount("oversized_persons") > 0 ? 1 : 0);
-  }
-
-  void reportLayout(List<StoredSegment> segments) {
+  /** Reports the published persons and their quality, and logs why the alarm is on. */
+  void reportClusters(List<StoredSegment> segments, ShufflerQuality quality) {
+    quality.getEstimatesMap().forEach(this::setValue);
     int oversizedCount =
         segments.stream().mapToInt(s -> s.countLivePersonsAbove(MAX_PLAUSIBLE_RECORD_COUNT)).sum();
-    if (oversizedCount > getCount("oversized_persons")) {
-      LOGGER.warn(
-          "{} persons have more than {} records; look for a placeholder identity",
-          oversizedCount,
-          MAX_PLAUSIBLE_RECORD_COUNT);
+    boolean hasSharedIdentities = quality.getSharedIdentitySerialsCount() > 0;
+    List<String> causes = new ArrayList<>();
+    if (oversizedCount > 0) {
+      causes.add(
+          "persons have more than %d records; look for a placeholder identity"
+              .formatted(MAX_PLAUSIBLE_RECORD_COUNT));
     }
+    if (hasSharedIdentities) {
+      causes.add(
+          "many patient numbers have one name and birth date; see the notes in the sites' receipts");
+    }
+    if (QualityMonitor.hasImplausibleClusters(quality)) {
+      causes.add("clusters are implausible for one person; look for a shared identifier");
+    }
+    if (QualityMonitor.hasLowQuality(quality)) {
+      causes.add(
+          "the estimated linkage error is high; check expected_people, and ask the sites for more identifiers");
+    }
+    if (!causes.isEmpty() && !causes.equals(alarmCauses)) {
+      LOGGER.warn("The linkage alarm is on: {}", causes);
+    }
+    alarmCauses = List.copyOf(causes);
     setValue("oversized_persons", oversizedCount);
-    updateAlarm();
+    setValue("shared_identities", hasSharedIdentities ? 1 : 0);
+    setValue("linkage_alarm", causes.isEmpty() ? 0 : 1);
     setValue("segments", segments.size());
     setValue("persons", segments.stream().mapToLong(StoredSegment::countLivePersons).sum());
     setValue("records", segments.stream().mapToLong(StoredSegment::getLiveRowCount).sum());

@@ -3,6 +3,7 @@ package org.ruvale.shuffler.epoch;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.ruvale.protocol.wire.LinkerFitRequest;
 import org.ruvale.protocol.wire.LinkerFitResponse;
 import org.ruvale.protocol.wire.ShufflerGeneration;
@@ -16,13 +17,8 @@ import org.ruvale.shuffler.linkers.View;
  * gets a model fitted to its data. A large one gets the default model until an operator asks for a
  * refit, since each new model means clustering all records again.
  */
-public record ModelSelector(LinkerFleet linkers, LinkageStatus status) {
-  private static final int MAX_SURVEYED_RECORD_COUNT = 300_000;
-
-  /** Returns whether the records have grown enough since {@code earlierCount} to look again. */
-  static boolean hasGrown(int recordCount, int earlierCount) {
-    return recordCount > earlierCount && recordCount >= 1.25 * earlierCount;
-  }
+public record ModelSelector(LinkerFleet linkers) {
+  private static final int MAX_SAMPLED_RECORD_COUNT = 300_000;
 
   /** Returns whether an epoch must select the model anew. That is cheap: few records are old. */
   static boolean isModelOutgrown(Generation generation, long rowCount) {
@@ -34,11 +30,11 @@ public record ModelSelector(LinkerFleet linkers, LinkageStatus status) {
   ShufflerGeneration selectModel(Generation generation, View view, int modelRevision)
       throws IOException, InterruptedException {
     LinkerFitResponse response = fitModel(generation, List.of());
-    if (response.getMaxRowCount() > 0 || modelRevision > 0) {
+    int stepCount = Math.max(response.getFitStepCount(), modelRevision > 0 ? 1 : 0);
+    for (int step = 0; step < stepCount; step++) {
       response = fitModel(generation, collectStatistics(view.withModel(response.getModel())));
     }
-    // The estimates describe the previous model, so the next background task is a survey.
-    status.setValue("surveyed_records", 0);
+
     return generation.state().toBuilder()
         .setModel(response.getModel())
         .setModelMaxRowCount(response.getMaxRowCount())
@@ -48,15 +44,15 @@ public record ModelSelector(LinkerFleet linkers, LinkageStatus status) {
         .build();
   }
 
-  /** Reports the estimated quality for a complete view. */
-  void surveyRecords(Generation generation, View view) throws IOException, InterruptedException {
-    status.reportQuality(fitModel(generation, collectStatistics(view)).getQualityMap());
-    status.setValue("surveyed_records", view.countLiveRecords());
+  /** Returns the linkers' estimates for a generation whose ledger is at its position. */
+  Map<String, Double> estimateQuality(Generation generation)
+      throws IOException, InterruptedException {
+    return fitModel(generation, collectStatistics(View.createComplete(generation))).getQualityMap();
   }
 
   private List<Long> collectStatistics(View view) throws IOException, InterruptedException {
     int samplingInterval =
-        Math.max(1, Math.ceilDiv(view.countLiveRecords(), MAX_SURVEYED_RECORD_COUNT));
+        Math.max(1, Math.ceilDiv(view.countLiveRecords(), MAX_SAMPLED_RECORD_COUNT));
     return LinkJob.collectStatistics(linkers, view, samplingInterval);
   }
 

@@ -12,6 +12,7 @@ public final class ClusterSet {
   private final IntArrayList serials = new IntArrayList();
   private final IntArrayList offsets = IntArrayList.of(0);
   private final BitSet members = new BitSet();
+  private final BitSet sharedIdentitySerials = new BitSet();
 
   public int getClusterCount() {
     return offsets.size() - 1;
@@ -35,7 +36,16 @@ public final class ClusterSet {
     return index -> Arrays.copyOfRange(values, offsets.getInt(index), offsets.getInt(index + 1));
   }
 
-  boolean containsSerial(int serial) {
+  /** Returns a record of each component with an identity of too many persons or records. */
+  public IntStream streamSharedIdentitySerials() {
+    return sharedIdentitySerials.stream();
+  }
+
+  void addSharedIdentitySerial(int serial) {
+    sharedIdentitySerials.set(serial);
+  }
+
+  public boolean containsSerial(int serial) {
     return members.get(serial);
   }
 
@@ -52,6 +62,10 @@ public final class ClusterSet {
 
   /** Adds those clusters of an earlier position that neither this set nor a removal supersedes. */
   public void addUnchangedClusters(ClusterSet earlier, BitSet removedSerials) {
+    earlier
+        .streamSharedIdentitySerials()
+        .filter(serial -> !members.get(serial) && !removedSerials.get(serial))
+        .forEach(sharedIdentitySerials::set);
     for (int index = 0; index < earlier.getClusterCount(); index++) {
       int[] cluster = earlier.getCluster(index);
       if (Arrays.stream(cluster)

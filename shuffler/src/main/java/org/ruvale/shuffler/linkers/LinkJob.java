@@ -166,6 +166,7 @@ public final class LinkJob {
       clusters.addCluster(Arrays.copyOfRange(serials, offset, offset + size));
       offset += size;
     }
+    response.getSharedIdentitySerialsList().forEach(clusters::addSharedIdentitySerial);
     response.getAffectedSerialsList().forEach(this::addSeed);
     statistics = Longs.ensureCapacity(statistics, response.getStatisticsCount(), 0);
     for (int index = 0; index < response.getStatisticsCount(); index++) {

@@ -6,11 +6,12 @@ import org.ruvale.encoding.EncodingSettings;
 import org.ruvale.linkage.LinkageModel;
 import org.ruvale.linkage.LinkageStatistics;
 import org.ruvale.linkage.NetworkSize;
+import org.ruvale.linkage.QualityEstimate;
 
 /**
  * The quality and the work of an {@link InMemoryLinkage}. Precision, recall and F1 count pairs.
  *
- * @param estimatedPrecision what an operator without labels sees; it counts merges, not pairs
+ * @param estimatedPrecision what an operator without labels sees, as are the next two
  * @param encodedRecordsPerCoreSecond the rate of the encoder alone, in its threads' CPU time
  */
 public record InMemoryReport(
@@ -24,6 +25,7 @@ public record InMemoryReport(
     double crossSiteF1,
     double estimatedPrecision,
     double estimatedRecall,
+    double estimatedPersonCountError,
     double implausibleClusterShare,
     double comparisonsPerRecord,
     int largestBlock,
@@ -41,7 +43,7 @@ public record InMemoryReport(
         LinkageModel.createDefault(
             NetworkSize.estimateSize(settings.expectedPeople(), recordCount));
     var linkage = new InMemoryLinkage(table, new BlockIndex(table), model);
-    if (NetworkSize.computeMaxRowCount(recordCount) > 0) {
+    for (int step = 0; step < NetworkSize.countFitSteps(recordCount); step++) {
       model =
           model.fit(
               linkage.collectStatistics(model).withRelativeShare(network.hiddenRelativeShare()),
@@ -49,6 +51,7 @@ public record InMemoryReport(
     }
     int[] labels = linkage.clusterRecords(model);
     LinkageStatistics statistics = linkage.collectStatistics(model);
+    QualityEstimate estimate = QualityEstimate.estimateQuality(statistics);
     PairCounts pairs = PairCounts.countAll(encoded.personIds(), labels);
     PairCounts sameSitePairs =
         PairCounts.countWithinSites(encoded.personIds(), labels, encoded.siteIndexes());
@@ -63,8 +66,9 @@ public record InMemoryReport(
         pairs.getRecall(),
         pairs.getF1(),
         pairs.subtract(sameSitePairs).getF1(),
-        statistics.getEstimatedPrecision(),
-        statistics.getEstimatedRecall(),
+        estimate.precision(),
+        estimate.recall(),
+        estimate.personCountError(),
         statistics.getImplausibleClusterShare(),
         (double) linkage.getComparisonCount() / recordCount,
         linkage.getLargestBlockSize(),

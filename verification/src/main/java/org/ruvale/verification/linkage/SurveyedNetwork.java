@@ -37,6 +37,7 @@ public record SurveyedNetwork(EncodingSettings settings, double hiddenRelativeSh
                   .countStrangers(identities.stream(), identities.size());
             })
             .toList();
+
     return StrangerEstimate.extrapolateCounts(counts, rowCount)
         .filter(StrangerEstimate::requiresNarrowBlocks)
         .map(estimate ->

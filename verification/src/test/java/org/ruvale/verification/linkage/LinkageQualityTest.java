@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -28,6 +30,7 @@ class LinkageQualityTest {
     assertThat(report.f1()).isGreaterThan(minF1);
     assertThat(report.personCountError()).isCloseTo(0, within(0.01));
     assertThat(report.estimatedPrecision()).isCloseTo(report.precision(), within(0.015));
+    assertThat(report.estimatedRecall()).isCloseTo(report.recall(), within(0.05));
     assertThat(report.implausibleClusterShare()).isZero();
   }
 
@@ -51,6 +54,46 @@ class LinkageQualityTest {
                         List.of())));
     assertThat(report.f1()).isGreaterThan(0.975);
     assertThat(report.personCountError()).isCloseTo(0, within(0.02));
+  }
+
+  /** Replaces letters at random, beyond the errors that the records have already. */
+  @ParameterizedTest
+  @CsvSource({"0.1,0.95"})
+  void estimatesTheRecallWhereBlocksLosePairs(double typoRate, double minRecall) {
+    InMemoryReport report =
+        measureLinkage(
+            changeIdentities(
+                generateRecords(5_000, false),
+                identity -> {
+                  var random = new SplittableRandom(identity.recordId().hashCode());
+                  return new Identity(
+                      identity.recordId(),
+                      "",
+                      addTypo(identity.givenName(), typoRate, random),
+                      addTypo(identity.familyName(), typoRate, random),
+                      addTypo(identity.birthDate(), typoRate, random),
+                      "",
+                      "",
+                      identity.city(),
+                      "",
+                      List.of());
+                }));
+    assertThat(report.recall()).isGreaterThan(minRecall);
+    assertThat(report.estimatedRecall()).isCloseTo(report.recall(), within(0.05));
+  }
+
+  private static String addTypo(String text, double rate, RandomGenerator random) {
+    if (text.isEmpty() || random.nextDouble() >= rate) {
+      return text;
+    }
+    char[] characters = text.toCharArray();
+    int index = random.nextInt(characters.length);
+    if (Character.isDigit(characters[index])) {
+      characters[index] = (char) random.nextInt('0', '9' + 1);
+    } else if (Character.isLetter(characters[index])) {
+      characters[index] = (char) random.nextInt('a', 'z' + 1);
+    }
+    return new String(characters);
   }
 
   @Test

@@ -1,0 +1,168 @@
+package org.ruvale.encoding;
+
+import com.google.common.base.CharMatcher;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * The words of a name field, without titles, initials and registration conventions.
+ *
+ * @param words with folded spelling; empty for a missing name or a placeholder
+ * @param bareSecondWord the second of {@code words} without its particles
+ * @param hasOptionalWords whether other records may omit the later words, as with a middle name,
+ *     rather than join them to the first, as in "Xiao Ming" and "Anne-Marie"
+ * @param ordinal 1 to 3 for a birth order or a generation, as in "Twin B" and "Jr"; otherwise 0
+ */
+record NameWords(
+    List<String> words, String bareSecondWord, boolean hasOptionalWords, int ordinal, Kind kind) {
+  /** What the text stands for. */
+  enum Kind {
+    NAME,
+    /** A stop word that is also a real surname, such as "Null". */
+    AMBIGUOUS,
+    PLACEHOLDER
+  }
+
+  private static final Set<String> PLACEHOLDER_WORDS =
+      WordLists.splitToSet(
+          "unknown unk unkown unidentified unnamed anonymous anon noname none nil missing notknown"
+              + " notgiven notstated notavailable test testpatient patient dummy trauma disaster"
+              + " refused withheld confidential redacted firstname lastname surname fnu lnu nn xx"
+              + " xxx xxxx zz zzz zzzz zztest unbekannt inconnu inconnue desconocido desconocida"
+              + " onbekend");
+
+  /** Any of these words makes a name a temporary one, whatever else it contains. */
+  private static final Pattern TEMPORARY_WORD =
+      Pattern.compile(
+          "(baby)?(boy|girl)[a-c]?|.{2,}s(boy|girl)|baby(of)?|(fe)?male|infant|newborn|neonate"
+              + "|twin[a-c]?|triplet|bebe|neugeborene[rs]?|sa?e?ugling|zwilling|gemel[oa]|nacid[oa]");
+
+  private static final Set<String> AMBIGUOUS_WORDS =
+      WordLists.splitToSet("Null Baby BABY baby Boy BOY boy Male MALE male");
+
+  /** Between a digit and a letter, and before a capital in camel case. */
+  private static final Pattern WORD_BOUNDARY =
+      Pattern.compile("(?<=\\d)(?=\\D)|(?<=\\D)(?=\\d)|(?<=[a-z])(?=[A-Z])");
+
+  // A fourth child shares the first one's ordinal, since an entry has only three.
+  private static final Map<String, Integer> BIRTH_ORDERS =
+      WordLists.indexGroups("a 1 one i first d 4 four", "b 2 two ii second", "c 3 three iii third");
+  private static final Map<String, Integer> GENERATIONS =
+      WordLists.indexGroups("sr snr senior iv", "jr jnr junior ii 2nd", "iii 3rd");
+  private static final Set<String> TITLES =
+      WordLists.splitToSet("mr mrs ms miss mx dr prof sir dame rev sr mme mlle sra srta deceased");
+
+  /** Titles only before a name, since they are names too. */
+  private static final Set<String> HONORIFICS =
+      WordLists.splitToSet("lady lord sister brother father fr herr frau");
+
+  private static final Set<String> PARTICLES =
+      WordLists.splitToSet("van von der den de del della di da dos du la le el al bin mc mac st o");
+  private static final int MAX_SYLLABLE_LETTERS = 4;
+  private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
+  private static final String DIGIT_LETTERS = "olseasbtbg";
+  private static final String FOLDED_LETTERS = "abkdefghijklmnopkrstuvwxis";
+
+  static NameWords parse(String text) {
+    List<String> rawWords = TextNormalizer.splitWords(text);
+    if (AMBIGUOUS_WORDS.contains(text.strip())) {
+      return groupWords(rawWords, false, Kind.AMBIGUOUS);
+    }
+    String joined = TextNormalizer.concatenateWords(rawWords);
+    List<String> pieces = mayBeTemporary(text, joined) ? splitPieces(text) : rawWords;
+    if (pieces.stream().anyMatch(TEMPORARY_WORD.asMatchPredicate()) || isNewbornCode(pieces)) {
+      return new NameWords(List.of(), "", false, findBirthOrder(pieces), Kind.PLACEHOLDER);
+    }
+    if (PLACEHOLDER_WORDS.contains(joined)
+        || (!rawWords.isEmpty() && PLACEHOLDER_WORDS.contains(rawWords.getFirst()))
+        || joined.equals("null")
+        || text.strip().equalsIgnoreCase("n/a")) {
+      return new NameWords(List.of(), "", false, 0, Kind.PLACEHOLDER);
+    }
+    return groupWords(rawWords, text.contains("-"), Kind.NAME);
+  }
+
+  /** Spares most names the regular expression for word boundaries. */
+  private static boolean mayBeTemporary(String text, String joined) {
+    return DIGITS.matchesAnyOf(text)
+        || joined.contains("b")
+        || joined.contains("girl")
+        || joined.contains("twin");
+  }
+
+  private static List<String> splitPieces(String text) {
+    return TextNormalizer.splitWords(WORD_BOUNDARY.matcher(text).replaceAll(" "));
+  }
+
+  /** Accepts "BG", "BB" and "NB" as the first word, and "RN" (recién nacido). */
+  private static boolean isNewbornCode(List<String> pieces) {
+    return !pieces.isEmpty() && Set.of("bg", "bb", "nb", "rn").contains(pieces.getFirst());
+  }
+
+  private static int findBirthOrder(List<String> pieces) {
+    for (String piece : pieces) {
+      // "BoyA" in capitals has no word boundary.
+      String label = piece.replaceFirst("^(baby)?(boy|girl|twin)", "");
+      if (BIRTH_ORDERS.containsKey(label)) {
+        return BIRTH_ORDERS.get(label);
+      }
+    }
+    return 0;
+  }
+
+  /** Drops titles and initials, and joins particles such as "van" to the following word. */
+  private static NameWords groupWords(List<String> rawWords, boolean isHyphenated, Kind kind) {
+    var words = new ArrayList<String>(rawWords.size());
+    String pending = "";
+    String secondWord = "";
+    int ordinal = 0;
+    for (int index = 0; index < rawWords.size(); index++) {
+      String word = rawWords.get(index);
+      boolean last = index == rawWords.size() - 1;
+      if (index > 0 && GENERATIONS.containsKey(word)) {
+        ordinal = GENERATIONS.get(word);
+      } else if (!last && PARTICLES.contains(word)) {
+        pending += word.equals("el") ? "al" : word;
+      } else if (word.length() > 1
+          && !TITLES.contains(word)
+          && (last || !HONORIFICS.contains(word))) {
+        String folded = foldSpelling(pending + word);
+        if (folded.length() > 1) {
+          words.add(folded);
+          if (words.size() == 2) {
+            secondWord = foldSpelling(word);
+          }
+        }
+        pending = "";
+      }
+    }
+    boolean hasOptionalWords =
+        words.size() > 1 && !isHyphenated && words.getFirst().length() > MAX_SYLLABLE_LETTERS;
+    return new NameWords(words, secondWord, hasOptionalWords, ordinal, kind);
+  }
+
+  /** Unifies spellings of one sound, and reads digits as the letters that scanners confuse. */
+  static String foldSpelling(String word) {
+    if (DIGITS.matchesAllOf(word)) {
+      return "";
+    }
+    String replaced =
+        word.replace("ph", "f").replace("rn", "m").replace("vv", "w").replace("ou", "u");
+    char[] folded = new char[replaced.length()];
+    int length = 0;
+    for (int index = 0; index < replaced.length(); index++) {
+      char character = replaced.charAt(index);
+      char letter =
+          character <= '9'
+              ? DIGIT_LETTERS.charAt(character - '0')
+              : FOLDED_LETTERS.charAt(character - 'a');
+      if (length < 2 || folded[length - 1] != letter) {
+        folded[length++] = letter;
+      }
+    }
+    return new String(folded, 0, length);
+  }
+}
