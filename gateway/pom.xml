@@ -8,6 +8,9 @@
   </parent>
   <artifactId>ruvale-gateway</artifactId>
   <description>Gateway role: the HTTPS API for researchers</description>
+  <properties>
+    <console.libraries>${project.build.outputDirectory}/org/ruvale/gateway/console/lib</console.libraries>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>org.ruvale</groupId>
@@ -24,4 +27,74 @@
       <artifactId>caffeine</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <!-- The console's reference view. -->
+      <resource>
+        <directory>../docs</directory>
+        <includes>
+          <include>queries.md</include>
+        </includes>
+        <targetPath>org/ruvale/gateway/console</targetPath>
+      </resource>
+    </resources>
+    <plugins>
+      <!-- The console's libraries. Their WebJars have 14 MB, of which it loads under 1 MB. -->
+      <plugin>
+        <artifactId>maven-dependency-plugin</artifactId>
+        <executions>
+          <!-- The parent's execution assembles a distribution. -->
+          <execution>
+            <id>default</id>
+            <phase>none</phase>
+          </execution>
+          <execution>
+            <id>console-libraries</id>
+            <phase>generate-resources</phase>
+            <goals>
+              <goal>unpack</goal>
+            </goals>
+            <configuration>
+              <overWriteReleases>true</overWriteReleases>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>org.webjars.npm</groupId>
+                  <artifactId>ace-builds</artifactId>
+                  <version>1.44.0</version>
+                  <includes>**/LICENSE,**/css/ace.css,**/css/main-*,**/src-min-noconflict/ace.js,**/src-min-noconflict/mode-yaml.js,**/src-min-noconflict/ext-searchbox.js</includes>
+                  <outputDirectory>${console.libraries}/ace</outputDirectory>
+                  <fileMappers>
+                    <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
+                  </fileMappers>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.webjars.npm</groupId>
+                  <artifactId>chart.js</artifactId>
+                  <version>4.6.4</version>
+                  <includes>**/LICENSE.md,**/dist/chart.umd.min.js</includes>
+                  <outputDirectory>${console.libraries}/chart</outputDirectory>
+                  <fileMappers>
+                    <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
+                  </fileMappers>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.webjars.npm</groupId>
+                  <artifactId>marked</artifactId>
+                  <version>18.1.3</version>
+                  <includes>**/LICENSE,**/lib/marked.esm.js</includes>
+                  <outputDirectory>${console.libraries}/marked</outputDirectory>
+                  <fileMappers>
+                    <org.codehaus.plexus.components.io.filemappers.FlattenFileMapper/>
+                  </fileMappers>
+                </artifactItem>
+              </artifactItems>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -34,8 +34,9 @@ class ClientTest(unittest.TestCase):
 
     def test_returns_a_data_frame_and_debits_a_retry_once(self):
         spent = self.client.fetch_budget()["epsilon_spent"]
-        self.client.estimate_query(QUERY)
+        self.assertFalse(self.client.estimate_query(QUERY)["free"])
         result = self.client.run_query(QUERY)
+        self.assertTrue(self.client.estimate_query(QUERY)["free"])
 
         self.assertEqual(self.client.run_query(QUERY).document, result.document)
         self.assertEqual(self.client.fetch_budget()["epsilon_spent"], spent + 0.5)

@@ -1,5 +1,8 @@
 # The exported functions; man/ruvale.Rd documents them.
 
+# The fields that the format "rows" adds to a stored result.
+table_fields <- c("rows", "columns", "tables", "all_warnings", "query")
+
 create_client <- function(project, gateways, token, ca_certificate) {
   list2env(list(
     project_path = paste0("/v1/projects/", curl::curl_escape(project)),
@@ -32,8 +35,14 @@ run_query <- function(client, query, epoch = NULL, timeout = 60) {
   }
   newer_epoch <- response$headers[["ruvale-newer-epoch"]]
   structure(
-    convert_to_frame(document$rows, unlist(document$columns)),
-    document = document[setdiff(names(document), c("rows", "columns", "all_warnings", "query"))],
+    convert_to_frame(document$rows, document$columns),
+    document = document[setdiff(names(document), table_fields)],
+    measures = if (!is.null(document[["tables"]])) {
+      lapply(document$tables, function(table) convert_to_frame(table$rows, table$columns))
+    },
+    attrition = if (!is.null(document[["attrition"]])) {
+      convert_to_frame(document$attrition, c("step", "count", "excluded"))
+    },
     epoch = document$epoch,
     newer_epoch = if (!is.null(newer_epoch)) as.integer(newer_epoch),
     warnings = messages
@@ -43,6 +52,25 @@ run_query <- function(client, query, epoch = NULL, timeout = 60) {
 estimate_query <- function(client, query) {
   path <- paste0(client$project_path, "/queries?dry_run=true")
   send_request(client, path, format_query(query))$document
+}
+
+cancel_query <- function(client, query_id) {
+  path <- paste0(client$project_path, "/queries/", curl::curl_escape(query_id))
+  send_request(client, path, method = "DELETE")$document
+}
+
+fetch_history <- function(client) {
+  path <- paste0(client$project_path, "/queries")
+  page <- send_request(client, path)$document
+  entries <- page$queries
+  while (!is.null(page$next_before)) {
+    page <- send_request(client, sprintf("%s?before=%.0f", path, page$next_before))$document
+    entries <- c(entries, page$queries)
+  }
+  columns <- c(
+    "query_id", "name", "status", "code", "epoch", "epsilon_spent", "member", "submitted_at"
+  )
+  convert_to_frame(entries, columns)
 }
 
 fetch_budget <- function(client) {
@@ -96,7 +124,7 @@ format_query <- function(query) {
 # jsonlite's own simplification would turn the label "NA" into a missing value.
 convert_to_frame <- function(rows, columns) {
   get_column <- function(name) {
-    unlist(lapply(rows, function(row) if (is.null(row[[name]])) NA else row[[name]]))
+    c(logical(0), unlist(lapply(rows, function(row) if (is.null(row[[name]])) NA else row[[name]])))
   }
-  data.frame(sapply(columns, get_column, simplify = FALSE), check.names = FALSE)
+  data.frame(sapply(unlist(columns), get_column, simplify = FALSE), check.names = FALSE)
 }

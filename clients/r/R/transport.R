@@ -11,9 +11,9 @@ gateway_failure_codes <- c("unavailable", "control_unavailable")
 
 get_time <- function() proc.time()[["elapsed"]]
 
-# POSTs `body`, or GETs without one. Signals the refusal unless the status is 2xx.
+# By default POSTs `body`, or GETs without one. Signals the refusal unless the status is 2xx.
 # `timeout` is the query's remaining time in seconds, which extends the retries.
-send_request <- function(client, path, body = NULL, timeout = 0) {
+send_request <- function(client, path, body = NULL, timeout = 0, method = NULL) {
   last_contact <- get_time()
   deadline <- last_contact + timeout + response_timeout_seconds
   attempt_timeout <- initial_timeout_seconds
@@ -22,7 +22,8 @@ send_request <- function(client, path, body = NULL, timeout = 0) {
     for (gateway in client$gateways) {
       start <- get_time()
       seconds <- max(0.01, min(attempt_timeout, deadline - start))
-      outcome <- tryCatch(send_to_gateway(client, gateway, path, body, seconds), error = identity)
+      url <- paste0(gateway, path)
+      outcome <- tryCatch(send_to_gateway(client, url, body, method, seconds), error = identity)
       if (!inherits(outcome, "error")) {
         return(outcome)
       }
@@ -51,7 +52,7 @@ send_request <- function(client, path, body = NULL, timeout = 0) {
   ))
 }
 
-send_to_gateway <- function(client, gateway, path, body, timeout) {
+send_to_gateway <- function(client, url, body, method, timeout) {
   handle <- curl::new_handle(cainfo = client$ca_certificate, timeout_ms = ceiling(timeout * 1000))
   curl::handle_setopt(handle, followlocation = FALSE)
   curl::handle_setheaders(
@@ -63,7 +64,10 @@ send_to_gateway <- function(client, gateway, path, body, timeout) {
   if (!is.null(body)) {
     curl::handle_setopt(handle, copypostfields = charToRaw(enc2utf8(body)))
   }
-  response <- curl::curl_fetch_memory(paste0(gateway, path), handle)
+  if (!is.null(method)) {
+    curl::handle_setopt(handle, customrequest = method)
+  }
+  response <- curl::curl_fetch_memory(url, handle)
   text <- rawToChar(response$content)
   Encoding(text) <- "UTF-8"
   document <- jsonlite::parse_json(text)

@@ -5,6 +5,8 @@
 \alias{read_query}
 \alias{run_query}
 \alias{estimate_query}
+\alias{cancel_query}
+\alias{fetch_history}
 \alias{fetch_budget}
 \alias{fetch_latest_epoch}
 \alias{fetch_schema}
@@ -20,6 +22,8 @@ create_client(project, gateways, token, ca_certificate)
 read_query(file)
 run_query(client, query, epoch = NULL, timeout = 60)
 estimate_query(client, query)
+cancel_query(client, query_id)
+fetch_history(client)
 fetch_budget(client)
 fetch_latest_epoch(client)
 fetch_schema(client)
@@ -34,6 +38,7 @@ fetch_schema(client)
   \item{client}{The value of \code{read_profile} or \code{create_client}.}
   \item{query}{YAML or JSON text, or a named list. In a list, write a one-element array as
     \code{list(x)}.}
+  \item{query_id}{The id of an open query, from \code{fetch_history}. A debit is not refunded.}
   \item{epoch}{The epoch to run on. By default a stored result is returned, and a new query uses
     the newest epoch.}
   \item{timeout}{The seconds after which a query that waits for a site or for capacity is refused.}
@@ -42,7 +47,8 @@ fetch_schema(client)
   \code{run_query} returns a data frame with one row for each cell, survival interval, quantile or
   regression term, and the attributes \code{epoch}, \code{newer_epoch}, \code{warnings} and
   \code{document} (the whole result). Each of the \code{warnings} is also signalled, with the class
-  \code{ruvale_result_warning}.
+  \code{ruvale_result_warning}. A study adds \code{measures}, a list with the frame of each measure,
+  and the frame \code{attrition}.
 
   A refusal is an error of the classes \code{ruvale_CODE} (such as \code{ruvale_budget_exceeded}),
   \code{ruvale_refusal} and \code{ruvale_error}, with the fields \code{code}, \code{retryable} and

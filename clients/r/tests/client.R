@@ -13,7 +13,7 @@ query <- list(
   epsilon = 0.5
 )
 
-invisible(estimate_query(client, query))
+stopifnot(!estimate_query(client, query)$free, identical(dim(fetch_history(client)), c(0L, 8L)))
 frame <- run_query(client, query)
 released <- frame[!frame$suppressed, ]
 cells <- Filter(function(cell) !cell$suppressed, attr(frame, "document")$cells)
@@ -21,6 +21,7 @@ stopifnot(
   setequal(released$band, c("=\u00e4lter", "NA")),
   identical(released$count, sapply(cells, function(cell) cell$count)),
   identical(run_query(client, query, epoch = fetch_latest_epoch(client)), frame),
+  estimate_query(client, query)$free,
   fetch_budget(client)$epsilon_spent == 0.5,
   "ruvale_invalid_query" %in% get_error_classes(run_query(client, "measure: {type: mode}")),
   "ruvale_budget_exceeded" %in%

@@ -7,7 +7,7 @@ import re
 import time
 import warnings
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any
@@ -20,6 +20,17 @@ from ruvale.transport import Response, Transport
 
 Query = str | os.PathLike[str] | Mapping[str, Any]
 """A query as YAML or JSON text, as the path of a file, or as a mapping."""
+
+_HISTORY_COLUMNS = [
+    "query_id",
+    "name",
+    "status",
+    "code",
+    "epoch",
+    "epsilon_spent",
+    "member",
+    "submitted_at",
+]
 
 
 @dataclass(frozen=True)
@@ -37,6 +48,15 @@ class Result:
 
     warnings: tuple[str, ...] = ()
     """Why estimates are null or may be biased. Each is also issued as a `ResultWarning`."""
+
+    measures: Mapping[str, pd.DataFrame] = field(default_factory=dict)
+    """The frame of each entry of the query's `measures`; `frame` then has the rows of all."""
+
+    @property
+    def attrition(self) -> pd.DataFrame:
+        """The persons who remain after each step of the query's `attrition`."""
+        steps = self.document.get("attrition", [])
+        return pd.DataFrame(steps, columns=["step", "count", "excluded"])
 
 
 class Client:
@@ -75,18 +95,35 @@ class Client:
         """
         response = self._retry_while_overloaded(_format_query(query), epoch, timeout)
         document = response.document
-        frame = pd.DataFrame(document.pop("rows"), columns=document.pop("columns"))
+        frame = _pop_frame(document)
+        measures = {name: _pop_frame(table) for name, table in document.pop("tables", {}).items()}
         messages = tuple(document.pop("all_warnings", ()))
         document.pop("query", None)
         for message in messages:
             warnings.warn(message, ResultWarning, stacklevel=2)
         header = response.headers["Ruvale-Newer-Epoch"]
-        return Result(frame, document, document["epoch"], int(header) if header else None, messages)
+        newer_epoch = int(header) if header else None
+        return Result(frame, document, document["epoch"], newer_epoch, messages, measures)
 
     def estimate_query(self, query: Query) -> dict[str, Any]:
-        """Validate `query` and return its cost and noise. This spends no budget."""
+        """Validate `query` and return its cost, its noise and `free`. This spends nothing."""
         path = f"{self._project_path}/queries?dry_run=true"
         return self._transport.send_request(path, _format_query(query)).document
+
+    def cancel_query(self, query_id: str) -> dict[str, Any]:
+        """End an open query, and return its entry of the history. A debit is not refunded."""
+        path = f"{self._project_path}/queries/{quote(query_id, safe='')}"
+        return self._transport.send_request(path, method="DELETE").document
+
+    def fetch_history(self) -> pd.DataFrame:
+        """Return one row for each of the project's queries, newest first."""
+        path = f"{self._project_path}/queries"
+        page = self._transport.send_request(path).document
+        entries = page["queries"]
+        while "next_before" in page:
+            page = self._transport.send_request(f"{path}?before={page['next_before']}").document
+            entries += page["queries"]
+        return pd.DataFrame(entries, columns=_HISTORY_COLUMNS)
 
     def fetch_budget(self) -> dict[str, Any]:
         return self._transport.send_request(self._project_path).document
@@ -120,6 +157,10 @@ class Client:
             path = f"{response.headers['Location']}?format=rows"
             response = self._transport.send_request(path, None, max(0, deadline - time.monotonic()))
         return response
+
+
+def _pop_frame(table: dict[str, Any]) -> pd.DataFrame:
+    return pd.DataFrame(table.pop("rows"), columns=table.pop("columns"))
 
 
 def _format_query(query: Query) -> str:

@@ -46,8 +46,10 @@ class Transport:
             "Prefer": f"wait={_WAIT_SECONDS}",
         }
 
-    def send_request(self, path: str, body: str | None = None, timeout: float = 0) -> Response:
-        """POST `body`, or GET without one. Raise the refusal unless the status is 2xx.
+    def send_request(
+        self, path: str, body: str | None = None, timeout: float = 0, method: str | None = None
+    ) -> Response:
+        """By default POST `body`, or GET without one. Raise the refusal unless the status is 2xx.
 
         `timeout` is the query's remaining time in seconds, which extends the retries.
         """
@@ -63,7 +65,10 @@ class Transport:
                     break
                 try:
                     return self._send_to_gateway(
-                        gateway, path, body, min(socket_timeout, deadline - start)
+                        gateway.rstrip("/") + path,
+                        body,
+                        method,
+                        min(socket_timeout, deadline - start),
                     )
                 except RefusalError as refusal:
                     if refusal.code not in _GATEWAY_FAILURE_CODES:
@@ -86,10 +91,10 @@ class Transport:
         raise GatewayUnreachableError(f"no answer from {self._gateways}: {failure}") from failure
 
     def _send_to_gateway(
-        self, gateway: str, path: str, body: str | None, timeout: float
+        self, url: str, body: str | None, method: str | None, timeout: float
     ) -> Response:
         data = None if body is None else body.encode()
-        request = urllib.request.Request(gateway.rstrip("/") + path, data, self._headers)
+        request = urllib.request.Request(url, data, self._headers, method=method)
         with self._opener.open(request, timeout=timeout) as response:
             document = json.load(response)
         if response.status >= http.HTTPStatus.MULTIPLE_CHOICES:

@@ -69,9 +69,10 @@ final class QueryCommand implements Callable<Integer> {
     } else if (dryRun) {
       System.out.println(Tables.formatDocument(document));
     } else if (csv) {
-      System.out.print(fetchTable(client, document).formatCsv());
+      System.out.print(
+          ResultTable.flattenResult(document, fetchCanonicalQuery(client, document)).formatCsv());
     } else {
-      System.out.println(ResultText.formatResult(document, fetchTable(client, document)));
+      System.out.println(ResultText.formatResult(document, fetchCanonicalQuery(client, document)));
     }
     for (String warning : ResultWarnings.listWarnings(document)) {
       System.err.println("Warning: " + Tables.escapeControlCharacters(warning));
@@ -86,12 +87,10 @@ final class QueryCommand implements Callable<Integer> {
     return 0;
   }
 
-  private static ResultTable fetchTable(GatewayClient client, JsonNode result)
+  /** The ledger has the query's canonical form, which determines the table's columns. */
+  private static JsonNode fetchCanonicalQuery(GatewayClient client, JsonNode result)
       throws IOException, InterruptedException {
-    JsonNode table = client.fetchResultRows(result.path("query_id").asString());
-    return new ResultTable(
-        table.path("columns").valueStream().map(JsonNode::asString).toList(),
-        table.path("rows").valueStream().map(JsonNode::asObject).toList());
+    return client.fetchResultRows(result.path("query_id").asString()).path("query");
   }
 
   private static void reportProgress(JsonNode progress) {

@@ -1,220 +1,427 @@
 package org.ruvale.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.ruvale.integration.ConsoleBrowser.waitUntil;
 
-import java.io.File;
 import java.math.BigDecimal;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.time.Duration;
-import java.util.Base64;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.Callable;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.openqa.selenium.By;
-import org.openqa.selenium.OutputType;
-import org.openqa.selenium.WebElement;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.openqa.selenium.logging.LogEntry;
+import org.ruvale.client.GatewayClient;
 import org.ruvale.protocol.security.PemFiles;
+import tools.jackson.databind.JsonNode;
 
-/** Drives the web console in headless Chromium; screenshots go to {@code target/screenshots}. */
+/** Drives the web console in a browser. Each test signs in to a new project. */
 class ConsoleTest {
+  private static final int PHONE_WIDTH = 375;
+  private static final String COUNT_QUERY =
+      "variables: {seen: {aggregate: exists}}\nmeasure: {type: count}\nepsilon: 0.25";
+
+  /** What the first chart draws: each axis's title and ticks, the legend and the data. */
+  private static final String CHART_EXPRESSION =
+      """
+      (chart => ({
+        ...Object.fromEntries(["x", "y"].map(id => [id, {
+          title: [chart.scales[id].options.title.text].flat().join(" "),
+          ticks: chart.scales[id].ticks.map(tick => ({value: tick.value, label: [tick.label].flat().join(" ")})),
+        }])),
+        legend: chart.legend.legendItems.map(item => item.text),
+        datasets: JSON.parse(JSON.stringify(chart.data.datasets)),
+      }))(Chart.getChart(document.querySelector("#measures canvas")))
+      """
+          .strip();
+
   private static TestCluster cluster;
-  private static ChromeDriver browser;
-  private static URI gateway;
+  private static ConsoleBrowser browser;
+  private static String gateway;
+  private static int projectCount;
 
   @TempDir static Path downloadDirectory;
 
+  private GatewayClient client;
+
   @BeforeAll
-  static void signIn() throws Exception {
+  static void startClusterAndBrowser() throws Exception {
     cluster = TestCluster.start("console", TestCluster.createOptions());
     cluster.loadPopulation(200_000, 12);
-    cluster.createProject("study", BigDecimal.valueOf(100));
-    gateway = cluster.local.getProfile().gateways().getFirst();
-    browser = startBrowser();
-    browser.get(gateway.toString());
-    findElement("#project").sendKeys("study");
-    findElement("#token").sendKeys("wrong\n");
-    waitUntil("a wrong token is refused", () -> findElement("#error").isDisplayed());
-    findElement("#token").clear();
-    findElement("#token").sendKeys(cluster.local.getProfile().readProjectToken("study") + "\n");
-    waitUntil("the first template is valid", () -> findElement("#run").isEnabled());
+    gateway = cluster.local.getProfile().gateways().getFirst().toString();
+    Path certificateFile = cluster.local.getNode("gateway-1").getDirectory().getCertificateFile();
+    browser = new ConsoleBrowser(PemFiles.readCertificate(certificateFile), downloadDirectory);
   }
 
   @AfterAll
   static void stopBrowserAndCluster() throws Exception {
     try (var _ = cluster) {
-      browser.quit();
+      browser.driver.quit();
     }
   }
 
-  @Test
-  void runsAndPlotsEveryExampleWithoutOutsideRequests() throws Exception {
-    List<String> examples;
-    try (Stream<Path> files = Files.list(Path.of("../examples"))) {
-      examples =
-          files
-              .map(file -> file.getFileName().toString())
-              .filter(name -> name.endsWith(".yaml"))
-              .map(name -> name.replace(".yaml", ""))
-              .toList();
-    }
-    assertThat(examples).contains("readmission");
-    for (String example : examples) {
-      openView("query");
-      findElement("#template option[value='" + example + "']").click();
-      String text = Files.readString(Path.of("../examples", example + ".yaml"));
-      waitUntil(
-          example + " is loaded",
-          () -> text.equals(findElement("#editor").getDomProperty("value")));
-      runQuery();
-      assertThat(browser.findElements(By.cssSelector("#plot circle, #plot path")))
-          .as(example)
-          .isNotEmpty();
-      assertThat(findElement("#provenance").getText())
-          .contains("Epoch ", "cells suppressed", "hospital-03");
-      saveScreenshot(example);
-    }
-    assertThat(
-            (List<?>)
-                browser.executeScript(
-                    "return performance.getEntriesByType('resource').map(entry => entry.name)"))
-        .isNotEmpty()
-        .allMatch(url -> url.toString().startsWith(gateway + "/"));
+  @BeforeEach
+  void signIn() throws Exception {
+    String project = "study-" + ++projectCount;
+    client = cluster.createProject(project, BigDecimal.TEN);
+    browser.setWidth(ConsoleBrowser.DESKTOP_WIDTH);
+    browser.driver.get(gateway);
+    browser.findElement("#project").sendKeys(project);
+    browser.findElement("#token").sendKeys("wröng\n");
+    browser.waitUntilDisplayed("#error");
+    browser.findElement("#token").clear();
+    browser
+        .findElement("#token")
+        .sendKeys(cluster.local.getProfile().readProjectToken(project) + "\n");
+    browser.waitForText("#run", "Run for epsilon");
   }
 
-  @Test
-  void validatesWhileTypingAndKeepsLabelsText() throws Exception {
-    String label = "=<img src=x onerror=alert(1)>";
-    typeQuery(
-        "{cohort: sen, variables: {seen: {aggregate: exists}}, measure: {type: count}, epsilon: 1}");
-    waitUntil("the error is shown", () -> findElement("#validation").getText().contains("sen"));
-    assertThat(findElement("#run").isEnabled()).isFalse();
-    saveScreenshot("invalid-query");
+  @AfterEach
+  void checkLogAndSignOut() {
+    JsonNode urls =
+        browser.evaluate("performance.getEntriesByType('resource').map(entry => entry.name)");
+    browser.driver.executeScript("sessionStorage.clear()");
+    browser.driver.get("about:blank");
+    assertThat(urls).isNotEmpty().allMatch(url -> url.asString().startsWith(gateway + "/"));
+    // Policy violations and uncaught errors are logged, and so are the expected refusals.
+    assertThat(browser.driver.manage().logs().get("browser"))
+        .extracting(LogEntry::getMessage)
+        .allMatch(message -> message.matches(".*/v1/.* Failed to load resource.*"));
+  }
 
-    typeQuery(
-        "{variables: {seen: {aggregate: exists}}, group_by: {label: \"CASE WHEN seen THEN '"
-            + label
-            + "' ELSE 'x' END\"}, measure: {type: count}, epsilon: 0.25}");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          count             | Count (persons)                           | sex
+          readmission       | Rate of readmitted (%)                    | diagnosis · age_band
+          incidence         | Incidence (events per 1,000 person-years) | sex
+          lab-change        | Mean of follow_up - baseline (%)          | metformin
+          risk-model        | Odds ratio (log scale)                    | term
+          registry-survival | Time (days)                               | Survival (%)
+          """)
+  void plotsATemplateWithAxisTitlesAndExactTicks(String template, String xTitle, String yTitle)
+      throws Exception {
+    browser.selectTemplate(template);
+    if (!template.equals("count")) {
+      String text = Files.readString(Path.of("../examples", template + ".yaml"));
+      waitUntil("the template is loaded", () -> browser.getQueryText().equals(text));
+    }
     runQuery();
-    assertThat(findElement("#cells").getText()).contains(label);
-    assertThat(browser.findElements(By.tagName("img"))).isEmpty();
+    assertThat(browser.getText("#provenance"))
+        .contains("Epoch ", "cells suppressed", "hospital-03");
 
-    findElement("#export").click();
-    waitUntil("the export is saved", () -> listDownloads().size() == 1);
-    assertThat(listDownloads().getFirst()).content().contains("'" + label);
-
-    openView("history");
-    waitUntil(
-        "the history has the query", () -> findElement("#history").getText().contains("0.25"));
-    saveScreenshot("history");
-    browser.executeScript("document.getElementById('cells').replaceChildren()");
-    findElement("#history button").click();
-    waitUntil("the stored result is shown", () -> findElement("#cells").getText().contains(label));
+    for (int width : List.of(ConsoleBrowser.DESKTOP_WIDTH, PHONE_WIDTH)) {
+      JsonNode chart = readChart(width, template);
+      assertThat(chart.at("/x/title").asString()).isEqualTo(xTitle);
+      assertThat(chart.at("/y/title").asString()).isEqualTo(yTitle);
+      checkTicks(chart.at("/x/ticks"));
+      assertThat(chart.at("/datasets/0/data")).anyMatch(point -> !point.isNull());
+    }
   }
 
   @Test
-  void showsBudgetAndSiteStatus() throws Exception {
-    openView("sites");
+  void plotsQuantilesAtTheirValuesAndMarksSuppressedGroups() throws Exception {
+    String query =
+        """
+        index: {select: first}
+        variables: {age: {aggregate: index, value: age}}
+        group_by: {rare: age + age = 3}
+        measure: {type: quantiles, value: age, bins: [0, 30, 60, 91], probabilities: [0.25, 0.5]}
+        epsilon: 1\
+        """;
+    browser.enterQuery(query);
+    runQuery();
 
-    waitUntil(
-        "the sites are listed",
-        () -> findElement("#site-status").getText().contains("hospital-02"));
-    assertThat(findElement("#budget").getText()).matches("study: epsilon [\\d.]+ of 100 left");
-    saveScreenshot("sites");
+    JsonNode chart = readChart(PHONE_WIDTH, "quantiles");
+    JsonNode cell = client.runQuery(query).parseBody().at("/cells/0");
+    assertThat(chart.at("/x/title").asString()).isEqualTo("Quantile of age (years)");
+    assertThat(chart.at("/y/ticks").findValuesAsString("label"))
+        .startsWith("rare: false · p25", "rare: false · p50", "rare: true");
+    assertThat(chart.at("/datasets/0/data/1").asDouble())
+        .isEqualTo(cell.at("/quantiles/1").asDouble());
+    assertThat(chart.at("/datasets/1/data/1/1").asDouble())
+        .isEqualTo(cell.at("/confidence_intervals/1/1").asDouble());
+    assertThat(chart.path("legend").toString()).contains("95% interval", "suppressed");
   }
 
-  private static ChromeDriver startBrowser() throws Exception {
-    byte[] gatewayKey =
-        PemFiles.readCertificate(
-                cluster.local.getNode("gateway-1").getDirectory().getCertificateFile())
-            .getPublicKey()
-            .getEncoded();
-    ChromeOptions options =
-        new ChromeOptions()
-            .setBinary(findProgram("chromium"))
-            .addArguments(
-                "--headless",
-                "--disable-gpu",
-                "--disable-dev-shm-usage",
-                "--disable-quic",
-                "--no-first-run",
-                "--disable-background-networking",
-                "--disable-component-update",
-                "--disable-sync",
-                "--window-size=1400,1900",
-                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
-                "--ignore-certificate-errors-spki-list="
-                    + Base64.getEncoder()
-                        .encodeToString(MessageDigest.getInstance("SHA-256").digest(gatewayKey)))
-            .setExperimentalOption(
-                "prefs", Map.of("download.default_directory", downloadDirectory.toString()));
-    if (System.getProperty("user.name").equals("root")) {
-      options.addArguments("--no-sandbox");
+  @Test
+  void plotsSurvivalWithBandsSuppressionAndWarnings() throws Exception {
+    String query =
+        """
+        index: {select: first, where: "record_type = 'inpatient'"}
+        variables:
+          entry: {aggregate: index, value: start_date}
+          sex: {aggregate: index, value: sex}
+          death: {aggregate: first, value: start_date, where: "record_type = 'death'", window: {anchor: start_date, from: 0}}
+        group_by: {survival: sex}
+        measure: {type: survival, time: "COALESCE(death, '2025-12-31') - entry", event: death IS NOT NULL, bins: [0, 180, 365, 730, 5000, 6000]}
+        epsilon: 1\
+        """;
+    browser.enterQuery(query);
+    runQuery();
+
+    JsonNode chart = readChart(PHONE_WIDTH, "survival");
+    JsonNode interval = client.runQuery(query).parseBody().at("/cells/0/intervals/0");
+    checkTicks(chart.at("/y/ticks"));
+    assertThat(chart.path("legend").toString()).contains("female", "suppressed count");
+    assertThat(chart.at("/datasets/0/data/1/x").asInt()).isEqualTo(180);
+    assertThat(chart.at("/datasets/0/data/1/y").asDouble())
+        .isCloseTo(100 * interval.path("survival").asDouble(), within(1e-9));
+    assertThat(chart.at("/datasets/2/data/1/y").asDouble())
+        .isCloseTo(100 * interval.at("/confidence_interval/1").asDouble(), within(1e-9));
+    assertThat(chart.at("/datasets/2/fill").asString()).isEqualTo("-1");
+    assertThat(browser.getText("#measures figcaption")).contains("Suppressed groups:", "other");
+
+    browser.enterQuery(query + "\ncohort: entry < '1901-01-01'");
+    runQuery();
+    assertThat(browser.findElement("#warnings").getText())
+        .contains("Warning: every cell is suppressed");
+    browser.saveScreenshot("suppressed");
+  }
+
+  @Test
+  void labelsRatioTicksExactlyAtEveryScale() {
+    Random random = new Random(7);
+    for (int trial = 0; trial < 60; trial++) {
+      double scale = Math.pow(10, random.nextDouble(-2.5, 1));
+      double lower = Math.exp(scale * random.nextDouble(-1, 1));
+      double upper = lower * Math.exp(scale * random.nextDouble());
+      browser.driver.executeAsyncScript(
+          """
+          const [lower, upper, done] = arguments;
+          const row = {term: "x", odds_ratio: lower, odds_ratio_lower_95: lower, odds_ratio_upper_95: upper};
+          const container = document.getElementById("measures");
+          container.replaceChildren();
+          document.getElementById("result").hidden = false;
+          import("/console/plots.js").then(plots => done(plots.drawPlots(container, {rows: [row]}, {type: "logistic_regression"}, {}, [])));
+          """,
+          lower,
+          upper);
+
+      JsonNode ticks = browser.evaluate(CHART_EXPRESSION).at("/x/ticks");
+      checkTicks(ticks);
+      assertThat(ticks.findValuesAsString("label")).contains("1");
+      assertThat(ticks.get(0).path("value").asDouble()).isPositive().isLessThanOrEqualTo(lower);
+      assertThat(ticks.get(ticks.size() - 1).path("value").asDouble())
+          .isGreaterThanOrEqualTo(upper);
     }
-    return new ChromeDriver(
-        new ChromeDriverService.Builder()
-            .usingDriverExecutable(findProgram("chromedriver"))
-            .build(),
-        options);
   }
 
-  private static File findProgram(String name) {
-    return Stream.of(System.getenv("PATH").split(File.pathSeparator))
-        .map(directory -> new File(directory, name))
-        .filter(File::canExecute)
-        .findFirst()
-        .orElseThrow(() -> new AssertionError(name + " is not on PATH"));
+  @ParameterizedTest
+  @ValueSource(strings = {"rate", "survival"})
+  void plotsAndExportsAGroupWithAFieldsNameAndAMarkupLabel(String groupName) throws Exception {
+    String label = "=<img src=x onerror=alert(1)>";
+    String query =
+        COUNT_QUERY
+            + "\ngroup_by: {%s: \"CASE WHEN seen THEN '%s' ELSE 'x' END\"}"
+                .formatted(groupName, label);
+    browser.enterQuery(query);
+    runQuery();
+
+    JsonNode result = client.runQuery(query).parseBody();
+    JsonNode chart = browser.evaluate(CHART_EXPRESSION);
+    assertThat(chart.at("/x/title").asString()).isEqualTo("Count (persons)");
+    assertThat(chart.at("/datasets/0/data/0").asLong())
+        .isEqualTo(result.at("/cells/0/count").asLong());
+    assertThat(browser.getText(".cells")).contains(label);
+    assertThat(browser.listTexts("img")).isEmpty();
+    browser.findElement("#export").click();
+    Path file = downloadDirectory.resolve("ruvale-" + result.path("query_id").asString() + ".csv");
+    waitUntil("the export is saved", () -> Files.exists(file) && Files.size(file) > 0);
+    assertThat(file).content().contains("'" + label);
   }
 
-  private static void openView(String name) throws Exception {
-    findElement("nav a[href='#" + name + "']").click();
-    waitUntil("the view is shown", () -> findElement("#" + name + "-view").isDisplayed());
+  @Test
+  void marksAResultOfOtherTextAndSpendsNothingOnIt() throws Exception {
+    browser.enterQuery(COUNT_QUERY);
+    runQuery();
+    Path batch = cluster.directory.resolve("batch.csv");
+    List<String> lines = Files.readAllLines(cluster.directory.resolve("data/hospital-01.csv"));
+    Files.write(batch, List.of(lines.getFirst(), "new-" + lines.get(1)));
+    cluster.createSiteClient("hospital-01").ingestFile(batch);
+    runQuery();
+    browser.waitUntilDisplayed("#refresh");
+    assertThat(browser.getText("#refresh")).matches("Run on epoch \\d+ for epsilon 0.25");
+
+    browser.appendToQuery("5");
+    assertThat(browser.findElement("#stale").isDisplayed()).isTrue();
+    browser.waitForText("#run", "Run for epsilon 0.255");
+    assertThat(browser.findElement("#export").isEnabled()).isFalse();
+    assertThat(browser.findElement("#refresh").isDisplayed()).isFalse();
+    browser.saveScreenshot("stale-result");
+    assertThat(fetchSpentEpsilon()).isEqualTo(0.25);
+
+    browser.findElement("#restore").click();
+    browser.waitForDialog().accept();
+    browser.waitUntilDisplayed("#refresh");
+    assertThat(browser.findElement("#stale").isDisplayed()).isFalse();
+    assertThat(browser.findElement("#export").isEnabled()).isTrue();
+    browser.findElement("#refresh").click();
+    browser.waitForText("#budget", "epsilon 9.5 of 10 left");
   }
 
-  private static void typeQuery(String query) throws Exception {
-    openView("query");
-    findElement("#editor").clear();
-    findElement("#editor").sendKeys(query);
+  @Test
+  void keepsADraftUntilItsReplacementIsConfirmed() throws Exception {
+    client.runQuery(COUNT_QUERY);
+    String draft = "# My draft\n" + COUNT_QUERY + "5";
+    browser.enterQuery(draft);
+
+    browser.driver.navigate().refresh();
+    browser.waitForText("#run", "Run for epsilon 0.255");
+    browser.selectTemplate("readmission");
+    browser.waitForDialog().dismiss();
+    browser.openView("history");
+    browser.waitForText("#history", "released");
+    browser.findElement("#history .link").click();
+    browser.waitForDialog().dismiss();
+    assertThat(browser.getQueryText()).isEqualTo(draft);
+
+    browser.findElement("#history .link").click();
+    browser.waitForDialog().accept();
+    browser.waitUntilDisplayed("#result");
+    browser.waitForText("#run", "Run for free");
+    assertThat(browser.findElement("#stale").isDisplayed()).isFalse();
+    assertThat(fetchSpentEpsilon()).isEqualTo(0.25);
   }
 
+  @Test
+  void recoversFromALostConnectionWithoutSendingEditedText() throws Exception {
+    browser.enterQuery(COUNT_QUERY);
+    browser.waitForText("#run", "Run for epsilon 0.25");
+    cluster.local.getNode("gateway-1").kill();
+    browser.findElement("#run").click();
+    browser.waitUntilDisplayed("#connection");
+    browser.appendToQuery("5");
+    browser.waitForText("#error", "not sent again");
+    client.runQuery(COUNT_QUERY + "01");
+    cluster.startNodes("gateway-1");
+
+    browser.waitForText("#budget", "epsilon 9.7499 of 10 left");
+    browser.waitForText("#run", "Run for epsilon 0.255");
+    assertThat(browser.findElement("#connection").isDisplayed()).isFalse();
+
+    cluster.local.getNode("gateway-1").kill();
+    browser.findElement("#run").click();
+    cluster.startNodes("gateway-1");
+    browser.waitUntilDisplayed("#result");
+    browser.waitForText("#budget", "epsilon 9.4949 of 10 left");
+  }
+
+  @Test
+  void namesPagesAndCancelsTheQueriesOfTheHistory() throws Exception {
+    for (int index = 10; index < 36; index++) {
+      client.runQuery(COUNT_QUERY + index);
+    }
+    var replicas = Stream.of("hospital-01-1", "hospital-01-2").map(cluster.local::getNode).toList();
+    browser.enterQuery(COUNT_QUERY + "\nindex: {select: last, where: bmi = 33.3}");
+    browser.waitForText("#run", "Run for epsilon 0.25");
+    try {
+      for (var replica : replicas) {
+        replica.pause();
+      }
+      browser.findElement("#run").click();
+      browser.waitForText("#validation", "Waiting for hospital-01");
+      browser.openView("history");
+      browser.waitForText("#history", "running");
+      browser.findElement("#history .cancel").click();
+      browser.waitForDialog().accept();
+      browser.waitForText("#history", "cancelled");
+    } finally {
+      for (var replica : replicas) {
+        replica.resume();
+      }
+    }
+
+    assertThat(browser.listTexts("#history tbody tr:nth-child(-n+2) td:nth-child(-n+3)"))
+        .containsExactly("count where bmi = 33.3", "cancelled", "0", "count", "released", "0.2535");
+    browser.saveScreenshot("history");
+    browser.findElement("#older").click();
+    browser.waitForText("#history", "0.251\t");
+    assertThat(browser.listTexts("#history tbody td:nth-child(3)"))
+        .containsExactly("0.2511", "0.251");
+    assertThat(browser.findElement("#older").isEnabled()).isFalse();
+    browser.findElement("#newer").click();
+    browser.waitForText("#history", "cancelled");
+  }
+
+  @Test
+  void marksAnInvalidLineAndRefusesAQueryAboveTheBudget() throws Exception {
+    browser.enterQuery(COUNT_QUERY + "\ncohort: sen");
+    browser.waitForText("#validation", "did you mean 'seen'");
+    browser.waitForText("#editor .error-line", "4");
+    assertThat(browser.findElement("#run").isEnabled()).isFalse();
+    browser.saveScreenshot("invalid-query");
+
+    browser.enterQuery(COUNT_QUERY.replace("0.25", "6"));
+    runQuery();
+    browser.enterQuery(COUNT_QUERY.replace("0.25", "5"));
+    browser.waitForText("#validation", "costs epsilon 5, but the project has 4 left");
+    assertThat(browser.findElement("#run").isEnabled()).isFalse();
+    browser.enterQuery(COUNT_QUERY.replace("0.25", "6"));
+    runQuery();
+    assertThat(fetchSpentEpsilon()).isEqualTo(6);
+  }
+
+  @Test
+  void showsTheSitesAndTheReferenceOnAPhone() throws Exception {
+    browser.setWidth(PHONE_WIDTH);
+    browser.openView("sites");
+    browser.waitForText("#site-status", "hospital-02");
+    checkPageWidth();
+    browser.saveScreenshot("sites");
+
+    browser.openView("reference");
+    browser.waitForText("#reference-text table", "group_by");
+    checkPageWidth();
+    browser.saveScreenshot("reference");
+  }
+
+  /** Runs the editor's query, and waits for its result and for the dry run that follows. */
   private static void runQuery() throws Exception {
-    waitUntil("the query is valid", () -> findElement("#run").isEnabled());
-    assertThat(findElement("#estimate").getText()).contains("epsilon");
-    browser.executeScript("document.getElementById('result').hidden = true");
-    findElement("#run").click();
-    waitUntil(
-        "the result is shown",
-        () -> findElement("#result").isDisplayed() && findElement("#run").isEnabled());
+    waitUntil("the query is valid", () -> browser.findElement("#run").isEnabled());
+    browser.findElement("#run").click();
+    browser.waitForText("#run:enabled", "Run for free");
+    assertThat(browser.findElement("#result").isDisplayed()).isTrue();
+    assertThat(browser.findElement("#error").isDisplayed()).isFalse();
   }
 
-  private static List<Path> listDownloads() throws Exception {
-    try (Stream<Path> files = Files.list(downloadDirectory)) {
-      return files.filter(file -> file.toString().endsWith(".csv")).toList();
+  private static JsonNode readChart(int width, String screenshotName) throws Exception {
+    browser.setWidth(width);
+    browser.driver.executeAsyncScript(
+        "const wait = count => count ? requestAnimationFrame(() => wait(count - 1)) : arguments[0](); wait(6)");
+    checkPageWidth();
+    browser.saveScreenshot(screenshotName + "-" + width);
+    return browser.evaluate(CHART_EXPRESSION);
+  }
+
+  private static void checkPageWidth() throws Exception {
+    waitUntil(
+        "the page needs no horizontal scrolling",
+        () -> browser.evaluate("document.documentElement.scrollWidth <= innerWidth").asBoolean());
+  }
+
+  /** Checks that there are several ticks, and that each label is the value at its position. */
+  private static void checkTicks(JsonNode ticks) {
+    assertThat(ticks.findValuesAsString("label")).hasSizeGreaterThan(1).doesNotHaveDuplicates();
+    for (JsonNode tick : ticks) {
+      double value = tick.path("value").asDouble();
+      assertThat(Double.parseDouble(tick.path("label").asString().replace(",", "")))
+          .isCloseTo(value, within(1e-9 * Math.abs(value)));
     }
   }
 
-  private static void saveScreenshot(String name) throws Exception {
-    browser.executeScript("scrollTo(0, 0)");
-    Files.write(
-        Files.createDirectories(Path.of("target/screenshots")).resolve(name + ".png"),
-        browser.getScreenshotAs(OutputType.BYTES));
-  }
-
-  private static WebElement findElement(String selector) {
-    return browser.findElement(By.cssSelector(selector));
-  }
-
-  private static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
-    TestCluster.waitUntil(description, Duration.ofSeconds(90), condition);
+  private double fetchSpentEpsilon() throws Exception {
+    return client.fetchProject().path("epsilon_spent").asDouble();
   }
 }

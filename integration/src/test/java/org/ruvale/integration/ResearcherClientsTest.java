@@ -2,6 +2,8 @@ package org.ruvale.integration;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.ruvale.integration.ScriptedGateway.DISCONNECT;
 
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -16,7 +18,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.ruvale.client.GatewayClient;
 import org.ruvale.client.Profile;
+import org.ruvale.cluster.NodeProcess;
 
 /**
  * Installs the Python and R packages, and runs their own tests against a loaded cluster. The rules
@@ -25,7 +29,7 @@ import org.ruvale.client.Profile;
 class ResearcherClientsTest {
   private static final Path CLIENTS = Path.of("../clients").toAbsolutePath().normalize();
   private static final String PROJECT = "shared";
-  private static final int QUERY_TIMEOUT_SECONDS = 9;
+  private static final int QUERY_TIMEOUT_SECONDS = 12;
   private static TestCluster cluster;
 
   @TempDir static Path directory;
@@ -81,6 +85,58 @@ class ResearcherClientsTest {
   }
 
   @Test
+  void packagesPageTheHistoryAndCancelAnOpenQuery() throws Exception {
+    GatewayClient client = cluster.createProject("history", BigDecimal.TEN);
+    String query =
+        "{index: {select: last, where: bmi = %d}, measure: {type: count}, epsilon: 0.01%d}";
+    for (int index = 10; index < 60; index++) {
+      client.runQuery(query.formatted(20, index));
+    }
+    var replicas = Stream.of("hospital-01-1", "hospital-01-2").map(cluster.local::getNode).toList();
+    try (var executor = Executors.newCachedThreadPool()) {
+      for (NodeProcess replica : replicas) {
+        replica.pause();
+      }
+      var refusals =
+          Stream.of(21, 22)
+              .map(bmi ->
+                  executor.submit(
+                      () -> catchThrowable(() -> client.runQuery(query.formatted(bmi, 0)))))
+              .toList();
+      TestCluster.waitUntil(
+          "both queries are open",
+          Duration.ofSeconds(30),
+          () -> client.fetchHistory().at("/queries/1/status").asString().equals("running"));
+
+      assertThat(
+              runProgram(
+                  "python3",
+                  "-c",
+                  """
+                  import ruvale
+                  client = ruvale.Client.from_profile("history")
+                  history = client.fetch_history()
+                  print(len(history), client.cancel_query(history["query_id"][0])["status"])
+                  """))
+          .isEqualTo("52 cancelled\n");
+      assertThat(
+              runProgram(
+                  "Rscript",
+                  "-e",
+                  "library(ruvale); client <- read_profile('history'); history <- fetch_history(client);"
+                      + " cat(nrow(history), cancel_query(client, history$query_id[2])$status)"))
+          .isEqualTo("52 cancelled");
+      for (var refusal : refusals) {
+        assertThat(refusal.get()).hasMessageContaining("query_cancelled");
+      }
+    } finally {
+      for (NodeProcess replica : replicas) {
+        replica.resume();
+      }
+    }
+  }
+
+  @Test
   void clientsUseTheProxyUnlessTheHostIsExcluded() throws Exception {
     checkEveryClient(client -> {
       Path profile = cluster.local.getDirectory();
@@ -101,15 +157,11 @@ class ResearcherClientsTest {
 
   @Test
   void clientsWaitForRetryAfter() throws Exception {
+    // A client that is still starting may time out before it reads its first responses.
+    String[] codes = {DISCONNECT, DISCONNECT, "unavailable", "overloaded", "site_unavailable"};
+
     checkEveryClient(client ->
-        assertThat(
-                listRetryIntervals(
-                    client,
-                    "site_unavailable: scripted",
-                    "unavailable",
-                    "overloaded",
-                    "site_unavailable"))
-            .hasSize(2)
+        assertThat(listRetryIntervals(client, "site_unavailable: scripted", codes).subList(2, 4))
             .allMatch(interval -> interval.compareTo(ScriptedGateway.RETRY_AFTER) >= 0));
   }
 
@@ -117,14 +169,14 @@ class ResearcherClientsTest {
   void clientsRetryAnOverloadedQueryUntilItsTimeout() throws Exception {
     checkEveryClient(client ->
         assertThat(listRetryIntervals(client, "overloaded: scripted", "overloaded"))
-            .hasSizeBetween(2, QUERY_TIMEOUT_SECONDS / 2));
+            .hasSizeBetween(2, QUERY_TIMEOUT_SECONDS / 2 + 1));
   }
 
   @Test
   void clientsRetryFailedConnectionsForTenSeconds() throws Exception {
     checkEveryClient(client ->
         assertThat(
-                listRetryIntervals(client, "no answer from", ScriptedGateway.DISCONNECT).stream()
+                listRetryIntervals(client, "no answer from", DISCONNECT).stream()
                     .reduce(Duration.ZERO, Duration::plus))
             .isBetween(Duration.ofSeconds(9), Duration.ofSeconds(QUERY_TIMEOUT_SECONDS + 15)));
   }

@@ -40,6 +40,9 @@ enum ResultFormat {
       http.contentType("text/csv; charset=utf-8").result(table.formatCsv());
     } else {
       result.putPOJO("all_warnings", ResultWarnings.listWarnings(result)).set("query", query);
+      if (result.has("measures")) {
+        result.putPOJO("tables", ResultTable.flattenEachMeasure(result, query));
+      }
       result.putPOJO("columns", table.columns()).putArray("rows").addAll(table.rows());
       http.contentType(ContentType.APPLICATION_JSON).result(Documents.toBytes(result));
     }

@@ -1,5 +1,21 @@
 // Requests to the gateway that served this page. Credentials last as long as the browser tab.
 
+import { getElement } from "./dom.js";
+
+const WAIT_SECONDS = 3;
+const RESPONSE_TIMEOUT_MILLISECONDS = 15_000;
+const RETRY_DELAY_SECONDS = 1;
+/** Refusals that describe the gateway that sent them, not the request. */
+const GATEWAY_FAILURE_CODES = ["unavailable", "control_unavailable"];
+
+/** An RFC 9457 problem document. */
+class RefusalError extends Error {
+  constructor(problem) {
+    super(problem.detail);
+    this.problem = problem;
+  }
+}
+
 export function getProject() {
   return sessionStorage.getItem("project");
 }
@@ -13,33 +29,65 @@ export function getProjectPath() {
   return `/v1/projects/${encodeURIComponent(getProject())}`;
 }
 
-/** POSTs `body`, or GETs without one. Throws a refusal's detail unless the status is 2xx. */
-export async function sendRequest(path, body) {
-  const response = await fetch(path, {
-    method: body === undefined ? "GET" : "POST",
-    headers: {
-      Authorization: `Bearer ${sessionStorage.getItem("token")}`,
-      "Content-Type": "application/yaml",
-      Prefer: "wait=3",
-    },
-    body,
+/**
+ * By default POSTs `body`, or GETs without one, and returns `{status, headers, text}`. Every request is
+ * idempotent, so it is repeated until the gateway answers, or until `canRetry()` is false.
+ * Throws a `RefusalError` unless the status is 2xx.
+ */
+export async function sendRequest(
+  path,
+  { body, method = body === undefined ? "GET" : "POST", canRetry = () => true } = {},
+) {
+  const headers = new Headers({
+    Authorization: `Bearer ${encodeURI(sessionStorage.getItem("token"))}`,
+    "Content-Type": "application/yaml",
+    Prefer: `wait=${WAIT_SECONDS}`,
   });
-  if (!response.ok) {
-    throw new Error((await response.json()).detail);
-  }
-  return response;
+  do {
+    const response = await fetchResponse(path, {
+      method,
+      headers,
+      body,
+    }).catch(() => null);
+    const problem = response?.problem;
+    const isAnswered = response !== null && !GATEWAY_FAILURE_CODES.includes(problem?.code);
+    getElement("connection").hidden = isAnswered;
+    if (isAnswered && problem) {
+      throw new RefusalError(problem);
+    }
+    if (isAnswered) {
+      return response;
+    }
+    const delaySeconds = Number(response?.headers.get("Retry-After")) || RETRY_DELAY_SECONDS;
+    await new Promise((resolve) => setTimeout(resolve, 1000 * delaySeconds));
+  } while (canRetry());
+  throw new Error(
+    "The connection failed and the query was edited, so the earlier text was not sent again. History shows whether it ran.",
+  );
 }
 
-export async function fetchDocument(path, body) {
-  return (await sendRequest(path, body)).json();
+/** Rejects on a network error, a timeout, and an error page that is not a problem document. */
+async function fetchResponse(path, request) {
+  const signal = AbortSignal.timeout(RESPONSE_TIMEOUT_MILLISECONDS);
+  const response = await fetch(path, { ...request, signal });
+  const text = await response.text();
+  const problem = response.ok ? null : JSON.parse(text);
+  return { status: response.status, headers: response.headers, text, problem };
+}
+
+export async function fetchDocument(path, options) {
+  return JSON.parse((await sendRequest(path, options)).text);
 }
 
 /** Follows `path` until the query is released, and passes each progress document on. */
-export async function awaitResult(path, body, reportProgress) {
-  let response = await sendRequest(path, body);
+export async function awaitResult(path, options, reportProgress) {
+  let response = await sendRequest(path, options);
   while (response.status === 202) {
-    reportProgress(await response.json());
+    reportProgress(JSON.parse(response.text));
     response = await sendRequest(`${response.headers.get("Location")}?format=rows`);
   }
-  return { result: await response.json(), newerEpoch: response.headers.get("Ruvale-Newer-Epoch") };
+  return {
+    result: JSON.parse(response.text),
+    newerEpoch: response.headers.get("Ruvale-Newer-Epoch"),
+  };
 }

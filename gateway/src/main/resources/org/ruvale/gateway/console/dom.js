@@ -10,7 +10,8 @@ export function getElement(id) {
   return document.getElementById(id);
 }
 
-function populateElement(element, attributes, children) {
+export function createElement(tag, attributes, ...children) {
+  const element = document.createElement(tag);
   for (const [name, value] of Object.entries(attributes)) {
     element.setAttribute(name, value);
   }
@@ -18,13 +19,19 @@ function populateElement(element, attributes, children) {
   return element;
 }
 
-export function createElement(tag, attributes, ...children) {
-  return populateElement(document.createElement(tag), attributes, children);
+/** Runs the asynchronous `action` of a control, and shows its failure. */
+export function runAction(action) {
+  getElement("error").hidden = true;
+  action().catch(showError);
 }
 
-export function createSvgElement(tag, attributes, ...children) {
-  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  return populateElement(element, attributes, children);
+export function showError(error) {
+  const message = getElement("error");
+  message.textContent = error.message;
+  if (message.hidden) {
+    message.hidden = false;
+    message.scrollIntoView();
+  }
 }
 
 export function formatValue(value) {
@@ -67,18 +74,23 @@ export function createTable(rows, columns = [...new Set(rows.flatMap(Object.keys
   );
 }
 
-/** Shows the plain fields of `object` as a list, followed by a table for each list of objects. */
+/** Shows the fields of `object` as a list; a nested object is a list, and a list of objects a table. */
 export function createSummary(object) {
-  const isTable = (value) => Array.isArray(value) && typeof value[0] === "object";
-  const entries = Object.entries(object).filter(
-    ([, value]) => value !== null && value.length !== 0,
-  );
-  const fields = entries
-    .filter(([, value]) => !isTable(value))
-    .flatMap(([name, value]) => [
-      createElement("dt", {}, formatName(name)),
-      createElement("dd", {}, formatValue(value)),
-    ]);
-  const tables = entries.filter(([, value]) => isTable(value)).map(([, rows]) => createTable(rows));
-  return [createElement("dl", {}, ...fields), ...tables];
+  const createContent = (value) => {
+    if (Array.isArray(value)) {
+      return typeof value[0] === "object" ? createTable(value) : formatValue(value);
+    }
+    return typeof value === "object" ? createSummary(value) : formatValue(value);
+  };
+  const fields = Object.entries(object)
+    .filter(([, value]) => value !== null && value.length !== 0)
+    .flatMap(([name, value]) => {
+      const content = createContent(value);
+      const attributes = content instanceof Node ? { class: "nested" } : {};
+      return [
+        createElement("dt", attributes, formatName(name)),
+        createElement("dd", attributes, content),
+      ];
+    });
+  return createElement("dl", {}, ...fields);
 }

@@ -1,53 +1,24 @@
-// Sign-in, navigation, and the budget, history and site views.
+// Sign-in, navigation and the site view.
 
-import { fetchDocument, getProject, getProjectPath, saveCredentials } from "./api.js";
-import { createElement, createSummary, createTable, formatValue, getElement } from "./dom.js";
-import { initializeQueryView, openStoredQuery } from "./query-view.js";
+import { fetchDocument, getProject, saveCredentials } from "./api.js";
+import { loadBudget } from "./budget.js";
+import { createSummary, getElement, runAction, showError } from "./dom.js";
+import { loadHistory } from "./history-view.js";
+import { initializeQueryView } from "./query-view.js";
+import { loadReference } from "./reference-view.js";
 
-const VIEW_LOADERS = { query: async () => {}, history: loadHistory, sites: loadSiteStatus };
+const BUDGET_POLL_INTERVAL_MILLISECONDS = 5000;
+const VIEW_LOADERS = {
+  query: async () => {},
+  history: loadHistory,
+  sites: loadSiteStatus,
+  reference: loadReference,
+};
 
-/** Runs `action`, shows its failure, and updates the budget, which it may have changed. */
-async function runAction(action) {
-  const errorMessage = getElement("error");
-  errorMessage.hidden = true;
-  try {
-    await action();
-    await loadBudget();
-  } catch (error) {
-    errorMessage.textContent = error.message;
-    errorMessage.hidden = false;
-    errorMessage.scrollIntoView();
-  }
-}
-
-async function loadBudget() {
-  const project = await fetchDocument(getProjectPath());
-  getElement("budget").textContent =
-    `${project.name}: epsilon ${formatValue(project.epsilon_remaining)} of ${formatValue(project.epsilon_total)} left`;
-}
-
-async function loadHistory() {
-  const { queries } = await fetchDocument(`${getProjectPath()}/queries?limit=100`);
-  const rows = queries.map((entry) => {
-    const openButton = createElement("button", { type: "button" }, "Open");
-    openButton.onclick = () => {
-      location.hash = "query";
-      runAction(() => openStoredQuery(entry, runAction));
-    };
-    return {
-      ...entry,
-      status: entry.code ?? entry.status,
-      result: entry.status === "released" ? openButton : "",
-    };
-  });
-  const columns = ["submitted_at", "member", "status", "epoch", "epsilon", "query_id", "result"];
-  getElement("history").replaceChildren(
-    rows.length > 0 ? createTable(rows, columns) : "No queries yet.",
-  );
-}
+let isSignedIn = false;
 
 async function loadSiteStatus() {
-  getElement("site-status").replaceChildren(...createSummary(await fetchDocument("/v1/status")));
+  getElement("site-status").replaceChildren(createSummary(await fetchDocument("/v1/status")));
 }
 
 async function showView() {
@@ -60,13 +31,26 @@ async function showView() {
   await VIEW_LOADERS[current]();
 }
 
+async function pollBudget() {
+  if (!document.hidden) {
+    await loadBudget().catch(showError);
+  }
+  setTimeout(pollBudget, BUDGET_POLL_INTERVAL_MILLISECONDS);
+}
+
 async function openSession() {
   await loadBudget();
+  // The form may be submitted again while the first request is pending.
+  if (isSignedIn) {
+    return;
+  }
+  isSignedIn = true;
   getElement("sign-in").hidden = true;
+  await initializeQueryView();
   getElement("navigation").hidden = false;
   window.onhashchange = () => runAction(showView);
+  pollBudget();
   await showView();
-  await initializeQueryView(runAction);
 }
 
 getElement("sign-in").onsubmit = (event) => {

@@ -1,119 +1,208 @@
-// The editor with live validation, and the result below it.
+// The query view: validation while typing, the Run button, and the actions on a result.
 
 import { awaitResult, fetchDocument, getProjectPath, sendRequest } from "./api.js";
-import { createElement, createSummary, createTable, formatValue, getElement } from "./dom.js";
-import { createPlot } from "./plots.js";
+import { budgetEvents, findRefusal, formatCost, loadBudget } from "./budget.js";
+import {
+  createElement,
+  createSummary,
+  createTable,
+  formatValue,
+  getElement,
+  runAction,
+  showError,
+} from "./dom.js";
+import { getQueryText, initializeEditor, markErrorLine, replaceQueryText } from "./editor.js";
+import { showResult } from "./result-view.js";
 
-const TEMPLATES = ["readmission", "registry-survival", "incidence", "lab-change", "risk-model"];
+const COUNT_TEMPLATE_PATH = "/console/count.yaml";
+/** The Run button and its message show these fields of a dry run. */
+const HIDDEN_ESTIMATE_FIELDS = {
+  status: null,
+  query_id: null,
+  stored: null,
+  free: null,
+  within_budget: null,
+  refusal: null,
+};
 const VALIDATION_DELAY_MILLISECONDS = 300;
 
-const editor = getElement("editor");
-const runButton = getElement("run");
+/** `updateControls` derives every control from this state and the editor's text. */
+const state = {
+  /** The last dry run: `{text, estimate, refreshEstimate}`, or `{text, error}`. */
+  validation: null,
+  /** The progress message of the running query, or null. */
+  progress: null,
+  /** The result on the page: `{text, result, newerEpoch}`. */
+  shown: null,
+};
+let dictionary = [];
 let validationTimer;
+let validationCount = 0;
 
-/** Sets the view up. `runAction` runs an asynchronous action and reports its failure. */
-export async function initializeQueryView(runAction) {
-  const templateSelector = getElement("template");
-  templateSelector.replaceChildren(
-    ...TEMPLATES.map((name) => new Option(name.replaceAll("-", " "), name)),
+export async function initializeQueryView() {
+  const [schema, exampleNames] = await Promise.all([
+    fetchDocument("/v1/schema"),
+    fetchDocument("/console/examples"),
+  ]);
+  dictionary = schema.columns;
+  showDictionary();
+  initializeEditor(scheduleValidation);
+  budgetEvents.addEventListener("change", scheduleValidation);
+
+  const selector = getElement("template");
+  selector.replaceChildren(
+    new Option("Load a template…", ""),
+    new Option("count", COUNT_TEMPLATE_PATH),
+    ...exampleNames.map(
+      (name) => new Option(name.replaceAll("-", " "), `/console/examples/${name}.yaml`),
+    ),
   );
-  const loadTemplate = async () =>
-    setQuery(await (await fetch(`/console/examples/${templateSelector.value}.yaml`)).text());
-  templateSelector.onchange = () => runAction(loadTemplate);
-  editor.oninput = scheduleValidation;
-  runButton.onclick = () => runAction(() => runQuery(editor.value, "", runAction));
+  selector.onchange = () => {
+    const path = selector.value;
+    selector.value = "";
+    runAction(() => loadTemplate(path));
+  };
+  getElement("run").onclick = () => runAction(() => runQuery(""));
+  getElement("refresh").onclick = () =>
+    runAction(() => runQuery(`&epoch=${state.shown.newerEpoch}`));
+  getElement("restore").onclick = () => replaceQueryText(state.shown.text, true);
+  getElement("export").onclick = () => runAction(() => exportCsv(state.shown.result.query_id));
+  if (getQueryText().trim() === "") {
+    await loadTemplate(COUNT_TEMPLATE_PATH);
+  }
+  scheduleValidation();
+}
 
-  const schema = await fetchDocument("/v1/schema");
-  const columns = schema.columns.map((column) => ({
+/** Shows the query of the history's `entry`, with its result if it has one. This spends nothing. */
+export async function openHistoryEntry(entry) {
+  const text = JSON.stringify({ title: entry.title, ...entry.query }, null, 2);
+  if (!replaceQueryText(text)) {
+    return;
+  }
+  location.hash = "query";
+  if (entry.status === "released") {
+    const path = `${getProjectPath()}/queries/${entry.query_id}?format=rows`;
+    setResult(text, await awaitResult(path, {}, () => {}));
+  }
+}
+
+function showDictionary() {
+  const rows = dictionary.map((column) => ({
     column: column.name,
     kind: column.kind,
     values:
       column.levels ??
       (column.min === undefined ? "" : `${formatValue(column.min)} to ${formatValue(column.max)}`),
   }));
-  getElement("dictionary").replaceChildren(createTable(columns));
-  await loadTemplate();
+  getElement("dictionary").replaceChildren(createTable(rows));
 }
 
-/** Shows a query of the project's history with its stored result. This spends nothing. */
-export async function openStoredQuery(entry, runAction) {
-  const query = typeof entry.query === "string" ? JSON.parse(entry.query) : entry.query;
-  setQuery(JSON.stringify(query, null, 2));
-  const path = `${getProjectPath()}/queries/${entry.query_id}?format=rows`;
-  showResult(editor.value, await awaitResult(path, undefined, showProgress), runAction);
-}
-
-function setQuery(text) {
-  editor.value = text;
-  getElement("result").hidden = true;
-  scheduleValidation();
+async function loadTemplate(path) {
+  replaceQueryText((await sendRequest(path)).text);
 }
 
 function scheduleValidation() {
-  runButton.disabled = true;
+  validationCount++;
+  updateControls();
   clearTimeout(validationTimer);
   validationTimer = setTimeout(validateQuery, VALIDATION_DELAY_MILLISECONDS);
 }
 
 async function validateQuery() {
-  const text = editor.value;
-  const estimate = await fetchDocument(`${getProjectPath()}/queries?dry_run=true`, text).catch(
-    (error) => error,
-  );
-  if (text !== editor.value) {
-    return;
+  const validationNumber = validationCount;
+  const isCurrent = () => validationNumber === validationCount;
+  const validation = { text: getQueryText() };
+  const estimateCost = (parameters) =>
+    fetchDocument(`${getProjectPath()}/queries?dry_run=true${parameters}`, {
+      body: validation.text,
+      canRetry: isCurrent,
+    });
+  try {
+    validation.estimate = await estimateCost("");
+    if (state.shown?.newerEpoch && state.shown.text === validation.text) {
+      validation.refreshEstimate = await estimateCost(`&epoch=${state.shown.newerEpoch}`).catch(
+        () => undefined,
+      );
+    }
+  } catch (error) {
+    validation.error = error;
   }
-  const isValid = !(estimate instanceof Error);
-  showMessage(isValid ? "The query is valid." : estimate.message, !isValid);
-  runButton.disabled = !isValid;
-  runButton.textContent = isValid ? `Run for epsilon ${estimate.epsilon}` : "Run";
-  getElement("estimate").replaceChildren(
-    ...(isValid
-      ? createSummary({ ...estimate, status: null, sites: estimate.sites?.length ?? null })
-      : []),
-  );
+  if (isCurrent()) {
+    state.validation = validation;
+    const { estimate, error } = validation;
+    markErrorLine(error?.problem?.position);
+    getElement("estimate").replaceChildren(
+      error
+        ? ""
+        : createSummary({ ...estimate, ...HIDDEN_ESTIMATE_FIELDS, sites: estimate.sites.length }),
+    );
+    updateControls();
+  }
 }
 
-async function runQuery(text, parameters, runAction) {
-  runButton.disabled = true;
+/** Runs the editor's text. After a lost connection it is sent again only while it is unchanged. */
+async function runQuery(parameters) {
+  const text = getQueryText();
   showProgress({});
   try {
+    const options = { body: text, canRetry: () => text === getQueryText() };
     const path = `${getProjectPath()}/queries?format=rows${parameters}`;
-    showResult(text, await awaitResult(path, text, showProgress), runAction);
+    setResult(text, await awaitResult(path, options, showProgress));
   } finally {
+    state.progress = null;
+    state.validation = null;
     scheduleValidation();
+    loadBudget().catch(showError);
   }
 }
 
 function showProgress({ unavailable_sites: sites = [] }) {
-  showMessage(sites.length > 0 ? `Waiting for ${sites.join(", ")}…` : "Running…", false);
+  state.progress = sites.length > 0 ? `Waiting for ${sites.join(", ")}…` : "Running…";
+  updateControls();
 }
 
-function showMessage(text, isError) {
-  getElement("validation").textContent = text;
-  getElement("validation").classList.toggle("error", isError);
+function setResult(text, { result, newerEpoch }) {
+  state.shown = { text, result, newerEpoch };
+  state.validation = null;
+  scheduleValidation();
+  showResult(result, dictionary);
 }
 
-function showResult(text, { result, newerEpoch }, runAction) {
-  const suppressedCount = result.cells.filter((cell) => cell.suppressed).length;
-  getElement("provenance").textContent =
-    `Epoch ${result.epoch}, epsilon ${result.epsilon}, delta ${result.delta}. ` +
-    `${suppressedCount} of ${result.cells.length} cells suppressed. Sites: ${result.sites.join(", ")}.`;
-  getElement("plot").replaceChildren(...createPlot(result));
-  getElement("cells").replaceChildren(createTable(result.rows, result.columns));
+function updateControls() {
+  const text = getQueryText();
+  const { estimate, refreshEstimate, error } =
+    state.validation?.text === text ? state.validation : {};
+  const canRun = (cost) =>
+    state.progress === null && cost !== undefined && findRefusal(cost) === null;
+  const errorMessage = error?.message ?? (estimate ? findRefusal(estimate) : null);
+  const validMessage =
+    estimate &&
+    (estimate.free ? "The query is valid, and already paid for." : "The query is valid.");
+  getElement("validation").textContent =
+    state.progress ?? errorMessage ?? validMessage ?? "Checking…";
+  getElement("validation").classList.toggle(
+    "error",
+    state.progress === null && errorMessage !== null,
+  );
+  getElement("run").disabled = !canRun(estimate);
+  getElement("run").textContent = estimate ? `Run ${formatCost(estimate)}` : "Run";
 
+  const isStale = state.shown !== null && state.shown.text !== text;
+  getElement("stale").hidden = !isStale;
+  getElement("result-body").classList.toggle("stale", isStale);
+  getElement("export").disabled = isStale;
   const refreshButton = getElement("refresh");
-  refreshButton.hidden = newerEpoch === null;
-  refreshButton.textContent = `Run on epoch ${newerEpoch} for epsilon ${result.epsilon}`;
-  refreshButton.onclick = () => runAction(() => runQuery(text, `&epoch=${newerEpoch}`, runAction));
-  getElement("export").onclick = () => runAction(() => exportCsv(result.query_id));
-  getElement("result").hidden = false;
-  getElement("result").scrollIntoView();
+  refreshButton.hidden = isStale || refreshEstimate === undefined;
+  refreshButton.disabled = refreshButton.hidden || !canRun(refreshEstimate);
+  if (!refreshButton.hidden) {
+    refreshButton.textContent = `Run on epoch ${state.shown.newerEpoch} ${formatCost(refreshEstimate)}`;
+    refreshButton.title = findRefusal(refreshEstimate) ?? "";
+  }
 }
 
 async function exportCsv(queryId) {
-  const response = await sendRequest(`${getProjectPath()}/queries/${queryId}?format=csv`);
-  const href = URL.createObjectURL(await response.blob());
+  const { text } = await sendRequest(`${getProjectPath()}/queries/${queryId}?format=csv`);
+  const href = URL.createObjectURL(new Blob([text], { type: "text/csv" }));
   createElement("a", { href, download: `ruvale-${queryId}.csv` }).click();
   URL.revokeObjectURL(href);
 }

@@ -1,5 +1,6 @@
 package org.ruvale.query.result;
 
+import com.google.common.collect.Sets;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -9,7 +10,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -22,60 +22,26 @@ import tools.jackson.databind.node.ObjectNode;
  * @param rows omit the fields that have no value
  */
 public record ResultTable(List<String> columns, List<ObjectNode> rows) {
-  private static final String TERM_COLUMNS = "term coefficient standard_error lower_95 upper_95";
-
-  /** The space-separated columns of each measure type. */
-  private static final Map<String, String> MEASURE_COLUMNS =
-      Map.of(
-          "count", "count",
-          "rate", "count events rate lower_95 upper_95",
-          "mean", "count mean standard_deviation lower_95 upper_95",
-          "quantiles", "count probability quantile lower_95 upper_95",
-          "incidence", "count events person_years rate lower_95 upper_95",
-          "survival",
-              "suppressed_counts from to at_risk events censored survival lower_95 upper_95",
-          "linear_regression", "count yty " + TERM_COLUMNS,
-          "logistic_regression",
-              "count suppressed_counts "
-                  + TERM_COLUMNS
-                  + " odds_ratio odds_ratio_lower_95 odds_ratio_upper_95");
-
-  /** A cell's arrays that have one element for each row, and the name of an element. */
-  private static final Map<String, String> VECTOR_ELEMENTS =
-      Map.of(
-          "quantiles", "quantile",
-          "coefficients", "coefficient",
-          "standard_errors", "standard_error",
-          "confidence_intervals", "confidence_interval",
-          "odds_ratios", "odds_ratio");
-
   private static final String FORMULA_PREFIXES = "=+-@\t\r";
 
   /**
-   * Flattens a document of {@link ResultBuilder#buildResult}.
+   * Flattens a document of {@link ResultBuilder#buildResult}. With several measures, the first
+   * column is {@code measure}, and the other columns are those of any measure.
    *
    * @param query the canonical form of the query that {@code result} answers
    */
   public static ResultTable flattenResult(JsonNode result, JsonNode query) {
-    JsonNode measure = query.path("measure");
-    List<JsonNode> cells = result.path("cells").valueStream().toList();
-    List<List<ObjectNode>> fieldsByCell =
-        cells.stream().map(cell -> flattenCell(cell, result.path("terms"), measure)).toList();
-    Set<String> fieldNames = listFieldNames(measure, fieldsByCell);
-    Map<String, String> groupColumns = nameGroupColumns(result.at("/cells/0/group"), fieldNames);
+    return flattenMeasures(
+        result, query, List.copyOf(result.path("measures").propertyNames()), true);
+  }
 
-    List<ObjectNode> rows = new ArrayList<>();
-    for (int index = 0; index < cells.size(); index++) {
-      JsonNode group = cells.get(index).path("group");
-      for (ObjectNode fields : fieldsByCell.get(index)) {
-        ObjectNode row = JsonNodeFactory.instance.objectNode();
-        groupColumns.forEach((name, column) -> row.set(column, group.get(name)));
-        rows.add(row.setAll(fields));
-      }
+  /** Returns a table for each entry of the result's {@code measures}, if it has that field. */
+  public static Map<String, ResultTable> flattenEachMeasure(JsonNode result, JsonNode query) {
+    Map<String, ResultTable> tables = new LinkedHashMap<>();
+    for (String name : result.path("measures").propertyNames()) {
+      tables.put(name, flattenMeasures(result, query, List.of(name), false));
     }
-    List<String> columns = new ArrayList<>(groupColumns.values());
-    columns.addAll(fieldNames);
-    return new ResultTable(columns, rows);
+    return tables;
   }
 
   /** Formats CSV in which no label is a formula to a spreadsheet. */
@@ -90,13 +56,43 @@ public record ResultTable(List<String> columns, List<ObjectNode> rows) {
     return text.toString();
   }
 
-  /** Lists the columns of {@code measure}, and then any other field that some row has. */
-  private static Set<String> listFieldNames(JsonNode measure, List<List<ObjectNode>> fieldsByCell) {
-    String columns = MEASURE_COLUMNS.getOrDefault(measure.path("type").asString(""), "count");
-    var names = new LinkedHashSet<>(List.of(("suppressed " + columns).split(" ", -1)));
-    fieldsByCell.forEach(rows -> rows.forEach(row -> names.addAll(row.propertyNames())));
-    names.addLast("warning");
-    return names;
+  /** No {@code names} means the single {@code measure}. */
+  private static ResultTable flattenMeasures(
+      JsonNode result, JsonNode query, List<String> names, boolean labelsMeasures) {
+    record Row(String measureName, JsonNode group, ObjectNode fields) {}
+    boolean hasMeasureColumn = labelsMeasures && !names.isEmpty();
+    List<Row> rows = new ArrayList<>();
+    var fieldNames = new LinkedHashSet<>(List.of("suppressed"));
+    for (String name : names.isEmpty() ? List.of("") : names) {
+      JsonNode definition =
+          names.isEmpty() ? query.path("measure") : query.path("measures").path(name);
+      var measure = new MeasureRows(result, query, definition);
+      fieldNames.addAll(measure.listColumns());
+      for (JsonNode cell :
+          names.isEmpty() ? result.path("cells") : result.path("measures").path(name)) {
+        measure
+            .listRows(cell)
+            .forEach(fields -> rows.add(new Row(name, cell.path("group"), fields)));
+      }
+    }
+    rows.forEach(row -> fieldNames.addAll(row.fields().propertyNames()));
+    fieldNames.addLast("warning");
+
+    List<String> columns = new ArrayList<>(hasMeasureColumn ? List.of("measure") : List.of());
+    Map<String, String> groupColumns =
+        nameGroupColumns(rows.getFirst().group(), Sets.union(fieldNames, Set.copyOf(columns)));
+    columns.addAll(groupColumns.values());
+    columns.addAll(fieldNames);
+    List<ObjectNode> labelledRows = new ArrayList<>();
+    for (Row row : rows) {
+      ObjectNode labels = JsonNodeFactory.instance.objectNode();
+      if (hasMeasureColumn) {
+        labels.put("measure", row.measureName());
+      }
+      groupColumns.forEach((name, column) -> labels.set(column, row.group().get(name)));
+      labelledRows.add(labels.setAll(row.fields()));
+    }
+    return new ResultTable(columns, labelledRows);
   }
 
   /** A group's name gets a prefix where it would hide a field. */
@@ -110,48 +106,6 @@ public record ResultTable(List<String> columns, List<ObjectNode> rows) {
       columns.put(name, column);
     }
     return columns;
-  }
-
-  private static List<ObjectNode> flattenCell(JsonNode cell, JsonNode terms, JsonNode measure) {
-    List<JsonNode> parts = List.of();
-    if (cell.path("intervals").isArray()) {
-      parts = cell.path("intervals").valueStream().toList();
-    } else if (cell.path("quantiles").isArray()) {
-      parts = transposeVectors(cell, "probability", measure.path("probabilities"));
-    } else if (cell.path("coefficients").isArray()) {
-      parts = transposeVectors(cell, "term", terms);
-    }
-    ObjectNode fields = copyFields(cell, JsonNodeFactory.instance.objectNode());
-    return parts.isEmpty()
-        ? List.of(fields)
-        : parts.stream().map(part -> copyFields(part, fields.deepCopy())).toList();
-  }
-
-  /** Returns an object for each of {@code keys}, with its element of each vector of the cell. */
-  private static List<JsonNode> transposeVectors(JsonNode cell, String keyName, JsonNode keys) {
-    return IntStream.range(0, keys.size())
-        .<JsonNode>mapToObj(index -> {
-          ObjectNode part = JsonNodeFactory.instance.objectNode().set(keyName, keys.get(index));
-          VECTOR_ELEMENTS.forEach((vector, name) -> part.set(name, cell.path(vector).get(index)));
-          if (part.hasNonNull("odds_ratio")) {
-            JsonNode interval = part.path("confidence_interval");
-            part.put("odds_ratio_lower_95", StrictMath.exp(interval.path(0).asDouble()))
-                .put("odds_ratio_upper_95", StrictMath.exp(interval.path(1).asDouble()));
-          }
-          return part;
-        })
-        .toList();
-  }
-
-  private static ObjectNode copyFields(JsonNode source, ObjectNode row) {
-    source.forEachEntry((name, value) -> {
-      if (name.equals("confidence_interval") && value.isArray()) {
-        row.set("lower_95", value.get(0)).set("upper_95", value.get(1));
-      } else if (value.isValueNode() && !value.isNull()) {
-        row.set(name, value);
-      }
-    });
-    return row;
   }
 
   private static String formatCsvValue(JsonNode value) {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Collects a result's warnings, at any depth, into the list that every client shows. */
 public final class ResultWarnings {
@@ -15,13 +16,31 @@ public final class ResultWarnings {
 
   private ResultWarnings() {}
 
-  /** Returns each distinct warning once, followed by the groups to which it applies. */
+  /** Returns each distinct warning once, with the measure and the groups to which it applies. */
   public static List<String> listWarnings(JsonNode result) {
+    ObjectNode scope =
+        result.deepCopy().asObject().without(List.of("cells", "measures", "freshness"));
+    List<String> warnings = new ArrayList<>(findWarnings(scope));
+    warnings.addAll(listCellWarnings(result.path("cells")));
+    result
+        .path("measures")
+        .forEachEntry((name, cells) ->
+            listCellWarnings(cells).forEach(warning -> warnings.add(name + ": " + warning)));
+    return warnings;
+  }
+
+  private static List<String> listCellWarnings(JsonNode cells) {
     Map<String, Set<String>> groupsByWarning = new LinkedHashMap<>();
-    collectWarnings(result, "", groupsByWarning);
+    for (JsonNode cell : cells) {
+      // A dimension may be named "warning", so the labels are not searched.
+      for (String warning : findWarnings(cell.deepCopy().asObject().without("group"))) {
+        groupsByWarning
+            .computeIfAbsent(warning, _ -> new LinkedHashSet<>())
+            .add(formatGroup(cell.path("group")));
+      }
+    }
     List<String> warnings = new ArrayList<>();
     groupsByWarning.forEach((warning, groups) -> warnings.add(warning + formatGroups(groups)));
-    JsonNode cells = result.path("cells");
     if (!cells.isEmpty()
         && cells.valueStream().allMatch(cell -> cell.path("suppressed").asBoolean(false))) {
       warnings.add("every cell is suppressed; a dry run shows the counts that a cell needs");
@@ -29,18 +48,11 @@ public final class ResultWarnings {
     return warnings;
   }
 
-  private static void collectWarnings(
-      JsonNode node, String outerGroup, Map<String, Set<String>> groupsByWarning) {
-    String group = node.path("group").isObject() ? formatGroup(node.path("group")) : outerGroup;
-    if (node.path("warning").isString()) {
-      groupsByWarning
-          .computeIfAbsent(node.path("warning").asString(), _ -> new LinkedHashSet<>())
-          .add(group);
-    }
-    // A dimension may be named "warning", so the labels are not searched.
-    node.valueStream()
-        .filter(child -> child.isContainer() && !child.equals(node.path("group")))
-        .forEach(child -> collectWarnings(child, group, groupsByWarning));
+  private static List<String> findWarnings(JsonNode node) {
+    return node.findValues("warning").stream()
+        .filter(JsonNode::isString)
+        .map(JsonNode::asString)
+        .toList();
   }
 
   private static String formatGroup(JsonNode group) {

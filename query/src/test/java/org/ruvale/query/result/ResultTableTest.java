@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 class ResultTableTest {
@@ -76,6 +77,39 @@ class ResultTableTest {
     assertThat(lines.get(0))
         .endsWith(",odds_ratio,odds_ratio_lower_95,odds_ratio_upper_95,warning");
     assertThat(lines.get(1)).endsWith(",1,1.0,1.0,w");
+  }
+
+  @Test
+  void givesEachMeasureItsColumnsAndCombinesThem() throws Exception {
+    JsonNode result =
+        JsonMapper.shared()
+            .readTree(
+                """
+                {"truncated_share": 0.1, "linkage": {"warning": "links"}, "measures": {
+                  "n": [{"group": {"measure": 1}, "suppressed": true}],
+                  "fit": [{"group": {"measure": 1}, "suppressed": false, "terms": ["x"], "coefficients": [0],
+                           "hazard_ratios": [1], "confidence_intervals": [[0, null]], "warning": "w"}]}}
+                """);
+    JsonNode query =
+        JsonMapper.shared()
+            .readTree(
+                """
+                {"measures": {"n": {"type": "count"}, "fit": {"type": "cox_regression"}}}
+                """);
+
+    assertThat(ResultTable.flattenResult(result, query).formatCsv().lines())
+        .containsExactly(
+            "measure,group_measure,suppressed,count,missing,truncated_share,term,coefficient,standard_error,"
+                + "lower_95,upper_95,hazard_ratio,hazard_ratio_lower_95,hazard_ratio_upper_95,warning",
+            "n,1,true,,,0.1,,,,,,,,,links",
+            "fit,1,false,,,0.1,x,0,,0,,1,1.0,,w; links");
+    assertThat(ResultTable.flattenEachMeasure(result, query).get("n").columns())
+        .containsExactly("measure", "suppressed", "count", "missing", "truncated_share", "warning");
+    assertThat(ResultWarnings.listWarnings(result))
+        .containsExactly(
+            "links",
+            "n: every cell is suppressed; a dry run shows the counts that a cell needs",
+            "fit: w (measure=1)");
   }
 
   @Test

@@ -1,0 +1,38 @@
+// The project's budget, which its other members spend too.
+
+import { fetchDocument, getProjectPath } from "./api.js";
+import { getElement } from "./dom.js";
+
+/** Dispatches `change` when the budget differs from the one last loaded. */
+export const budgetEvents = new EventTarget();
+
+let project = null;
+let requestCount = 0;
+
+export async function loadBudget() {
+  const requestNumber = ++requestCount;
+  const loaded = await fetchDocument(getProjectPath());
+  const isSuperseded = project !== null && requestNumber !== requestCount;
+  if (isSuperseded || JSON.stringify(loaded) === JSON.stringify(project)) {
+    return;
+  }
+  project = loaded;
+  const reserved = project.epsilon_reserved > 0 ? `, ${project.epsilon_reserved} reserved` : "";
+  const pin = project.pinned_epoch ? `; pinned to epoch ${project.pinned_epoch}` : "";
+  getElement("budget").textContent =
+    `${project.name}: epsilon ${project.epsilon_remaining} of ${project.epsilon_total} left${reserved}${pin}`;
+  budgetEvents.dispatchEvent(new Event("change"));
+}
+
+/** Returns why the query of the dry run `estimate` would be refused, or null. */
+export function findRefusal(estimate) {
+  if (estimate.within_budget) {
+    return estimate.refusal?.detail ?? null;
+  }
+  const parameter = estimate.delta > project.delta_remaining ? "delta" : "epsilon";
+  return `The query costs ${parameter} ${estimate[parameter]}, but the project has ${project[`${parameter}_remaining`]} left.`;
+}
+
+export function formatCost(estimate) {
+  return estimate.free ? "for free" : `for epsilon ${estimate.epsilon}`;
+}

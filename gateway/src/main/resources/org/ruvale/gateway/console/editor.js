@@ -1,0 +1,84 @@
+// The query editor and its draft, which outlives a reload and the browser tab.
+
+import { getProject } from "./api.js";
+
+ace.config.set("useStrictCSP", true);
+ace.config.set("basePath", "/console/lib/ace");
+
+const editor = ace.edit("editor", {
+  useWorker: false,
+  mode: "ace/mode/yaml",
+  displayIndentGuides: false,
+  tabSize: 2,
+  wrap: true,
+  showPrintMargin: false,
+  showFoldWidgets: false,
+  behavioursEnabled: false,
+  enableKeyboardAccessibility: true,
+  enableMobileMenu: false,
+  textInputAriaLabel: "Query",
+});
+
+/** Whether the text has edits that neither a template nor the history can bring back. */
+let isEdited = false;
+let errorRow = null;
+
+/** Restores the project's draft, if any. Calls `onChange` after each later change of the text. */
+export function initializeEditor(onChange) {
+  // The tab's own draft comes first, so that two tabs do not exchange their drafts on a reload.
+  const draft = JSON.parse(
+    sessionStorage.getItem(getDraftKey()) ?? localStorage.getItem(getDraftKey()),
+  );
+  editor.session.setValue(draft?.text ?? "");
+  isEdited = draft?.isEdited ?? false;
+  editor.on("change", () => {
+    saveDraft(true);
+    onChange();
+  });
+}
+
+export function getQueryText() {
+  return editor.getValue();
+}
+
+/** Replaces the text, after a confirmation if that discards edits. Returns whether it did. */
+export function replaceQueryText(text, isUserText = false) {
+  if (text === getQueryText()) {
+    return true;
+  }
+  if (
+    isEdited &&
+    getQueryText().trim() !== "" &&
+    !confirm("Replace your edited query? Undo (Ctrl+Z) brings it back.")
+  ) {
+    return false;
+  }
+  editor.setValue(text, -1);
+  saveDraft(isUserText);
+  return true;
+}
+
+/** Marks the line that `position`, such as `cohort (line 5), character 1`, names; or no line. */
+export function markErrorLine(position = "") {
+  if (errorRow !== null) {
+    editor.session.removeGutterDecoration(errorRow, "error-line");
+  }
+  const match = position.match(/\bline (\d+)/);
+  errorRow = match ? Number(match[1]) - 1 : null;
+  if (errorRow !== null) {
+    editor.session.addGutterDecoration(errorRow, "error-line");
+  }
+}
+
+function getDraftKey() {
+  return `draft:${getProject()}`;
+}
+
+function saveDraft(hasEdits) {
+  isEdited = hasEdits;
+  const draft = JSON.stringify({ text: getQueryText(), isEdited });
+  sessionStorage.setItem(getDraftKey(), draft);
+  if (isEdited) {
+    localStorage.setItem(getDraftKey(), draft);
+  }
+}

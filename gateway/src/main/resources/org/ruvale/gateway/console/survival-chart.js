@@ -1,0 +1,106 @@
+// Survival curves with confidence bands, and marks where counts are suppressed.
+
+import { formatValue } from "./dom.js";
+import { COLORS, createValueAxis, drawChart, MUTED_COLOR, wrapText } from "./figure.js";
+
+const MAX_CHART_COUNT = 4;
+
+/** Draws the rows of each group as a curve, with one chart for each palette of groups. */
+export function drawSurvivalCharts(container, rowsByGroup, timeTitle) {
+  const groups = [...rowsByGroup].map(([label, rows]) => ({ label, rows }));
+  const curves = groups.filter(({ rows }) => rows[0].to !== undefined);
+  const suppressedLabels = groups
+    .filter((group) => !curves.includes(group))
+    .map(({ label }) => label);
+  const shownCurves = curves.slice(0, MAX_CHART_COUNT * COLORS.length);
+  const caption = [
+    "Survival at the end of each interval, with 95% confidence bands.",
+    curves.length > shownCurves.length
+      ? `The first ${shownCurves.length} of ${curves.length} curves.`
+      : "",
+    suppressedLabels.length > 0 ? `Suppressed groups: ${suppressedLabels.join("; ")}.` : "",
+  ].join(" ");
+  for (let start = 0; start < Math.max(1, shownCurves.length); start += COLORS.length) {
+    const chartCurves = shownCurves.slice(start, start + COLORS.length);
+    drawChart(container, "line", caption, (width) => configureChart(chartCurves, timeTitle, width));
+  }
+}
+
+function configureChart(curves, timeTitle, width) {
+  const datasets = curves.flatMap((curve, index) => createDatasets(curve, index, width));
+  if (datasets.some((dataset) => dataset.yAxisID === "marks" && dataset.data.length > 0)) {
+    datasets.push({
+      label: "suppressed count or no estimate",
+      data: [],
+      isInLegend: true,
+      pointStyle: "crossRot",
+      borderColor: MUTED_COLOR,
+    });
+  }
+  const timeAxis = createValueAxis(timeTitle, width);
+  const survivalAxis = createValueAxis("Survival (%)", width);
+  timeAxis.ticks.display = survivalAxis.ticks.display = curves.length > 0;
+  return {
+    height: 380,
+    data: { datasets },
+    options: {
+      interaction: { mode: "nearest", intersect: false },
+      scales: {
+        x: { ...timeAxis, bounds: "data" },
+        y: { ...survivalAxis, max: 100 },
+        marks: { axis: "y", type: "linear", display: false, min: 0, max: 1 },
+      },
+      plugins: {
+        legend: {
+          position: "bottom",
+          labels: { usePointStyle: true, filter: (item) => datasets[item.datasetIndex].isInLegend },
+        },
+        tooltip: {
+          callbacks: {
+            label: ({ dataset, raw }) =>
+              dataset.yAxisID === "marks"
+                ? dataset.label
+                : `${dataset.label}: ${formatValue(raw.y)}%`,
+          },
+        },
+      },
+    },
+  };
+}
+
+/** Survival is estimated only at the intervals' ends, so straight lines join those points. */
+function createDatasets({ label, rows }, index, width) {
+  const color = COLORS[index];
+  const listPoints = (field) => [
+    { x: rows[0].from, y: 100 },
+    ...rows.map((row) => ({ x: row.to, y: Number.isFinite(row[field]) ? 100 * row[field] : null })),
+  ];
+  const band = { yAxisID: "y", borderWidth: 0, pointRadius: 0, backgroundColor: `${color}30` };
+  const incompleteRows = rows.filter(
+    (row) => ![row.events, row.censored, row.survival].every(Number.isFinite),
+  );
+  return [
+    {
+      label: wrapText(label, 0.8 * width, 1)[0],
+      data: listPoints("survival"),
+      yAxisID: "y",
+      isInLegend: true,
+      borderColor: color,
+      backgroundColor: color,
+      borderWidth: 2,
+      clip: false,
+    },
+    { ...band, label: `${label}, lower bound`, data: listPoints("lower_95") },
+    { ...band, label: `${label}, upper bound`, data: listPoints("upper_95"), fill: "-1" },
+    {
+      label: `${label}: suppressed count or no estimate`,
+      data: incompleteRows.map((row) => ({ x: (row.from + row.to) / 2, y: 0.035 * (index + 1) })),
+      yAxisID: "marks",
+      showLine: false,
+      pointStyle: "crossRot",
+      pointRadius: 5,
+      borderWidth: 2,
+      borderColor: color,
+    },
+  ];
+}
