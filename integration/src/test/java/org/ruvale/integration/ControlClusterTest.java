@@ -1,5 +1,6 @@
 package org.ruvale.integration;
 
+import org.ruvale.protocol.error.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -211,7 +212,7 @@ class ControlClusterTest {
       assertThatThrownBy(() -> site.writeRegister("sites/all-full-disks", 0, VALUE))
           .isInstanceOfSatisfying(
               ControlException.class,
-              refusal -> assertThat(refusal.getCode()).isEqualTo(ControlException.UNAVAILABLE));
+              refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.CONTROL_UNAVAILABLE));
     } finally {
       for (NodeProcess member : members) {
         limitFileSize(member, "unlimited");
@@ -243,7 +244,7 @@ class ControlClusterTest {
     assertThatThrownBy(() -> restarted.writeRegister("sites/history", 0, VALUE))
         .isInstanceOfSatisfying(
             ControlException.class,
-            refusal -> assertThat(refusal.getCode()).isEqualTo(ControlException.HISTORY_LOST));
+            refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.CONTROL_HISTORY_LOST));
     assertThat(cluster.connectAs(SITE + "-2").readRegister("sites/history").getVersion()).isZero();
   }
 
@@ -311,8 +312,8 @@ class ControlClusterTest {
       return true;
     } catch (ControlException refusal) {
       assertThat(refusal.getCode())
-          .isNotIn(ControlException.UNAVAILABLE, ControlException.HISTORY_LOST);
-      return !refusal.hasCode(ControlException.FORBIDDEN);
+          .isNotIn(ErrorCode.CONTROL_UNAVAILABLE, ErrorCode.CONTROL_HISTORY_LOST);
+      return !refusal.hasCode(ErrorCode.FORBIDDEN);
     }
   }
 }

@@ -1,5 +1,7 @@
 package org.ruvale.integration;
 
+import org.ruvale.protocol.error.RefusedException;
+import org.ruvale.protocol.error.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
@@ -34,7 +36,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.client.HttpsClients;
 import org.ruvale.gateway.GatewayNode;
-import org.ruvale.gateway.execution.ExecutionRefusedException;
 import org.ruvale.gateway.execution.ExecutionRequest;
 import org.ruvale.gateway.execution.OverloadedException;
 import org.ruvale.gateway.execution.QueryExecutor;
@@ -414,8 +415,8 @@ class GatewayApiTest {
   }
 
   private static void failSite() {
-    throw new ExecutionRefusedException(
-        ExecutionRefusedException.Reason.SITE_UNAVAILABLE, "hospital-02", "No replica answered");
+    throw new RefusedException(
+        ErrorCode.SITE_UNAVAILABLE, "hospital-02", "No replica answered");
   }
 
   private static String createQuery(int minRecordCount, String epsilon) {

@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.session;
 
+import org.ruvale.protocol.error.ErrorCode;
 import com.google.protobuf.ByteString;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.protocol.control.ControlClient;
@@ -24,7 +25,7 @@ public record DebitVerifier(ControlClient control, LedgerJournal debits) {
               task.query().delta());
     } catch (ControlException e) {
       boolean refused =
-          e.hasCode(ControlException.NOT_DEBITED) || e.hasCode(ControlException.NOT_FOUND);
+          e.hasCode(ErrorCode.NOT_DEBITED) || e.hasCode(ErrorCode.NOT_FOUND);
       throw new SessionFailure(
           refused ? Kind.NOT_DEBITED : Kind.TRANSIENT, e.getError().getMessage());
     }

@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.session;
 
+import org.ruvale.protocol.error.ErrorCode;
 import com.google.common.base.Throwables;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
@@ -73,7 +74,7 @@ public record TaskLoader(NodeContext context, ControlClient control, LayoutCache
     try {
       return control.getEpoch(number);
     } catch (ControlException e) {
-      if (e.hasCode(ControlException.EPOCH_EXPIRED)) {
+      if (e.hasCode(ErrorCode.EPOCH_EXPIRED)) {
         throw new SessionFailure(Kind.EPOCH_EXPIRED, e.getError().getMessage());
       }
       throw e;

@@ -1,5 +1,6 @@
 package org.ruvale.control.state;
 
+import org.ruvale.protocol.error.ErrorCode;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_DEBITED;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_ENDED;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_REFUSED;
@@ -177,7 +178,7 @@ record Admission(Transaction transaction, ControlLogEntry entry, long logIndex) 
             .toList();
     if (request.getSitesNamed() && !missing.isEmpty()) {
       throw new ControlException(
-          ControlException.SITE_WITHOUT_DATA,
+          ErrorCode.SITE_WITHOUT_DATA,
           "Epoch %d has no batch of %s; remove it from `sites`, or use an epoch that has one"
               .formatted(epochNumber, String.join(", ", missing)),
           missing);

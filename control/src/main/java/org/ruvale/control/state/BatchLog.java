@@ -1,5 +1,6 @@
 package org.ruvale.control.state;
 
+import org.ruvale.protocol.error.ErrorCode;
 import com.google.protobuf.UInt64Value;
 import java.util.List;
 import java.util.Optional;
@@ -35,7 +36,7 @@ record BatchLog(Transaction transaction) {
     ControlWatermark head = getHead(site);
     Checks.checkState(
         batch.getSequence() == head.getBatchCount(),
-        ControlException.CONFLICT,
+        ErrorCode.CONFLICT,
         "The batch has sequence %d, but %s has %d batches",
         batch.getSequence(),
         site,

@@ -1,5 +1,6 @@
 package org.ruvale.control.state;
 
+import org.ruvale.protocol.error.ErrorCode;
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
 import java.util.Locale;
@@ -15,7 +16,7 @@ final class Checks {
 
   @FormatMethod
   static void checkState(
-      boolean condition, String code, @FormatString String format, Object... arguments) {
+      boolean condition, ErrorCode code, @FormatString String format, Object... arguments) {
     if (!condition) {
       throw new ControlException(code, String.format(Locale.ROOT, format, arguments));
     }
@@ -23,7 +24,7 @@ final class Checks {
 
   @FormatMethod
   static void checkRequest(boolean condition, String format, Object... arguments) {
-    checkState(condition, ControlException.INVALID_REQUEST, format, arguments);
+    checkState(condition, ErrorCode.INVALID_REQUEST, format, arguments);
   }
 
   static void checkName(String field, String name) {
@@ -47,7 +48,7 @@ final class Checks {
       return Budget.fromMessage(message);
     } catch (IllegalArgumentException | ArithmeticException e) {
       throw new ControlException(
-          ControlException.INVALID_REQUEST, "Invalid budget: " + e.getMessage());
+          ErrorCode.INVALID_REQUEST, "Invalid budget: " + e.getMessage());
     }
   }
 }

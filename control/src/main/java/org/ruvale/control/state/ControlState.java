@@ -1,5 +1,6 @@
 package org.ruvale.control.state;
 
+import org.ruvale.protocol.error.ErrorCode;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.StringValue;
@@ -166,7 +167,7 @@ public final class ControlState implements AutoCloseable {
       Transaction transaction, ControlRequest request, ControlResponse.Builder response) {
     new Operations(transaction).attachResult(request, response);
     // A position of this history must not replace the one that the caller knows of another.
-    if (!response.getError().getCode().equals(ControlException.HISTORY_LOST)) {
+    if (!ErrorCode.CONTROL_HISTORY_LOST.matchesError(response.getError())) {
       response.setPosition(view.position());
     }
     return response.setLatestEpoch(view.network().latestEpoch().getNumber()).build();
@@ -196,7 +197,7 @@ public final class ControlState implements AutoCloseable {
     long lastIndex = getLastIndex(transaction, known.getProposer());
     Checks.checkState(
         known.getIndex() <= lastIndex,
-        ControlException.HISTORY_LOST,
+        ErrorCode.CONTROL_HISTORY_LOST,
         "Control's log lacks entry %d, which this node has seen: control was reset or restored"
             + " from a backup. See docs/control.md.",
         known.getIndex());

@@ -1,5 +1,6 @@
 package org.ruvale.control.state;
 
+import org.ruvale.protocol.error.ErrorCode;
 import com.google.protobuf.UInt64Value;
 import java.util.HashSet;
 import java.util.List;
@@ -42,7 +43,7 @@ record Epochs(Transaction transaction) {
     ControlEpoch previous = index.getLatestEpoch();
     Checks.checkState(
         proposal.getNumber() == previous.getNumber() + 1,
-        ControlException.CONFLICT,
+        ErrorCode.CONFLICT,
         "Cannot publish epoch %d after epoch %d",
         proposal.getNumber(),
         previous.getNumber());
@@ -114,17 +115,17 @@ record Epochs(Transaction transaction) {
     long latest = getLatestNumber();
     Checks.checkState(
         latest > 0,
-        ControlException.EPOCH_UNAVAILABLE,
+        ErrorCode.EPOCH_UNAVAILABLE,
         "No epoch is published yet. A site must ingest a batch first.");
     Checks.checkState(
         number > 0 && number <= latest,
-        ControlException.EPOCH_UNAVAILABLE,
+        ErrorCode.EPOCH_UNAVAILABLE,
         "Epoch %d is not published; the newest is %d",
         number,
         latest);
     Checks.checkState(
         number >= getWindowStart(),
-        ControlException.EPOCH_EXPIRED,
+        ErrorCode.EPOCH_EXPIRED,
         "Epoch %d has expired; epochs %d to %d can be queried",
         number,
         getWindowStart(),
@@ -167,7 +168,7 @@ record Epochs(Transaction transaction) {
       long acknowledgedCount = EpochSchedule.parseStatus(register).getAcknowledgedBatchCount();
       Checks.checkState(
           batchCount >= acknowledgedCount,
-          ControlException.CONFLICT,
+          ErrorCode.CONFLICT,
           "The epoch has %d batches of %s, but %d are acknowledged",
           batchCount,
           site,

@@ -1,5 +1,6 @@
 package org.ruvale.control.state;
 
+import org.ruvale.protocol.error.ErrorCode;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_DEBITED;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_ENDED;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_REFUSED;
@@ -63,7 +64,7 @@ record Ledger(Transaction transaction, QueryTable queries) {
     }
     Checks.checkState(
         isOpenAttempt(attempt, query),
-        ControlException.CONFLICT,
+        ErrorCode.CONFLICT,
         "Attempt %d of query %s no longer holds its reservation",
         attempt.getAttempt(),
         query.getId());
@@ -86,12 +87,12 @@ record Ledger(Transaction transaction, QueryTable queries) {
     ControlQuery query = queries.getQuery(request.getQueryId());
     Checks.checkState(
         query.getProject().equals(request.getProject()),
-        ControlException.NOT_FOUND,
+        ErrorCode.NOT_FOUND,
         "No such query");
     return QueryStates.isOpen(query)
         ? closeQuery(
             query,
-            createError(ControlException.QUERY_CANCELLED, "The query was cancelled"),
+            ErrorCode.QUERY_CANCELLED.createError("The query was cancelled"),
             timeMillis)
         : query;
   }
@@ -100,12 +101,12 @@ record Ledger(Transaction transaction, QueryTable queries) {
   ControlQuery storeResult(ControlStoreResult request, long timeMillis) {
     ControlQuery query = queries.getQuery(request.getQueryId());
     if (query.getState() == CONTROL_QUERY_RELEASED
-        || query.getRefusal().getCode().equals(ControlException.QUERY_CANCELLED)) {
+        || ErrorCode.QUERY_CANCELLED.matchesError(query.getRefusal())) {
       return query;
     }
     Checks.checkState(
         QueryStates.isDebited(query),
-        ControlException.NOT_DEBITED,
+        ErrorCode.NOT_DEBITED,
         "Query %s is not debited",
         query.getId());
     Checks.checkRequest(!request.getResult().isEmpty(), "The result is empty");
@@ -167,22 +168,14 @@ record Ledger(Transaction transaction, QueryTable queries) {
     if (query.getState() == CONTROL_QUERY_RESERVED
         && entry.getTimeMillis() >= query.getDeadlineMillis() + EXPIRY_DELAY_MILLIS) {
       return Optional.of(
-          createError(
-              ControlException.RESERVATION_EXPIRED,
-              "No gateway finished the query before its deadline"));
+          ErrorCode.RESERVATION_EXPIRED.createError("No gateway finished the query before its deadline"));
     }
     if (entry.getFormatVersion() > 1
         && entry.getTimeMillis() >= query.getSubmittedAtMillis() + DEBIT_TIMEOUT.toMillis()) {
       return Optional.of(
-          createError(
-              ControlException.QUERY_ABANDONED,
-              "No gateway finished the query within " + DEBIT_TIMEOUT.toDays() + " days"));
+          ErrorCode.QUERY_ABANDONED.createError("No gateway finished the query within " + DEBIT_TIMEOUT.toDays() + " days"));
     }
     return Optional.empty();
-  }
-
-  private static ControlError createError(String code, String message) {
-    return ControlError.newBuilder().setCode(code).setMessage(message).build();
   }
 
   private static boolean isOpenAttempt(ControlAttempt attempt, ControlQuery query) {

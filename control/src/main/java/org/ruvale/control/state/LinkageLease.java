@@ -1,5 +1,6 @@
 package org.ruvale.control.state;
 
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.wire.ControlLease;
 
@@ -44,7 +45,7 @@ record LinkageLease(Transaction transaction) {
     ControlLease lease = getLease();
     Checks.checkState(
         lease.getHolder().equals(caller) && lease.getToken() == token,
-        ControlException.FENCED,
+        ErrorCode.FENCED,
         "%s used lease token %d, but the lease is held by '%s' with token %d",
         caller,
         token,

@@ -1,5 +1,6 @@
 package org.ruvale.control.state;
 
+import org.ruvale.protocol.error.ErrorCode;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
@@ -22,7 +23,7 @@ record Projects(Transaction transaction) {
     Checks.checkName("project name", request.getProject());
     Checks.checkState(
         findProject(request.getProject()).isEmpty(),
-        ControlException.CONFLICT,
+        ErrorCode.CONFLICT,
         "Project %s exists already",
         request.getProject());
     putProject(
@@ -54,7 +55,7 @@ record Projects(Transaction transaction) {
     ControlProject project = getProject(name);
     Checks.checkState(
         Budget.fromMessage(project.getReserved()).equals(Budget.ZERO),
-        ControlException.CONFLICT,
+        ErrorCode.CONFLICT,
         "Running queries of project %s reserve budget; retry after their deadlines",
         name);
     return putProject(project.toBuilder().setSpent(project.getTotal()));
@@ -70,7 +71,7 @@ record Projects(Transaction transaction) {
         TOKEN_HASH_BYTES);
     Checks.checkState(
         transaction.findMessage(formatTokenKey(credential), ControlProject.parser()).isEmpty(),
-        ControlException.CONFLICT,
+        ErrorCode.CONFLICT,
         "The token exists already");
     ControlToken token =
         ControlToken.newBuilder()
@@ -93,7 +94,7 @@ record Projects(Transaction transaction) {
             .toList();
     Checks.checkState(
         !matching.isEmpty(),
-        ControlException.NOT_FOUND,
+        ErrorCode.NOT_FOUND,
         "Project %s has no token or member '%s'",
         project.getName(),
         name);
@@ -119,14 +120,14 @@ record Projects(Transaction transaction) {
       }
     }
     throw new ControlException(
-        ControlException.UNAUTHENTICATED,
+        ErrorCode.UNAUTHENTICATED,
         "The bearer token is unknown, revoked, or belongs to another project");
   }
 
   ControlProject getProject(String name) {
     return findProject(name)
         .orElseThrow(
-            () -> new ControlException(ControlException.NOT_FOUND, "No project is named " + name));
+            () -> new ControlException(ErrorCode.NOT_FOUND, "No project is named " + name));
   }
 
   List<ControlProject> listProjects() {
@@ -143,7 +144,7 @@ record Projects(Transaction transaction) {
             .subtract(reserved);
     Checks.checkState(
         !cost.exceeds(remaining),
-        ControlException.BUDGET_EXCEEDED,
+        ErrorCode.BUDGET_EXCEEDED,
         "The query costs %s, but project %s has %s left (running queries reserve epsilon %s)",
         cost,
         name,
@@ -173,7 +174,7 @@ record Projects(Transaction transaction) {
               .reduce(BigDecimal.ZERO, BigDecimal::add);
       Checks.checkState(
           granted.add(grant.epsilon()).compareTo(cap) <= 0,
-          ControlException.GRANT_CAP_EXCEEDED,
+          ErrorCode.GRANT_CAP_EXCEEDED,
           "Cannot grant epsilon %s: %s was granted in the last %d days, and the cap is %s",
           grant.epsilon(),
           granted,

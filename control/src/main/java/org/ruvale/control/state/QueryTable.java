@@ -1,5 +1,6 @@
 package org.ruvale.control.state;
 
+import org.ruvale.protocol.error.ErrorCode;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_REFUSED;
 
 import com.google.protobuf.ByteString;
@@ -54,7 +55,7 @@ record QueryTable(Transaction transaction) {
 
   ControlQuery getQuery(String id) {
     return findQuery(id)
-        .orElseThrow(() -> new ControlException(ControlException.NOT_FOUND, "No such query"));
+        .orElseThrow(() -> new ControlException(ErrorCode.NOT_FOUND, "No such query"));
   }
 
   ControlQuery putQuery(ControlQuery.Builder builder) {

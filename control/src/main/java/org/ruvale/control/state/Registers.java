@@ -1,5 +1,6 @@
 package org.ruvale.control.state;
 
+import org.ruvale.protocol.error.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import org.ruvale.protocol.control.ControlException;
@@ -35,7 +36,7 @@ record Registers(Transaction transaction) {
       long version = getRegister(key).getVersion();
       Checks.checkState(
           version == write.getVersion(),
-          ControlException.CONFLICT,
+          ErrorCode.CONFLICT,
           "Register %s has version %d, expected %d",
           key,
           version,
@@ -63,7 +64,7 @@ record Registers(Transaction transaction) {
             .toList();
     if (!declining.isEmpty()) {
       throw new ControlException(
-          ControlException.SITE_DECLINED,
+          ErrorCode.SITE_DECLINED,
           "Project %s is declined by %s. List the other sites under `sites`."
               .formatted(project, String.join(", ", declining)),
           declining);

@@ -1,5 +1,6 @@
 package org.ruvale.control.state;
 
+import org.ruvale.protocol.error.ErrorCode;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_ENDED;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
 
@@ -109,9 +110,7 @@ record Restore(Transaction transaction) {
                   .setAdmissionIndex(logIndex)
                   .setFinishedAtMillis(entry.getTimeMillis())
                   .setRefusal(
-                      createError(
-                          ControlException.QUERY_ABANDONED,
-                          "The result was lost in a restore of control")));
+                      ErrorCode.QUERY_ABANDONED.createError("The result was lost in a restore of control")));
       next.setRecoveredDebitCount(restore.getRecoveredDebitCount() + 1)
           .setHighestEpoch(Math.max(restore.getHighestEpoch(), lost.getEpoch()));
     }
@@ -175,8 +174,7 @@ record Restore(Transaction transaction) {
                       .setQueryId(query.getId())
                       .setAttempt(query.getAttempt()))
               .setRefusal(
-                  createError(
-                      ControlException.RESERVATION_EXPIRED, "Control was restored from a backup"));
+                  ErrorCode.RESERVATION_EXPIRED.createError("Control was restored from a backup"));
       new Ledger(transaction).refundQuery(refund.build(), timeMillis);
     }
   }
@@ -198,11 +196,7 @@ record Restore(Transaction transaction) {
   private static void checkCollecting(ControlRestore restore) {
     Checks.checkState(
         restore.getPhase() == Phase.COLLECTING,
-        ControlException.CONFLICT,
+        ErrorCode.CONFLICT,
         "No restore is collecting reports");
-  }
-
-  private static ControlError createError(String code, String message) {
-    return ControlError.newBuilder().setCode(code).setMessage(message).build();
   }
 }

@@ -1,5 +1,6 @@
 package org.ruvale.control.state;
 
+import org.ruvale.protocol.error.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.control.state.StateTestDriver.assertRefused;
 import static org.ruvale.control.state.StateTestDriver.createRequest;
@@ -50,7 +51,7 @@ class ControlStateTest {
   void batchesAreChainedDeduplicatedAndOrdered() {
     ControlBatch first = driver.commitBatch("a", 0, "one");
     assertThat(driver.commitBatch("a", 1, "one")).isEqualTo(first);
-    assertRefused(ControlException.CONFLICT, () -> driver.commitBatch("a", 0, "two"));
+    assertRefused(ErrorCode.CONFLICT, () -> driver.commitBatch("a", 0, "two"));
     ControlBatch second = driver.commitBatch("a", 1, "two");
     assertThat(second.getFirstRow()).isEqualTo(10);
     assertThat(second.getChainedDigest())
@@ -68,9 +69,9 @@ class ControlStateTest {
     assertThat(driver.getNetwork().getHead("a").getUnpublishedSinceMillis())
         .isEqualTo(second.getCommittedAtMillis());
     for (Map<String, Integer> invalid : List.of(Map.of("a", 0), Map.of("b", 0), Map.of("a", 3))) {
-      assertRefused(ControlException.INVALID_REQUEST, () -> driver.publishEpoch(lease, 2, invalid));
+      assertRefused(ErrorCode.INVALID_REQUEST, () -> driver.publishEpoch(lease, 2, invalid));
     }
-    assertRefused(ControlException.CONFLICT, () -> driver.publishEpoch(lease, 1, Map.of("a", 2)));
+    assertRefused(ErrorCode.CONFLICT, () -> driver.publishEpoch(lease, 1, Map.of("a", 2)));
     assertThat(driver.publishEpoch(lease, 2, Map.of("a", 2, "b", 0)).getContentDigest())
         .isNotEqualTo(first.getContentDigest());
     assertThat(driver.commitBatch("a", 0, "one").getEpoch()).isEqualTo(1);
@@ -90,7 +91,7 @@ class ControlStateTest {
     driver.executeRequest("shuffler-1", createRequest().setWriteRegisters(write));
 
     for (Map<String, Integer> partial : List.of(Map.of("a", 1), Map.of("a", 0, "b", 1))) {
-      assertRefused(ControlException.CONFLICT, () -> driver.publishEpoch(lease, 1, partial));
+      assertRefused(ErrorCode.CONFLICT, () -> driver.publishEpoch(lease, 1, partial));
     }
     assertThat(driver.publishEpoch(lease, 1, Map.of("a", 1, "b", 1)).getNumber()).isOne();
     assertThat(readVisibleState(Role.SITE).listRegisters("linkage/"))
@@ -105,8 +106,8 @@ class ControlStateTest {
     assertThat(driver.acquireLease("shuffler-2").getHolder()).isEqualTo("shuffler-1");
     driver.timeMillis += 2000;
     assertThat(driver.acquireLease("shuffler-2").getToken()).isGreaterThan(first.getToken());
-    assertRefused(ControlException.FENCED, () -> driver.publishEpoch(first, 1, Map.of()));
-    assertRefused(ControlException.FENCED, () -> driver.writeRegister("linkage/mix", 0, VALUE));
+    assertRefused(ErrorCode.FENCED, () -> driver.publishEpoch(first, 1, Map.of()));
+    assertRefused(ErrorCode.FENCED, () -> driver.writeRegister("linkage/mix", 0, VALUE));
     driver.timeMillis -= Duration.ofHours(1).toMillis();
     assertThat(driver.acquireLease("shuffler-1").getHolder()).isEqualTo("shuffler-1");
   }
@@ -121,7 +122,7 @@ class ControlStateTest {
 
     write.addWritesBuilder(0).setKey("sites/two").setValue(VALUE);
     assertRefused(
-        ControlException.CONFLICT,
+        ErrorCode.CONFLICT,
         () -> driver.executeRequest(createRequest().setWriteRegisters(write)));
     assertThat(driver.getNetwork().registers().keySet()).containsExactly("sites/one");
     driver.writeRegister("sites/one", written.getVersion(), ByteString.EMPTY);
@@ -147,7 +148,7 @@ class ControlStateTest {
     ControlRequest.Builder read = createRequest().setGetPosition(ControlEmpty.getDefaultInstance());
     driver.executeRequest(read.setKnownPosition(saved.position()));
     assertRefused(
-        ControlException.HISTORY_LOST, () -> driver.executeRequest(read.setKnownPosition(known)));
+        ErrorCode.CONTROL_HISTORY_LOST, () -> driver.executeRequest(read.setKnownPosition(known)));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.ruvale.control.state;
 
+import org.ruvale.protocol.error.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.control.state.StateTestDriver.assertRefused;
 import static org.ruvale.control.state.StateTestDriver.createRequest;
@@ -72,18 +73,18 @@ class LedgerTest {
       debitQuery(admitQuery("plan-" + plan, 0, "0.1"));
     }
     assertThat(getProject().getSpent().getEpsilon()).isEqualTo("1");
-    assertRefused(ControlException.BUDGET_EXCEEDED, () -> admitQuery("extra", 0, "1e-30"));
+    assertRefused(ErrorCode.BUDGET_EXCEEDED, () -> admitQuery("extra", 0, "1e-30"));
   }
 
   @Test
   void exhaustingWaitsForReservationsWhoseRefundWouldReturnBudget() {
     ControlQuery running = admitQuery("running", 0, "0.25");
     assertRefused(
-        ControlException.CONFLICT,
+        ErrorCode.CONFLICT,
         () -> driver.executeRequest(createRequest().setExhaustBudget("p")));
     refundQuery(running);
     driver.executeRequest(createRequest().setExhaustBudget("p"));
-    assertRefused(ControlException.BUDGET_EXCEEDED, () -> admitQuery("running", 0, "0.25"));
+    assertRefused(ErrorCode.BUDGET_EXCEEDED, () -> admitQuery("running", 0, "0.25"));
   }
 
   @Test
@@ -91,13 +92,13 @@ class LedgerTest {
     for (int plan = 0; plan < 1000; plan++) {
       admitQuery("plan-" + plan, 0, "1e-6");
     }
-    assertRefused(ControlException.BUDGET_EXCEEDED, () -> admitQuery("extra", 0, "1e-6"));
+    assertRefused(ErrorCode.BUDGET_EXCEEDED, () -> admitQuery("extra", 0, "1e-6"));
   }
 
   @Test
   void retryReturnsFirstResultOfNewestReleasedEpoch() {
     ControlQuery first = admitQuery("plan", 0, "0.25");
-    assertRefused(ControlException.NOT_DEBITED, () -> storeResult(first, "early"));
+    assertRefused(ErrorCode.NOT_DEBITED, () -> storeResult(first, "early"));
     debitQuery(first);
     storeResult(first, "first");
     assertThat(storeResult(first, "other").getResult().toStringUtf8()).isEqualTo("first");
@@ -117,10 +118,10 @@ class LedgerTest {
     driver.timeMillis += 80_000;
     driver.expireEntries();
     assertThat(getProject().getReserved().getEpsilon()).isEqualTo("0");
-    assertRefused(ControlException.CONFLICT, () -> debitQuery(first));
+    assertRefused(ErrorCode.CONFLICT, () -> debitQuery(first));
 
     ControlQuery second = admitQuery("plan", 0, "1");
-    assertRefused(ControlException.CONFLICT, () -> debitQuery(first));
+    assertRefused(ErrorCode.CONFLICT, () -> debitQuery(first));
     assertThat(refundQuery(first).getState()).isEqualTo(CONTROL_QUERY_RESERVED);
     debitQuery(second);
     assertThat(refundQuery(second).getState()).isEqualTo(CONTROL_QUERY_DEBITED);
@@ -135,8 +136,8 @@ class LedgerTest {
     driver.timeMillis += Duration.ofHours(2).toMillis();
     driver.expireEntries();
     assertThat(driver.getNetwork().retainedEpochs()).containsExactly(1L, 3L);
-    assertRefused(ControlException.EPOCH_EXPIRED, () -> admitQuery("other", 1, "0.1"));
-    assertRefused(ControlException.EPOCH_UNAVAILABLE, () -> admitQuery("other", 4, "0.1"));
+    assertRefused(ErrorCode.EPOCH_EXPIRED, () -> admitQuery("other", 1, "0.1"));
+    assertRefused(ErrorCode.EPOCH_UNAVAILABLE, () -> admitQuery("other", 4, "0.1"));
 
     storeResult(query, "result");
     driver.expireEntries();
@@ -223,13 +224,13 @@ class LedgerTest {
     cancelQuery(reserved);
     cancelQuery(debited);
 
-    assertRefused(ControlException.CONFLICT, () -> debitQuery(reserved));
+    assertRefused(ErrorCode.CONFLICT, () -> debitQuery(reserved));
     assertThat(storeResult(debited, "late").getResult()).isEmpty();
     assertThat(getProject().getSpent().getEpsilon()).isEqualTo("0.25");
     assertThat(getProject().getReserved().getEpsilon()).isEqualTo("0");
     var foreign = ControlCancelQuery.newBuilder().setProject("q").setQueryId(debited.getId());
     assertRefused(
-        ControlException.NOT_FOUND,
+        ErrorCode.NOT_FOUND,
         () -> driver.executeRequest(createRequest().setCancelQuery(foreign)));
   }
 
@@ -245,7 +246,7 @@ class LedgerTest {
     driver.expireEntries();
 
     assertThat(driver.getNetwork().retainedEpochs()).containsExactly(2L);
-    assertRefused(ControlException.EPOCH_EXPIRED, () -> admitQuery("plan", 0, "0.25"));
+    assertRefused(ErrorCode.EPOCH_EXPIRED, () -> admitQuery("plan", 0, "0.25"));
     assertThat(getProject().getSpent().getEpsilon()).isEqualTo("0.25");
   }
 
@@ -269,7 +270,7 @@ class LedgerTest {
     driver.timeMillis += Duration.ofDays(5).toMillis();
     driver.expireEntries();
     assertThat(admitQuery("plan", 0, "0.1").getEpoch()).isEqualTo(1);
-    assertRefused(ControlException.INVALID_REQUEST, () -> pinEpoch(1, 6));
+    assertRefused(ErrorCode.INVALID_REQUEST, () -> pinEpoch(1, 6));
     pinEpoch(1, 5);
 
     driver.timeMillis += Duration.ofDays(5).toMillis();
@@ -277,7 +278,7 @@ class LedgerTest {
 
     assertThat(driver.getNetwork().retainedEpochs()).containsExactly(2L);
     assertThat(admitQuery("plan", 0, "0.1").getEpoch()).isEqualTo(2);
-    assertRefused(ControlException.EPOCH_EXPIRED, () -> pinEpoch(1, 1));
+    assertRefused(ErrorCode.EPOCH_EXPIRED, () -> pinEpoch(1, 1));
   }
 
   @Test
@@ -286,7 +287,7 @@ class LedgerTest {
     debitQuery(debited);
     for (int plan = 0; plan < 3000; plan++) {
       String text = plan + " ".repeat(plan % 100 == 0 ? 200_000 : 0);
-      assertRefused(ControlException.BUDGET_EXCEEDED, () -> admitQuery(text, 0, "1"));
+      assertRefused(ErrorCode.BUDGET_EXCEEDED, () -> admitQuery(text, 0, "1"));
     }
 
     List<ControlQuery> history = listHistory();
@@ -310,15 +311,15 @@ class LedgerTest {
     ControlQuery admitted = admitQuery("plan", 0, "0.1");
     SitePolicy policy = SitePolicy.newBuilder().addDeniedProjects("p").build();
     driver.writeRegister(SitePolicies.getRegisterKey("a"), 0, policy.toByteString());
-    assertRefused(ControlException.SITE_DECLINED, () -> admitQuery("other", 0, "0.1"));
-    assertRefused(ControlException.SITE_DECLINED, () -> debitQuery(admitted));
+    assertRefused(ErrorCode.SITE_DECLINED, () -> admitQuery("other", 0, "0.1"));
+    assertRefused(ErrorCode.SITE_DECLINED, () -> debitQuery(admitted));
   }
 
   @Test
   void revokedAndForeignTokensAreRefused() {
     driver.executeRequest(createRequest().setCreateProject(setBudget("q", "1")));
     assertRefused(
-        ControlException.UNAUTHENTICATED,
+        ErrorCode.UNAUTHENTICATED,
         () ->
             driver.executeRequest(
                 createRequest().setAuthenticate(CREDENTIAL.toBuilder().setProject("q"))));
@@ -326,7 +327,7 @@ class LedgerTest {
         createRequest()
             .setRevokeTokens(
                 ControlRevokeTokens.newBuilder().setProject("p").setIdOrMember("ada")));
-    assertRefused(ControlException.UNAUTHENTICATED, () -> admitQuery("plan", 0, "0.1"));
+    assertRefused(ErrorCode.UNAUTHENTICATED, () -> admitQuery("plan", 0, "0.1"));
   }
 
   @Test
@@ -334,10 +335,10 @@ class LedgerTest {
     driver.periodEpsilonCap = "3";
     driver.executeRequest(createRequest().setRaiseBudget(setBudget("p", "2.5")));
     assertRefused(
-        ControlException.GRANT_CAP_EXCEEDED,
+        ErrorCode.GRANT_CAP_EXCEEDED,
         () -> driver.executeRequest(createRequest().setCreateProject(setBudget("q", "0.6"))));
     assertRefused(
-        ControlException.INVALID_REQUEST,
+        ErrorCode.INVALID_REQUEST,
         () -> driver.executeRequest(createRequest().setRaiseBudget(setBudget("p", "2"))));
     driver.timeMillis += Duration.ofDays(1).toMillis();
     driver.executeRequest(createRequest().setCreateProject(setBudget("q", "3")));
@@ -347,7 +348,7 @@ class LedgerTest {
   void malformedAmountsAreRefused() {
     for (String epsilon :
         List.of("", "-1", "0", "NaN", "1e999999999", "1e-999999999", "100e2147483647")) {
-      assertRefused(ControlException.INVALID_REQUEST, () -> admitQuery("plan", 0, epsilon));
+      assertRefused(ErrorCode.INVALID_REQUEST, () -> admitQuery("plan", 0, epsilon));
     }
   }
 
@@ -371,7 +372,7 @@ class LedgerTest {
           default -> attempts.add(admitQuery("plan-" + random.nextInt(60), 0, "0.03"));
         }
       } catch (ControlException refusal) {
-        assertThat(refusal.getCode()).isIn("conflict", "not_debited", "budget_exceeded");
+        assertThat(refusal.getCode().getText()).isIn("conflict", "not_debited", "budget_exceeded");
       }
       Budget spent = sumCosts(QueryStates::isDebited);
       Budget reserved = sumCosts(query -> query.getState() == CONTROL_QUERY_RESERVED);

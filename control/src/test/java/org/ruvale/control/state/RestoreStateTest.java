@@ -1,5 +1,6 @@
 package org.ruvale.control.state;
 
+import org.ruvale.protocol.error.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.control.state.StateTestDriver.assertRefused;
 import static org.ruvale.control.state.StateTestDriver.createRequest;
@@ -91,9 +92,9 @@ class RestoreStateTest {
     assertThat(admitQuery("a").getState()).isEqualTo(CONTROL_QUERY_RELEASED);
     assertThat(admitQuery("reserved").getState()).isEqualTo(CONTROL_QUERY_DEBITED);
     assertThat(admitQuery("new").getRefusal().getCode())
-        .isEqualTo(ControlException.BUDGET_EXCEEDED);
+        .isEqualTo(ErrorCode.BUDGET_EXCEEDED.getText());
     assertRefused(
-        ControlException.CONFLICT,
+        ErrorCode.CONFLICT,
         () -> driver.executeRequest(createRequest().setRecoverQuery(entries.getFirst())));
   }
 
@@ -108,7 +109,7 @@ class RestoreStateTest {
     driver.expireEntries();
 
     assertThat(driver.getNetwork().retainedEpochs()).containsExactly(LOST_EPOCH + 1);
-    assertThat(admitQuery("a").getRefusal().getCode()).isEqualTo(ControlException.EPOCH_EXPIRED);
+    assertThat(admitQuery("a").getRefusal().getCode()).isEqualTo(ErrorCode.EPOCH_EXPIRED.getText());
     assertThat(getProject().getSpent().getEpsilon()).isEqualTo("1");
   }
 

@@ -1,5 +1,6 @@
 package org.ruvale.control.state;
 
+import org.ruvale.protocol.error.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -44,7 +45,7 @@ final class StateTestDriver implements AutoCloseable {
         .setRequestId(ByteString.copyFromUtf8(UUID.randomUUID().toString()));
   }
 
-  static void assertRefused(String code, Runnable operation) {
+  static void assertRefused(ErrorCode code, Runnable operation) {
     assertThatThrownBy(operation::run)
         .isInstanceOfSatisfying(
             ControlException.class, refusal -> assertThat(refusal.getCode()).isEqualTo(code));

@@ -1,5 +1,7 @@
 package org.ruvale.gateway.admission;
 
+import org.ruvale.protocol.error.RefusedException;
+import org.ruvale.protocol.error.ErrorCode;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_DEBITED;
 
 import com.google.common.collect.Comparators;
@@ -15,7 +17,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
-import org.ruvale.gateway.execution.ExecutionRefusedException;
 import org.ruvale.gateway.execution.ExecutionRequest;
 import org.ruvale.gateway.execution.QueryExecutor;
 import org.ruvale.protocol.control.AdmittedPlans;
@@ -46,12 +47,12 @@ public final class QueryRunner {
   private static final Duration DEBITED_TIMEOUT = Duration.ofMinutes(1);
 
   /** Failures of this gateway. They leave the query open, to be adopted instead of refunded. */
-  private static final Set<String> INTERRUPTION_CODES =
-      Set.of("unavailable", ControlException.UNAVAILABLE, ControlException.HISTORY_LOST);
+  private static final Set<ErrorCode> INTERRUPTION_CODES =
+      Set.of(ErrorCode.UNAVAILABLE, ErrorCode.CONTROL_UNAVAILABLE, ErrorCode.CONTROL_HISTORY_LOST);
 
   /** Failures that a rerun of a debited query can overcome. Any other ends the query. */
-  private static final Set<String> TRANSIENT_CODES =
-      Set.of("site_unavailable", "aggregator_unavailable", "overloaded");
+  private static final Set<ErrorCode> TRANSIENT_CODES =
+      Set.of(ErrorCode.SITE_UNAVAILABLE, ErrorCode.AGGREGATOR_UNAVAILABLE, ErrorCode.OVERLOADED);
 
   private final NodeContext context;
   private final LedgerClient ledger;
@@ -160,11 +161,11 @@ public final class QueryRunner {
           return current;
         }
       }
-      if (INTERRUPTION_CODES.contains(outcome)) {
+      if (INTERRUPTION_CODES.contains(ErrorCode.fromError(refusal))) {
         throw new ControlException(refusal);
       }
       ControlResponse response =
-          ledger.refundQuery(query, refusal, !TRANSIENT_CODES.contains(outcome));
+          ledger.refundQuery(query, refusal, !TRANSIENT_CODES.contains(ErrorCode.fromError(refusal)));
       if (response.getQueries(0).getState() == CONTROL_QUERY_DEBITED
           && response.getQueries(0).getAttempt() == query.getAttempt()) {
         throw new UnfinishedQueryException(query.getId(), refusal);
@@ -216,10 +217,10 @@ public final class QueryRunner {
   }
 
   private CompiledQuery recompileQuery(ControlQuery query) {
-    String code =
+    ErrorCode code =
         QueryStates.isDebited(query)
-            ? ControlException.PLAN_CHANGED
-            : ControlException.RESERVATION_EXPIRED;
+            ? ErrorCode.PLAN_CHANGED
+            : ErrorCode.RESERVATION_EXPIRED;
     String message =
         "The release or the network's limits have changed since the query was admitted";
     try {
@@ -241,23 +242,14 @@ public final class QueryRunner {
 
   private static ControlError describeFailure(ControlQuery query, RuntimeException exception) {
     Throwable failure = exception instanceof CompletionException ? exception.getCause() : exception;
-    ControlError.Builder error = ControlError.newBuilder();
-    switch (failure) {
-      case ControlException e -> error.mergeFrom(e.getError());
-      case ExecutionRefusedException e -> {
-        boolean declined = e.getReason() == ExecutionRefusedException.Reason.SITE_DENIED;
-        error
-            .setCode(declined ? ControlException.SITE_DECLINED : e.getReason().getCode())
-            .setMessage(String.valueOf(e.getMessage()));
-        e.getSite().ifPresent(error::addSites);
-      }
-      case CancellationException _ ->
-          error.setCode("unavailable").setMessage("The gateway is stopping");
+    return switch (failure) {
+      case ControlException e -> e.getError();
+      case RefusedException e -> e.getError();
+      case CancellationException _ -> ErrorCode.UNAVAILABLE.createError("The gateway is stopping");
       case null, default -> {
         LOG.error("Query {} failed", query.getId(), exception);
-        error.setCode("internal_error").setMessage("The gateway failed; its log has the cause");
+        yield ErrorCode.INTERNAL_ERROR.createError("The gateway failed; its log has the cause");
       }
-    }
-    return error.build();
+    };
   }
 }

@@ -1,5 +1,6 @@
 package org.ruvale.gateway.admission;
 
+import org.ruvale.protocol.error.ErrorCode;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
 
 import com.google.common.collect.Comparators;
@@ -79,7 +80,7 @@ public record QueryService(
   public ControlResponse awaitQuery(String project, String queryId, Duration wait) {
     ControlResponse response = ledger.readQuery(queryId);
     if (!response.getQueries(0).getProject().equals(project)) {
-      throw new ControlException(ControlException.NOT_FOUND, "No such query");
+      throw new ControlException(ErrorCode.NOT_FOUND, "No such query");
     }
     return awaitOutcome(response, System.nanoTime() + wait.toNanos());
   }

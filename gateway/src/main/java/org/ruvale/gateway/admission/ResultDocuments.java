@@ -1,5 +1,6 @@
 package org.ruvale.gateway.admission;
 
+import org.ruvale.protocol.error.ErrorCode;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
 
@@ -75,7 +76,7 @@ final class ResultDocuments {
             .put("free", QueryStates.isDebited(preview) || reservedEarlier)
             .put(
                 "within_budget",
-                !preview.getRefusal().getCode().equals(ControlException.BUDGET_EXCEEDED));
+                !ErrorCode.BUDGET_EXCEEDED.matchesError(preview.getRefusal()));
     if (preview.hasRefusal()) {
       document
           .putObject("refusal")

@@ -1,5 +1,6 @@
 package org.ruvale.gateway.execution;
 
+import org.ruvale.protocol.error.RefusedException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -39,7 +40,7 @@ public interface QueryExecutor extends AutoCloseable {
    * before anything depends on record values, and then reconstructs the output.
    *
    * <p>The future gives the circuit's released integers, which are the same for every execution of
-   * one plan on one epoch. It fails with an {@link ExecutionRefusedException}, or with the
+   * one plan on one epoch. It fails with an {@link RefusedException}, or with the
    * exception of {@code committer}. If {@code committer} was not called, nothing has been released
    * and the reservation can be refunded. Cancelling the future stops the execution.
    */

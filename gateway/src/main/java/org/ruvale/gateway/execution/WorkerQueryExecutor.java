@@ -1,5 +1,7 @@
 package org.ruvale.gateway.execution;
 
+import org.ruvale.protocol.error.RefusedException;
+import org.ruvale.protocol.error.ErrorCode;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
@@ -13,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.gateway.execution.ExecutionRefusedException.Reason;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.node.NodeContext;
@@ -228,15 +229,14 @@ public final class WorkerQueryExecutor implements QueryExecutor {
       }
       List<String> operators = selector.listUnavailableOperators();
       if (!operators.isEmpty()) {
-        throw new ExecutionRefusedException(
-            Reason.AGGREGATOR_UNAVAILABLE,
-            null,
+        throw new RefusedException(
+            ErrorCode.AGGREGATOR_UNAVAILABLE,
             "No worker of " + String.join(", ", operators) + " answered before the deadline");
       }
       throw lastFailure != null
           ? createRefusal(lastFailure)
-          : new ExecutionRefusedException(
-              Reason.OVERLOADED, null, "The workers did not finish the query before its deadline");
+          : new RefusedException(
+              ErrorCode.OVERLOADED, "The workers did not finish the query before its deadline");
     }
 
     private Duration getRemainingTime() {
@@ -255,17 +255,17 @@ public final class WorkerQueryExecutor implements QueryExecutor {
     return (double) ExecutionRequest.computePrice(weight) / ExecutionRequest.FIXED_PRICE;
   }
 
-  private static ExecutionRefusedException createRefusal(AggregatorFailure failure) {
-    Reason reason =
+  private static RefusedException createRefusal(AggregatorFailure failure) {
+    ErrorCode code =
         switch (failure.getKind()) {
-          case SITE_UNAVAILABLE -> Reason.SITE_UNAVAILABLE;
-          case SITE_DENIED -> Reason.SITE_DENIED;
-          case OVERLOADED -> Reason.OVERLOADED;
-          case EPOCH_EXPIRED -> Reason.EPOCH_EXPIRED;
-          case INVALID_QUERY -> Reason.INVALID_QUERY;
-          case TRANSIENT, NOT_DEBITED, UNRECOGNIZED -> Reason.AGGREGATOR_UNAVAILABLE;
+          case SITE_UNAVAILABLE -> ErrorCode.SITE_UNAVAILABLE;
+          case SITE_DENIED -> ErrorCode.SITE_DECLINED;
+          case OVERLOADED -> ErrorCode.OVERLOADED;
+          case EPOCH_EXPIRED -> ErrorCode.EPOCH_EXPIRED;
+          case INVALID_QUERY -> ErrorCode.INVALID_QUERY;
+          case TRANSIENT, NOT_DEBITED, UNRECOGNIZED -> ErrorCode.AGGREGATOR_UNAVAILABLE;
         };
-    return new ExecutionRefusedException(
-        reason, failure.getSite().isEmpty() ? null : failure.getSite(), failure.getMessage());
+    return new RefusedException(
+        code, failure.getMessage(), failure.getSite().isEmpty() ? List.of() : List.of(failure.getSite()));
   }
 }

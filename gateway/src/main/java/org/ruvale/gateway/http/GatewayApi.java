@@ -85,9 +85,9 @@ public final class GatewayApi {
         "/v1/query.schema.json",
         http -> sendJson(http, QueryCompiler.getJsonSchema().getBytes(UTF_8)));
     ConsoleRoutes.addRoutes(config);
-    config.routes.exception(Exception.class, (e, http) -> Problem.fromException(e).sendTo(http));
+    config.routes.exception(Exception.class, (e, http) -> GatewayProblems.describeException(e).sendResponse(http));
     config.routes.exception(
-        HttpResponseException.class, (e, http) -> Problem.fromException(e).sendTo(http));
+        HttpResponseException.class, (e, http) -> GatewayProblems.describeException(e).sendResponse(http));
   }
 
   private void submitQuery(Context http) throws IOException {
@@ -155,7 +155,7 @@ public final class GatewayApi {
           .header("Location", "/v1/projects/" + query.getProject() + "/queries/" + query.getId());
       sendJson(http, Documents.toBytes(Documents.describeProgress(query, sites)));
     } else if (query.hasRefusal()) {
-      Problem.fromQuery(query).sendTo(http);
+      GatewayProblems.describeQuery(query).sendResponse(http);
     } else {
       format.sendResult(http, LedgerClient.decodeResult(response), query.getText());
     }

@@ -1,5 +1,6 @@
 package org.ruvale.protocol.control;
 
+import org.ruvale.protocol.error.ErrorCode;
 import com.google.common.base.Ascii;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -96,7 +97,7 @@ public final class AuditEntries {
     if (!query.hasRefusal()) {
       return QueryStates.isOpen(query) ? "running" : "released";
     }
-    if (query.getRefusal().getCode().equals(ControlException.QUERY_CANCELLED)) {
+    if (ErrorCode.QUERY_CANCELLED.matchesError(query.getRefusal())) {
       return "cancelled";
     }
     return QueryStates.isDebited(query) ? "failed" : "refused";

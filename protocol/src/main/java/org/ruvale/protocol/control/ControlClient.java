@@ -1,5 +1,6 @@
 package org.ruvale.protocol.control;
 
+import org.ruvale.protocol.error.ErrorCode;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
@@ -87,7 +88,7 @@ public final class ControlClient implements AutoCloseable {
     ControlClient client =
         create(
             context::network, context.channels(), context.dataDirectory().resolve(POSITION_FILE));
-    context.addHealthCheck(ControlException.HISTORY_LOST, client.connection::isHistoryLost);
+    context.addHealthCheck(ErrorCode.CONTROL_HISTORY_LOST.getText(), client.connection::isHistoryLost);
     client.addListener(state -> {
       try {
         NetworkOrders.checkOrder(context.network(), state);
@@ -247,7 +248,7 @@ public final class ControlClient implements AutoCloseable {
         || query.getEpoch() != epoch
         || !Budget.fromMessage(query.getCost()).equals(new Budget(epsilon, delta))) {
       throw new ControlException(
-          ControlException.NOT_DEBITED,
+          ErrorCode.NOT_DEBITED,
           "Query %s has no debit for this plan and cost at epoch %d".formatted(queryId, epoch));
     }
     return query;

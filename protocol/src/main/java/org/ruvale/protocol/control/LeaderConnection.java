@@ -1,5 +1,6 @@
 package org.ruvale.protocol.control;
 
+import org.ruvale.protocol.error.ErrorCode;
 import com.google.protobuf.ByteString;
 import io.grpc.Channel;
 import io.grpc.Context;
@@ -36,11 +37,11 @@ final class LeaderConnection {
   /** Bounds the wait on a connection whose peer lost power; the member is then asked again. */
   private static final long CALL_TIMEOUT_SECONDS = 5;
 
-  private static final Map<Status.Code, String> FINAL_FAILURES =
+  private static final Map<Status.Code, ErrorCode> FINAL_FAILURES =
       Map.of(
-          Status.Code.PERMISSION_DENIED, ControlException.FORBIDDEN,
-          Status.Code.UNAUTHENTICATED, ControlException.FORBIDDEN,
-          Status.Code.RESOURCE_EXHAUSTED, ControlException.INVALID_REQUEST);
+          Status.Code.PERMISSION_DENIED, ErrorCode.FORBIDDEN,
+          Status.Code.UNAUTHENTICATED, ErrorCode.FORBIDDEN,
+          Status.Code.RESOURCE_EXHAUSTED, ErrorCode.INVALID_REQUEST);
 
   private record Reply(String member, @Nullable ControlResponse response, Status status) {}
 
@@ -82,14 +83,14 @@ final class LeaderConnection {
     try (Context.CancellableContext context = Context.ROOT.withCancellation()) {
       ControlResponse response = awaitResponse(request.build(), timeout, context);
       positions.advancePosition(response.getPosition());
-      historyLost = response.getError().getCode().equals(ControlException.HISTORY_LOST);
+      historyLost = ErrorCode.CONTROL_HISTORY_LOST.matchesError(response.getError());
       if (response.hasError()) {
         throw new ControlException(response.getError());
       }
       return response;
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new ControlException(ControlException.UNAVAILABLE, "Interrupted in a call to control");
+      throw new ControlException(ErrorCode.CONTROL_UNAVAILABLE, "Interrupted in a call to control");
     }
   }
 
@@ -128,13 +129,13 @@ final class LeaderConnection {
       }
       pending.remove(reply.member());
       lastFailure = reply.status();
-      String code = FINAL_FAILURES.get(lastFailure.getCode());
+      ErrorCode code = FINAL_FAILURES.get(lastFailure.getCode());
       if (code != null) {
         throw new ControlException(code, "Control refused: " + lastFailure.getDescription());
       }
     }
     throw new ControlException(
-        ControlException.UNAVAILABLE,
+        ErrorCode.CONTROL_UNAVAILABLE,
         "No control leader answered %s within %d ms (last failure: %s %s)"
             .formatted(
                 request.getOperationCase(),

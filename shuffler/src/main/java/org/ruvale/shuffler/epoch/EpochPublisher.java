@@ -1,5 +1,6 @@
 package org.ruvale.shuffler.epoch;
 
+import org.ruvale.protocol.error.ErrorCode;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
@@ -97,7 +98,7 @@ public final class EpochPublisher {
         } catch (IOException | RuntimeException e) {
           failingSinceNanos = failingSinceNanos == null ? System.nanoTime() : failingSinceNanos;
           LOGGER.warn("Building an epoch failed", e);
-          if ((e instanceof ControlException refusal && refusal.hasCode(ControlException.FENCED))
+          if ((e instanceof ControlException refusal && refusal.hasCode(ErrorCode.FENCED))
               || Duration.ofNanos(System.nanoTime() - failingSinceNanos).toSeconds()
                   >= MAX_FAILING_LEASE_COUNT * context.getSettings().leaseSeconds()) {
             return;

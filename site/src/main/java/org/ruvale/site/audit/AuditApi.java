@@ -1,5 +1,7 @@
 package org.ruvale.site.audit;
 
+import org.ruvale.protocol.error.RefusedException;
+import org.ruvale.protocol.error.ErrorCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.javalin.config.JavalinConfig;
@@ -18,7 +20,6 @@ import org.ruvale.protocol.control.AuditEntries;
 import org.ruvale.protocol.control.ProjectClient;
 import org.ruvale.protocol.wire.ControlProject;
 import org.ruvale.protocol.wire.ControlQuery;
-import org.ruvale.site.ingest.IngestRefusedException;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -80,8 +81,8 @@ public record AuditApi(AuditLog auditLog, ProjectClient projects, InstantSource 
           ? LocalDate.ofInstant(clock.instant(), ZoneOffset.UTC).minusDays(DEFAULT_DAY_COUNT)
           : LocalDate.parse(since);
     } catch (DateTimeParseException e) {
-      throw new IngestRefusedException(
-          IngestRefusedException.Reason.INVALID_REQUEST,
+      throw new RefusedException(
+          ErrorCode.INVALID_REQUEST,
           "since is '" + since + "'; expected YYYY-MM-DD");
     }
   }

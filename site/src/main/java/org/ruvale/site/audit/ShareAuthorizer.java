@@ -1,5 +1,6 @@
 package org.ruvale.site.audit;
 
+import org.ruvale.protocol.error.ErrorCode;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
@@ -50,7 +51,7 @@ public final class ShareAuthorizer {
         control.writeRegister(key, 0, ticketKey);
       } catch (ControlException e) {
         // After a conflict, another replica has written the same key.
-        if (!e.hasCode(ControlException.CONFLICT)) {
+        if (!e.hasCode(ErrorCode.CONFLICT)) {
           throw e;
         }
       }
@@ -91,7 +92,7 @@ public final class ShareAuthorizer {
               AdmissionTickets.createClaims(
                   query, AdmissionTickets.listColumns(compiled), context.clock().instant()));
     } catch (ControlException e) {
-      if (e.hasCode(ControlException.NOT_FOUND)) {
+      if (e.hasCode(ErrorCode.NOT_FOUND)) {
         return Optional.empty();
       }
       throw Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException();

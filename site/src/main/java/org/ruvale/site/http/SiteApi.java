@@ -1,10 +1,11 @@
 package org.ruvale.site.http;
 
+import org.ruvale.protocol.error.RefusedException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
-import static org.ruvale.site.ingest.IngestRefusedException.Reason.INVALID_REQUEST;
-import static org.ruvale.site.ingest.IngestRefusedException.Reason.UNAUTHENTICATED;
-import static org.ruvale.site.ingest.IngestRefusedException.Reason.UNAVAILABLE;
+import static org.ruvale.protocol.error.ErrorCode.INVALID_REQUEST;
+import static org.ruvale.protocol.error.ErrorCode.UNAUTHENTICATED;
+import static org.ruvale.protocol.error.ErrorCode.UNAVAILABLE;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableList;
@@ -32,7 +33,6 @@ import org.ruvale.protocol.site.SitePolicies;
 import org.ruvale.protocol.wire.SitePolicy;
 import org.ruvale.site.ingest.BatchProgress;
 import org.ruvale.site.ingest.BatchReceipt;
-import org.ruvale.site.ingest.IngestRefusedException;
 import org.ruvale.site.ingest.Ingester;
 import org.ruvale.site.input.InputFormat;
 import org.ruvale.site.linkage.LinkageKeys;
@@ -69,7 +69,7 @@ public record SiteApi(
           "time_zone",
           "ignore_column",
           "column");
-  private static final JsonMapper JSON =
+  static final JsonMapper JSON =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
@@ -95,11 +95,11 @@ public record SiteApi(
     if (!MessageDigest.isEqual(
         ("Bearer " + token).getBytes(UTF_8), authorization.getBytes(UTF_8))) {
       request.header("WWW-Authenticate", "Bearer");
-      throw new IngestRefusedException(
+      throw new RefusedException(
           UNAUTHENTICATED, "Expected the bearer token of site " + site);
     }
     if (!isReady.getAsBoolean()) {
-      throw new IngestRefusedException(UNAVAILABLE, "This replica is still catching up");
+      throw new RefusedException(UNAVAILABLE, "This replica is still catching up");
     }
   }
 
@@ -143,7 +143,7 @@ public record SiteApi(
       checkRequest(document != null, "The policy must be a JSON object");
       policy = document.toMessage();
     } catch (JacksonException | IllegalArgumentException e) {
-      throw new IngestRefusedException(INVALID_REQUEST, "Invalid policy: " + e.getMessage());
+      throw new RefusedException(INVALID_REQUEST, "Invalid policy: " + e.getMessage());
     }
     SitePolicies.writePolicy(control, site, policy, Instant.now());
     sendPolicy(request, policy);
@@ -177,7 +177,7 @@ public record SiteApi(
           decimalSeparator == null ? defaultFormat.decimalSeparator() : decimalSeparator,
           timeZone == null ? defaultFormat.timeZone() : timeZone);
     } catch (IllegalArgumentException e) {
-      throw new IngestRefusedException(INVALID_REQUEST, String.valueOf(e.getMessage()));
+      throw new RefusedException(INVALID_REQUEST, String.valueOf(e.getMessage()));
     }
   }
 
@@ -189,7 +189,7 @@ public record SiteApi(
 
   private static void checkRequest(boolean isValid, String cause) {
     if (!isValid) {
-      throw new IngestRefusedException(INVALID_REQUEST, cause);
+      throw new RefusedException(INVALID_REQUEST, cause);
     }
   }
 
@@ -201,15 +201,13 @@ public record SiteApi(
   }
 
   private static void sendProblem(Exception exception, Context request) {
-    Problem problem = Problem.fromException(exception);
     try {
       // Many clients read no response until they have sent the whole body.
       ByteStreams.exhaust(request.req().getInputStream());
     } catch (IOException e) {
       request.header("Connection", "close");
     }
-    sendJson(request.status(problem.status()), problem);
-    request.contentType("application/problem+json");
+    SiteProblems.describeException(exception).sendResponse(request);
   }
 
   private static void sendJson(Context request, Object body) {

@@ -1,9 +1,11 @@
 package org.ruvale.site.ingest;
 
-import static org.ruvale.site.ingest.IngestRefusedException.Reason.DISK_FULL;
-import static org.ruvale.site.ingest.IngestRefusedException.Reason.IDEMPOTENCY_KEY_REQUIRED;
-import static org.ruvale.site.ingest.IngestRefusedException.Reason.IDEMPOTENCY_KEY_REUSED;
-import static org.ruvale.site.ingest.IngestRefusedException.Reason.UNAVAILABLE;
+import org.ruvale.protocol.error.RefusedException;
+import org.ruvale.protocol.error.ErrorCode;
+import static org.ruvale.protocol.error.ErrorCode.DISK_FULL;
+import static org.ruvale.protocol.error.ErrorCode.IDEMPOTENCY_KEY_REQUIRED;
+import static org.ruvale.protocol.error.ErrorCode.IDEMPOTENCY_KEY_REUSED;
+import static org.ruvale.protocol.error.ErrorCode.UNAVAILABLE;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
@@ -160,7 +162,7 @@ public final class BatchCommitter {
   /** Waits until this replica holds the first {@code rowCount} rows, or refuses. */
   private void requireRows(long rowCount) {
     if (!follower.awaitRows(rowCount, CATCH_UP_TIMEOUT)) {
-      throw new IngestRefusedException(
+      throw new RefusedException(
           UNAVAILABLE, "This replica has not caught up with the site's " + rowCount + " rows");
     }
   }
@@ -198,7 +200,7 @@ public final class BatchCommitter {
                     .stream())
             .max(Comparator.comparingLong(Upload::endRow));
     if (earlier.isPresent() && hasRecordOf(batch, earlier.get().endRow(), catchUpWithLog())) {
-      throw new IngestRefusedException(
+      throw new RefusedException(
           IDEMPOTENCY_KEY_REQUIRED,
           "The same bytes were ingested as batch "
               + earlier.get().batchId()
@@ -219,7 +221,7 @@ public final class BatchCommitter {
 
   private static void requireSameUpload(String batchId, ByteString digest, ByteString newDigest) {
     if (!digest.equals(newDigest)) {
-      throw new IngestRefusedException(
+      throw new RefusedException(
           IDEMPOTENCY_KEY_REUSED,
           "The Idempotency-Key belongs to batch "
               + batchId
@@ -246,7 +248,7 @@ public final class BatchCommitter {
       store.replicate(file);
     } catch (IOException e) {
       boolean isFull = Status.fromThrowable(e).getCode() == Status.Code.RESOURCE_EXHAUSTED;
-      throw new IngestRefusedException(
+      throw new RefusedException(
           isFull ? DISK_FULL : UNAVAILABLE,
           "The batch was not committed, as it needs a second replica. " + e.getMessage());
     }
@@ -272,7 +274,7 @@ public final class BatchCommitter {
           return Optional.of(control.commitBatch(entry.setSequence(head.getBatchCount()).build()));
         } catch (ControlException e) {
           // After a conflict, another replica has committed a batch at this sequence number.
-          if (!e.hasCode(ControlException.CONFLICT)) {
+          if (!e.hasCode(ErrorCode.CONFLICT)) {
             throw e;
           }
         }

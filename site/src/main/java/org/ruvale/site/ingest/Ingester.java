@@ -1,6 +1,7 @@
 package org.ruvale.site.ingest;
 
-import static org.ruvale.site.ingest.IngestRefusedException.Reason.NOT_FOUND;
+import org.ruvale.protocol.error.RefusedException;
+import static org.ruvale.protocol.error.ErrorCode.NOT_FOUND;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -125,7 +126,7 @@ public final class Ingester {
     return control.findBatch(environment.site(), batchId).orElseThrow(Ingester::createNotFound);
   }
 
-  private static IngestRefusedException createNotFound() {
-    return new IngestRefusedException(NOT_FOUND, "The site has no such batch");
+  private static RefusedException createNotFound() {
+    return new RefusedException(NOT_FOUND, "The site has no such batch");
   }
 }

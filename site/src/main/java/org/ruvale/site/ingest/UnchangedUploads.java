@@ -1,5 +1,6 @@
 package org.ruvale.site.ingest;
 
+import org.ruvale.protocol.error.ErrorCode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Optional;
@@ -65,7 +66,7 @@ public record UnchangedUploads(String site, ControlClient control) {
         control.writeRegister(getKey(), register.getVersion(), uploads.build().toByteString());
         return;
       } catch (ControlException e) {
-        if (!e.hasCode(ControlException.CONFLICT)) {
+        if (!e.hasCode(ErrorCode.CONFLICT)) {
           throw e;
         }
       }

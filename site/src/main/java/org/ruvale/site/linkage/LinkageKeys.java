@@ -1,5 +1,6 @@
 package org.ruvale.site.linkage;
 
+import org.ruvale.protocol.error.ErrorCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
@@ -131,7 +132,7 @@ public final class LinkageKeys {
             .count()
         > MAX_LIVE_VERSION_COUNT) {
       throw new ControlException(
-          ControlException.INVALID_REQUEST,
+          ErrorCode.INVALID_REQUEST,
           "The relink under key version %d is not published yet. Rotate again once it is"
               .formatted(ring.getVersionsCount() - 1));
     }
@@ -231,7 +232,7 @@ public final class LinkageKeys {
       control.writeRegister(REGISTER, previous.getVersion(), ring.build().toByteString());
       return true;
     } catch (ControlException e) {
-      if (e.hasCode(ControlException.CONFLICT)) {
+      if (e.hasCode(ErrorCode.CONFLICT)) {
         return false;
       }
       throw e;

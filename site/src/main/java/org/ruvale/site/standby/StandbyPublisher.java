@@ -1,5 +1,6 @@
 package org.ruvale.site.standby;
 
+import org.ruvale.protocol.error.ErrorCode;
 import static org.ruvale.protocol.site.ColumnSharing.CHUNK_ROWS;
 
 import com.google.protobuf.ByteString;
@@ -180,7 +181,7 @@ public final class StandbyPublisher {
             state.toBuilder().setDurable(head).build().toByteString());
       } catch (ControlException e) {
         // After a conflict, the other replica has written the register.
-        if (!e.hasCode(ControlException.CONFLICT)) {
+        if (!e.hasCode(ErrorCode.CONFLICT)) {
           throw e;
         }
       }

@@ -1,0 +1,67 @@
+package org.ruvale.gateway.http;
+
+import io.javalin.http.HttpResponseException;
+import org.ruvale.gateway.admission.UnfinishedQueryException;
+import org.ruvale.gateway.execution.OverloadedException;
+import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.control.QueryStates;
+import org.ruvale.protocol.error.ErrorCode;
+import org.ruvale.protocol.error.Problem;
+import org.ruvale.protocol.error.RefusedException;
+import org.ruvale.protocol.wire.ControlError;
+import org.ruvale.protocol.wire.ControlQuery;
+import org.ruvale.query.InvalidQueryException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Maps a gateway's failures to problem documents. */
+final class GatewayProblems {
+  private static final Logger LOG = LoggerFactory.getLogger(GatewayProblems.class);
+
+  private GatewayProblems() {}
+
+  /** Describes a query that is refused, or has ended without a result. */
+  static Problem describeQuery(ControlQuery query) {
+    ControlError error = query.getRefusal();
+    if (!QueryStates.isDebited(query)) {
+      return describeQueryError(error, query.getId(), false);
+    }
+    String detail =
+        ("%s. The query stays debited at epoch %d, and sending it again costs nothing. To pay for a"
+                + " new answer, name a newer epoch or change the query")
+            .formatted(error.getMessage(), query.getEpoch());
+    return describeQueryError(error.toBuilder().setMessage(detail).build(), query.getId(), true);
+  }
+
+  static Problem describeException(Exception exception) {
+    String detail = String.valueOf(exception.getMessage());
+    return switch (exception) {
+      case ControlException e -> Problem.fromError(e.getError());
+      case RefusedException e -> Problem.fromError(e.getError());
+      case UnfinishedQueryException e -> describeQueryError(e.getError(), e.getQueryId(), true);
+      case OverloadedException e -> Problem.fromCode(ErrorCode.OVERLOADED, detail).withField("retry_after", e.getRetryDelay().toSeconds());
+      case InvalidQueryException e ->
+          Problem.fromCode(ErrorCode.INVALID_QUERY, detail).withField("position", e.getPosition());
+      case HttpResponseException e -> Problem.fromCode(getCode(e.getStatus()), detail);
+      default -> {
+        LOG.error("A request failed", exception);
+        yield Problem.fromCode(ErrorCode.INTERNAL_ERROR, "The gateway failed; its log has the cause");
+      }
+    };
+  }
+
+  private static Problem describeQueryError(ControlError error, String queryId, boolean debited) {
+    return Problem.fromError(error).withField("query_id", queryId).withField("debited", debited);
+  }
+
+  private static ErrorCode getCode(int httpStatus) {
+    return switch (httpStatus) {
+      case 401 -> ErrorCode.UNAUTHENTICATED;
+      case 404 -> ErrorCode.NOT_FOUND;
+      case 405 -> ErrorCode.METHOD_NOT_ALLOWED;
+      case 413 -> ErrorCode.REQUEST_TOO_LARGE;
+      case 415 -> ErrorCode.UNSUPPORTED_MEDIA_TYPE;
+      default -> ErrorCode.INVALID_REQUEST;
+    };
+  }
+}

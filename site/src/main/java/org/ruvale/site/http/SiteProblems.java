@@ -1,0 +1,48 @@
+package org.ruvale.site.http;
+
+import org.ruvale.protocol.error.RefusedException;
+import org.ruvale.protocol.error.Problem;
+import com.google.common.base.Ascii;
+import io.javalin.http.HttpStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.error.ErrorCode;
+import org.ruvale.site.input.InputError;
+import org.ruvale.site.input.InvalidBatchException;
+import org.ruvale.storage.DiskFullException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Maps a site's failures to problem documents. */
+final class SiteProblems {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SiteProblems.class);
+
+  private SiteProblems() {}
+
+  static Problem describeException(Exception exception) {
+    String detail = String.valueOf(exception.getMessage());
+    return switch (exception) {
+      case InvalidBatchException e ->
+          Problem.fromCode(ErrorCode.INVALID_BATCH, detail).withField("error_count", e.getErrorCount()).withField("errors", SiteApi.JSON.valueToTree(e.getErrors()));
+      case RefusedException e -> Problem.fromError(e.getError());
+      case DiskFullException _ -> Problem.fromCode(ErrorCode.DISK_FULL, detail);
+      case ControlException e when e.hasCode(ErrorCode.INVALID_REQUEST) ->
+          Problem.fromCode(ErrorCode.INVALID_REQUEST, detail);
+      case ControlException _, IOException _, UncheckedIOException _, InterruptedException _ -> {
+        LOGGER.warn("A request failed: {}", exception.toString());
+        yield Problem.fromCode(ErrorCode.UNAVAILABLE, detail);
+      }
+      default -> {
+        // The message is left out of the log, as it could quote a cell.
+        LOGGER.error(
+            "A request failed with {} at {}",
+            exception.getClass().getName(),
+            List.of(exception.getStackTrace()));
+        yield Problem.fromCode(ErrorCode.INTERNAL_ERROR, detail);
+      }
+    };
+  }
+}
