@@ -88,15 +88,30 @@ class GatewayApiTest {
     }
 
     @Override
-    public CompletableFuture<long[]> execute(ExecutionRequest request, DebitCommitter committer) {
-      return CompletableFuture.supplyAsync(
-          () -> {
-            beforeDebit.run();
-            committer.commitDebit();
-            afterDebit.run();
-            return new long[] {1, 1000 + EXECUTION_COUNT.incrementAndGet()};
-          },
-          Thread::startVirtualThread);
+    public Execution startExecution(ExecutionRequest request, boolean alreadyDebited) {
+      return new Execution() {
+        private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
+
+        @Override
+        public void awaitInputs() {
+          runStep(beforeDebit);
+        }
+
+        @Override
+        public long[] computeOutput() {
+          runStep(afterDebit);
+          return new long[] {1, 1000 + EXECUTION_COUNT.incrementAndGet()};
+        }
+
+        @Override
+        public void close() {
+          cancellation.cancel(false);
+        }
+
+        private void runStep(Runnable step) {
+          CompletableFuture.anyOf(cancellation, CompletableFuture.runAsync(step, Thread::startVirtualThread)).join();
+        }
+      };
     }
 
     @Override
@@ -416,7 +431,7 @@ class GatewayApiTest {
 
   private static void failSite() {
     throw new RefusedException(
-        ErrorCode.SITE_UNAVAILABLE, "hospital-02", "No replica answered");
+        ErrorCode.SITE_UNAVAILABLE, "No replica answered", List.of("hospital-02"));
   }
 
   private static String createQuery(int minRecordCount, String epsilon) {

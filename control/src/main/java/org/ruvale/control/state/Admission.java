@@ -169,7 +169,7 @@ record Admission(Transaction transaction, ControlLogEntry entry, long logIndex) 
         request.getSitesNamed()
             || epoch.getWatermarksList().stream()
                 .allMatch(site -> site.getRowCount() == 0 || sites.contains(site.getSite())),
-        "unavailable",
+        ErrorCode.UNAVAILABLE,
         "Epoch %d has a site that the gateway's network description lacks",
         epochNumber);
     List<String> missing =

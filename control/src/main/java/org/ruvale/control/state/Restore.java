@@ -32,7 +32,6 @@ import org.ruvale.protocol.wire.LedgerJournalEntry;
  * the results that they stored, while admission is closed. See docs/control.md.
  */
 record Restore(Transaction transaction) {
-  private static final String UNAVAILABLE = "unavailable";
 
   /** Refuses a request that could spend a lost debit again, or reuse a lost epoch's number. */
   void checkAllowed(ControlRequest request) {
@@ -40,7 +39,7 @@ record Restore(Transaction transaction) {
       Phase phase = getRestore().getPhase();
       Checks.checkState(
           phase == Phase.FINISHED || (phase == Phase.PUBLISHING && request.hasAcquireLease()),
-          UNAVAILABLE,
+          ErrorCode.UNAVAILABLE,
           "Control is being restored from a backup");
     }
   }

@@ -59,7 +59,7 @@ public final class QueryRunner {
   private final QueryExecutor executor;
   private final Map<ControlAttempt, CompletableFuture<ControlResponse>> runs =
       new ConcurrentHashMap<>();
-  private final Map<ControlAttempt, Future<?>> executions = new ConcurrentHashMap<>();
+  private final Map<ControlAttempt, QueryExecutor.Execution> executions = new ConcurrentHashMap<>();
 
   public QueryRunner(NodeContext context, LedgerClient ledger, QueryExecutor executor) {
     this.context = context;
@@ -83,7 +83,7 @@ public final class QueryRunner {
 
   /** Stops the evaluation of an attempt that is no longer open. */
   void stopRun(ControlAttempt attempt) {
-    Optional.ofNullable(executions.get(attempt)).ifPresent(execution -> execution.cancel(false));
+    Optional.ofNullable(executions.get(attempt)).ifPresent(QueryExecutor.Execution::close);
   }
 
   /** Starts or joins the run of a query that this gateway has just admitted. */
@@ -176,10 +176,33 @@ public final class QueryRunner {
     }
   }
 
+  /** The steps of an admitted query: fetch and select, debit, evaluate, store. */
   private ControlResponse releaseQuery(
       ControlQuery query, CompiledQuery compiled, Duration timeout) {
     boolean debited = QueryStates.isDebited(query);
-    ExecutionRequest request =
+    ControlAttempt attempt = LedgerClient.toAttempt(query);
+    ExecutionRequest request = createRequest(query, compiled, debited ? DEBITED_TIMEOUT : timeout);
+    try (QueryExecutor.Execution execution = executor.startExecution(request, debited)) {
+      executions.put(attempt, execution);
+      execution.awaitInputs();
+      Failpoints.hit("gateway.fetched");
+      if (!debited) {
+        ledger.debitQuery(query);
+        Failpoints.hit("gateway.debited");
+      }
+      long[] output = execution.computeOutput();
+      Failpoints.hit("gateway.reconstructed");
+      ControlResponse response =
+          ledger.storeResult(query, ResultDocuments.buildResult(compiled, query, ledger.control().getEpoch(query.getEpoch()), output));
+      Failpoints.hit("gateway.stored");
+      return response;
+    } finally {
+      executions.remove(attempt);
+    }
+  }
+
+  private ExecutionRequest createRequest(ControlQuery query, CompiledQuery compiled, Duration timeout) {
+    return
         new ExecutionRequest(
             query.getProject(),
             query.getId(),
@@ -187,33 +210,8 @@ public final class QueryRunner {
             AdmittedPlans.fromQuery(query),
             query.getEpoch(),
             getWeight(compiled),
-            context.clock().instant().plus(debited ? DEBITED_TIMEOUT : timeout),
+            context.clock().instant().plus(timeout),
             query.getTicket());
-    QueryExecutor.DebitCommitter committer =
-        debited
-            ? QueryExecutor.DebitCommitter.ALREADY_DEBITED
-            : () -> {
-              ledger.debitQuery(query);
-              Failpoints.hit("gateway.debited");
-            };
-    long[] output = awaitOutput(query, executor.execute(request, committer));
-    Failpoints.hit("gateway.reconstructed");
-    ControlResponse response =
-        ledger.storeResult(
-            query,
-            ResultDocuments.buildResult(
-                compiled, query, ledger.control().getEpoch(query.getEpoch()), output));
-    Failpoints.hit("gateway.stored");
-    return response;
-  }
-
-  private long[] awaitOutput(ControlQuery query, CompletableFuture<long[]> execution) {
-    executions.put(LedgerClient.toAttempt(query), execution);
-    try {
-      return execution.join();
-    } finally {
-      executions.remove(LedgerClient.toAttempt(query));
-    }
   }
 
   private CompiledQuery recompileQuery(ControlQuery query) {

@@ -81,9 +81,9 @@ final class Attempt {
   /**
    * Returns the query's output.
    *
-   * @param commitDebit runs once all workers have their inputs, and before they open anything
+   * @param awaitDebit blocks after all workers have their inputs, before they open anything
    */
-  long[] run(ExecutionRequest query, boolean background, Runnable commitDebit)
+  long[] run(ExecutionRequest query, boolean background, Runnable awaitDebit)
       throws FailedException {
     AggregatorEvaluateRequest request =
         AggregatorEvaluateRequest.newBuilder()
@@ -106,7 +106,7 @@ final class Attempt {
         }
       }
       awaitCalls(calls, call -> call.fetched);
-      commitDebit.run();
+      awaitDebit.run();
       calls.forEach(WorkerCall::announceDebit);
       awaitCalls(calls, call -> call.output);
       int operatorCount = triples.getFirst().workers().size();

@@ -24,14 +24,14 @@ final class AttemptDispatcher {
    *
    * @param timeoutCount the heartbeat timeouts after which a worker is replaced
    * @param checkActive throws when the query has been cancelled or its deadline has passed
-   * @param commitDebit is idempotent and thread-safe
+   * @param awaitDebit returns once the query is debited; thread-safe
    */
   record Job(
       ExecutionRequest request,
       boolean background,
       int timeoutCount,
       Runnable checkActive,
-      Runnable commitDebit) {}
+      Runnable awaitDebit) {}
 
   AttemptDispatcher(
       NodeContext context,
@@ -94,7 +94,7 @@ final class AttemptDispatcher {
         };
     try {
       return new Attempt(context.channels(), selector, triples, job.timeoutCount(), checkActive)
-          .run(job.request(), job.background(), job.commitDebit());
+          .run(job.request(), job.background(), job.awaitDebit());
     } finally {
       selector.releaseTriples(triples, job.request().getPrice());
     }

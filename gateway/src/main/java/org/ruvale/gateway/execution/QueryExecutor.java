@@ -1,22 +1,29 @@
 package org.ruvale.gateway.execution;
 
+import java.util.concurrent.CancellationException;
 import org.ruvale.protocol.error.RefusedException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Evaluates admitted queries on the aggregators, and retries until their deadline. */
 public interface QueryExecutor extends AutoCloseable {
-  /** Turns a query's reservation into a debit. */
-  @FunctionalInterface
-  interface DebitCommitter {
-    /** For a query whose debit is already in the ledger, such as one that another gateway began. */
-    DebitCommitter ALREADY_DEBITED = () -> {};
+  /**
+   * A running query. Its methods block, and throw a {@link RefusedException}, whose cause never
+   * depends on record values, or a {@link CancellationException} after {@link #close}.
+   */
+  interface Execution extends AutoCloseable {
+    /** Waits until the workers have the sites' shares. A refusal up to here can be refunded. */
+    void awaitInputs();
 
     /**
-     * Returns once the debit is durable. Runs on a virtual thread and may block. An exception ends
-     * the execution and becomes its failure.
+     * Lets the workers open values, so the debit must be durable. Returns the circuit's released
+     * integers, which are the same for every execution of one plan on one epoch.
      */
-    void commitDebit();
+    long[] computeOutput();
+
+    /** Stops the execution unless it has finished. Thread-safe. */
+    @Override
+    void close();
   }
 
   /** Capacity that is held for a query while the ledger admits it. */
@@ -35,16 +42,8 @@ public interface QueryExecutor extends AutoCloseable {
     return () -> {};
   }
 
-  /**
-   * Evaluates the query, calls {@code committer} at most once when the sites have answered and
-   * before anything depends on record values, and then reconstructs the output.
-   *
-   * <p>The future gives the circuit's released integers, which are the same for every execution of
-   * one plan on one epoch. It fails with an {@link RefusedException}, or with the
-   * exception of {@code committer}. If {@code committer} was not called, nothing has been released
-   * and the reservation can be refunded. Cancelling the future stops the execution.
-   */
-  CompletableFuture<long[]> execute(ExecutionRequest request, DebitCommitter committer);
+  /** Starts a query. One that is {@code alreadyDebited} is retried on overloaded workers too. */
+  Execution startExecution(ExecutionRequest request, boolean alreadyDebited);
 
   @Override
   void close();

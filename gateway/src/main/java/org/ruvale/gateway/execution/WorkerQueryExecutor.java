@@ -1,5 +1,6 @@
 package org.ruvale.gateway.execution;
 
+import java.util.concurrent.CompletionException;
 import org.ruvale.protocol.error.RefusedException;
 import org.ruvale.protocol.error.ErrorCode;
 import com.google.common.base.Ticker;
@@ -70,10 +71,10 @@ public final class WorkerQueryExecutor implements QueryExecutor {
   }
 
   @Override
-  public CompletableFuture<long[]> execute(ExecutionRequest request, DebitCommitter committer) {
-    Execution execution = new Execution(request, committer);
+  public Execution startExecution(ExecutionRequest request, boolean alreadyDebited) {
+    RetryingExecution execution = new RetryingExecution(request, alreadyDebited);
     Thread.startVirtualThread(execution::run);
-    return execution.result;
+    return execution;
   }
 
   @Override
@@ -84,15 +85,16 @@ public final class WorkerQueryExecutor implements QueryExecutor {
   }
 
   /** All attempts of one query. */
-  private final class Execution {
+  private final class RetryingExecution implements Execution {
     private final ExecutionRequest request;
-    private final DebitCommitter committer;
+    private final boolean alreadyDebited;
+    private final CompletableFuture<Void> inputsReady = new CompletableFuture<>();
+    private final CompletableFuture<Void> debitCommitted = new CompletableFuture<>();
     private final CompletableFuture<long[]> result = new CompletableFuture<>();
     private final Set<Triple> failedTriples = new HashSet<>();
     private final Set<String> awaitedSites = ConcurrentHashMap.newKeySet();
     private final QueryQueue.Entry entry;
     private volatile @Nullable AggregatorFailure lastFailure;
-    private volatile boolean debitCommitted;
     private volatile Instant attemptDeadline = Instant.MIN;
 
     /**
@@ -100,10 +102,36 @@ public final class WorkerQueryExecutor implements QueryExecutor {
      */
     private int timeoutCount = 1;
 
-    Execution(ExecutionRequest request, DebitCommitter committer) {
+    RetryingExecution(ExecutionRequest request, boolean alreadyDebited) {
       this.request = request;
-      this.committer = committer;
+      this.alreadyDebited = alreadyDebited;
       entry = queue.addEntry(request.project(), computeRelativePrice(request.weight()));
+    }
+
+    @Override
+    public void awaitInputs() {
+      awaitStep(inputsReady);
+    }
+
+    @Override
+    public long[] computeOutput() {
+      debitCommitted.complete(null);
+      awaitStep(result);
+      return result.resultNow();
+    }
+
+    @Override
+    public void close() {
+      result.cancel(false);
+    }
+
+    /** Waits for {@code step}, or throws the failure that ends the execution first. */
+    private void awaitStep(CompletableFuture<?> step) {
+      try {
+        CompletableFuture.anyOf(result, step).join();
+      } catch (CompletionException e) {
+        throw e.getCause() instanceof RuntimeException cause ? cause : e;
+      }
     }
 
     void run() {
@@ -165,7 +193,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
                     entry.isBackground(),
                     timeoutCount,
                     this::checkActive,
-                    this::commitDebit),
+                    this::awaitDebit),
                 triples);
         completed = true;
         return output;
@@ -175,13 +203,13 @@ public final class WorkerQueryExecutor implements QueryExecutor {
       }
     }
 
-    private synchronized void commitDebit() {
+    /** Holds an attempt whose workers have their inputs until the query is debited. */
+    private void awaitDebit() {
       awaitedSites.forEach(outages::endOutage);
-      if (!debitCommitted) {
+      if (!debitCommitted.isDone()) {
         checkActive();
-        Failpoints.hit("gateway.fetched");
-        committer.commitDebit();
-        debitCommitted = true;
+        inputsReady.complete(null);
+        awaitStep(debitCommitted);
       }
       attemptDeadline = context.clock().instant().plus(MAX_DEBITED_ATTEMPT_DURATION);
     }
@@ -196,7 +224,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
           .metrics()
           .counter("ruvale.gateway.failed.attempts", "kind", failure.getKind().name())
           .increment();
-      boolean debited = debitCommitted || committer.equals(DebitCommitter.ALREADY_DEBITED);
+      boolean debited = alreadyDebited || debitCommitted.isDone();
       switch (failure.getKind()) {
         case SITE_DENIED, EPOCH_EXPIRED, INVALID_QUERY -> throw createRefusal(failure);
         case OVERLOADED -> {
@@ -241,7 +269,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
 
     private Duration getRemainingTime() {
       Duration remaining = Duration.between(context.clock().instant(), request.deadline());
-      return debitCommitted ? remaining.plus(DEBITED_GRACE) : remaining;
+      return inputsReady.isDone() ? remaining.plus(DEBITED_GRACE) : remaining;
     }
 
     private void sleepBeforeRetry(Duration delay) {
