@@ -1,5 +1,6 @@
 package org.ruvale.integration;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -125,7 +126,7 @@ class AggregatorTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"expanded-chunk", "cached-share", "output-share"})
+  @ValueSource(strings = {"expanded-chunk", "cached-share", "output-share", "chunk-id"})
   void aCorruptShareCausesARerunAndNeverANumber(String failpoint) throws Exception {
     // Each failpoint has a wide column of its own, which no cache holds yet.
     String query =
@@ -136,7 +137,7 @@ class AggregatorTest {
         measure: {type: count}
         epsilon: 1.0
         """
-            .formatted(100 + failpoint.charAt(0));
+            .formatted(100 + failpoint.charAt(0) + failpoint.length());
     Path armedFile = Files.createFile(failpointDirectory.resolve("aggregator." + failpoint));
     double failureCount = countFailedAttempts();
 
@@ -147,6 +148,30 @@ class AggregatorTest {
     for (int run = 0; run < 3; run++) {
       assertThat(runExactQuery(query)).isEqualTo(cells);
     }
+  }
+
+  @Test
+  void workersThatDeriveDifferentPlansReleaseNothing() {
+    List<NodeDescriptor> triple = getTriple(0, 0, 0);
+    AggregatorEvaluateRequest request = createRequest(List.of(triple)).build();
+    AggregatorEvaluateRequest otherPlan =
+        request.toBuilder().setQuery(readmission.replace("age >= 18", "age >= 19")).build();
+
+    assertSessionFails(
+        triple, List.of(request, request, otherPlan), "The workers derive different plans");
+  }
+
+  @Test
+  void sumsOfAShardWithAnotherTaskAreNotAdded() {
+    List<List<NodeDescriptor>> shards = List.of(getTriple(0, 0, 0), getTriple(1, 1, 1));
+    AggregatorEvaluateRequest request = createRequest(shards).build();
+    // Another plan or epoch would fail at the debit check. The weight changes only the task digest.
+    AggregatorEvaluateRequest otherTask = request.toBuilder().setWeight(2).build();
+
+    assertSessionFails(
+        shards.stream().flatMap(List::stream).toList(),
+        List.of(request, request, request, otherTask, otherTask, otherTask),
+        "Two shards derive different plans");
   }
 
   @Test
@@ -285,6 +310,18 @@ class AggregatorTest {
             .map(worker -> startCall(gatewayChannels, worker, request))
             .toList();
     return calls.stream().map(Iterators::getLast).toList();
+  }
+
+  /** Sends each worker the request at its index. The first triple must return no output share. */
+  private static void assertSessionFails(
+      List<NodeDescriptor> workers, List<AggregatorEvaluateRequest> requests, String expectedCause) {
+    var calls =
+        IntStream.range(0, workers.size())
+            .mapToObj(i -> startCall(gatewayChannels, workers.get(i), requests.get(i)))
+            .toList();
+    List<AggregatorEvaluateResponse> responses = calls.stream().map(Iterators::getLast).toList();
+    assertThat(responses.subList(0, 3)).allMatch(AggregatorEvaluateResponse::hasFailure);
+    assertThat(responses).anyMatch(response -> response.getFailure().getMessage().contains(expectedCause));
   }
 
   private static double countFailedAttempts() throws Exception {

@@ -24,7 +24,7 @@ class ColumnAdmissionTest {
     assertThat(admission.admitColumn(createColumn("a", 1000), 1)).isTrue();
   }
 
-  private static Column createColumn(String name, long maxValue) {
+  static Column createColumn(String name, long maxValue) {
     return Column.create(
         RecordExpression.of(
             Expressions.input(new Input.ColumnValue(name), new Interval(0, maxValue))));

@@ -1,5 +1,6 @@
 package org.ruvale.protocol.node;
 
+import com.google.protobuf.ByteString;
 import java.io.File;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +31,11 @@ public final class Failpoints {
     if (words.length > 0 && isArmed(name)) {
       words[0] = ~words[0];
     }
+  }
+
+  /** Like {@link #hit}, but returns {@code bytes} without the first one instead of halting. */
+  public static ByteString corruptBytes(String name, ByteString bytes) {
+    return !bytes.isEmpty() && isArmed(name) ? bytes.substring(1) : bytes;
   }
 
   private static boolean isArmed(String name) {
