@@ -1,5 +1,6 @@
 package org.ruvale.aggregator;
 
+import org.ruvale.aggregator.session.ContributionSource;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -96,8 +97,7 @@ public final class AggregatorNode implements RoleServer {
             new TaskLoader(context, control, layouts),
             new Scheduler(settings, throughputMeter),
             throughputMeter,
-            new StandbyContributions(
-                context, new LiveContributions(rowShares), standby, computeThreads),
+            new ContributionSource(new LiveContributions(rowShares), new StandbyContributions(context, standby, computeThreads)),
             sliceShares,
             new CachePolicy(),
             new DebitVerifier(control, debits),

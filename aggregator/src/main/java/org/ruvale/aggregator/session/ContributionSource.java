@@ -1,11 +1,15 @@
 package org.ruvale.aggregator.session;
 
+import static java.util.Objects.requireNonNullElseGet;
+import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.aggregator.session.TaskFutures;
+import org.ruvale.aggregator.standby.StandbyContributions;
 import java.util.List;
 import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.column.SiteContribution;
 
-/** Where a triple obtains the sites' 2-of-2 shares, in row order. */
-public interface ContributionSource {
+/** Fetches the sites' 2-of-2 shares in row order, with standby shares as the fallback. */
+public record ContributionSource(LiveContributions live, StandbyContributions standby) {
   /**
    * Returns the contribution of each site in {@code task.watermarks()}, or throws a {@code
    * SessionFailure}. All three workers call it at the same step with the same {@code columns}, so
@@ -14,5 +18,26 @@ public interface ContributionSource {
    * @return in each contribution, only the {@code columns} of which this operator holds a share
    */
   List<SiteContribution> collectContributions(
-      Task task, List<Column> columns, TripleChannel channel);
+      Task task, List<Column> columns, TripleChannel channel) {
+    List<Column> heldColumns =
+        columns.stream().filter(column -> column.absentParty() != channel.getPartyIndex()).toList();
+    SiteFetches fetches = new SiteFetches(live, task, heldColumns, channel);
+    StandbyContributions.Fallback fallback = standby.createFallback(task, columns, channel, fetches);
+
+    fetches.startFetches(task.watermarks().stream().filter(site -> !fallback.hasShares(site)).toList());
+    var evaluations = fallback.startEvaluations();
+    List<ControlWatermark> liveSites =
+        task.watermarks().stream().filter(site -> !evaluations.containsKey(site)).toList();
+    fetches.startFetches(liveSites.stream().filter(site -> !fetches.isStarted(site)).toList());
+
+    List<SiteContribution> contributions =
+        channel.awaitResult(
+            TaskFutures.collectResults(
+                task.watermarks().stream()
+                    .map(site -> requireNonNullElseGet(evaluations.get(site), () -> fetches.getFetch(site)))
+                    .toList()));
+    live.verifyShares(
+        heldColumns, liveSites.stream().map(site -> fetches.getFetch(site).join()).toList(), channel);
+    return contributions;
+  }
 }

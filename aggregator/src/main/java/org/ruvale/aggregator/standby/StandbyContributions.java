@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.standby;
 
+import org.ruvale.aggregator.session.SiteFetches;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.InvalidProtocolBufferException;
@@ -25,105 +26,48 @@ import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.StandbyVote;
 
 /**
- * Takes each site's contribution from the site, or from its standby shares if it does not answer or
- * has set {@code standby_always}. Both are sharings of the same planes, so the result is the same.
+ * Computes a site's contribution from its standby shares if it does not answer or has set {@code
+ * standby_always}. They are a sharing of the same planes as the site's, so the result is the same.
  */
-public record StandbyContributions(
-    NodeContext context, LiveContributions live, StandbyStore store, Executor computeThreads)
-    implements ContributionSource {
+public record StandbyContributions(NodeContext context, StandbyStore store, Executor computeThreads) {
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  @Override
-  public List<SiteContribution> collectContributions(
-      Task task, List<Column> columns, TripleChannel channel) {
-    return new Collector(this, task, columns, channel).collectContributions();
+  public Fallback createFallback(Task task, List<Column> columns, TripleChannel channel, SiteFetches fetches) {
+    return new Fallback(this, task, columns, channel, fetches);
   }
 
-  /** The state of one call. */
-  private static final class Collector {
+  /** The standby shares that one session can use. */
+  public static final class Fallback {
     private final StandbyContributions source;
-    private final Task task;
     private final List<Column> columns;
-    private final List<Column> heldColumns;
     private final TripleChannel channel;
-    private final Map<ControlWatermark, CompletableFuture<SiteContribution>> fetches =
-        new HashMap<>();
-    private final Map<ControlWatermark, CompletableFuture<SiteContribution>> evaluations =
-        new LinkedHashMap<>();
+    private final SiteFetches fetches;
+    private final Map<ControlWatermark, SiteShares> sharesBySite = new LinkedHashMap<>();
+    private final Map<ControlWatermark, CompletableFuture<SiteContribution>> evaluations = new LinkedHashMap<>();
 
-    Collector(StandbyContributions source, Task task, List<Column> columns, TripleChannel channel) {
+    private Fallback(StandbyContributions source, Task task, List<Column> columns, TripleChannel channel, SiteFetches fetches) {
       this.source = source;
-      this.task = task;
       this.columns = columns;
       this.channel = channel;
-      heldColumns =
-          columns.stream()
-              .filter(column -> column.absentParty() != channel.getPartyIndex())
-              .toList();
+      this.fetches = fetches;
+      for (ControlWatermark site : task.watermarks()) {
+        source.store.findShares(site.getSite()).ifPresent(shares -> sharesBySite.put(site, shares));
+      }
     }
 
-    List<SiteContribution> collectContributions() {
-      Map<ControlWatermark, SiteShares> sharesBySite = new LinkedHashMap<>();
-      task.watermarks()
-          .forEach(site ->
-              source
-                  .store
-                  .findShares(site.getSite())
-                  .ifPresent(shares -> sharesBySite.put(site, shares)));
-      startFetches(
-          task.watermarks().stream().filter(site -> !sharesBySite.containsKey(site)).toList());
+    public boolean hasShares(ControlWatermark site) {
+      return sharesBySite.containsKey(site);
+    }
+
+    /** Agrees with the peers on the sites to replace, in one round, and returns their evaluations. */
+    public Map<ControlWatermark, CompletableFuture<SiteContribution>> startEvaluations() {
       sharesBySite.keySet().stream()
           .filter(site -> !source.store.isAlwaysUsed(site.getSite()))
-          .forEach(this::startOptionalFetch);
-      startEvaluations(sharesBySite);
-
-      List<ControlWatermark> liveSites =
-          task.watermarks().stream().filter(site -> !evaluations.containsKey(site)).toList();
-      startFetches(liveSites.stream().filter(site -> !fetches.containsKey(site)).toList());
-      List<SiteContribution> contributions =
-          channel.awaitResult(
-              TaskFutures.collectResults(
-                  task.watermarks().stream()
-                      .map(site -> evaluations.getOrDefault(site, fetches.get(site)))
-                      .toList()));
-      source.live.verifyShares(
-          heldColumns,
-          liveSites.stream().map(fetches::get).map(CompletableFuture::join).toList(),
-          channel);
-      return contributions;
-    }
-
-    private void startFetches(List<ControlWatermark> sites) {
-      startFetches(sites, channel::checkOpen);
-    }
-
-    private void startFetches(List<ControlWatermark> sites, Runnable checkActive) {
-      var futures = source.live.requestContributions(task, sites, heldColumns, checkActive);
-      for (int i = 0; i < sites.size(); i++) {
-        fetches.put(sites.get(i), futures.get(i));
-      }
-    }
-
-    /** Starts a fetch that fails as soon as all replicas miss their probes. */
-    private void startOptionalFetch(ControlWatermark site) {
-      try {
-        startFetches(
-            List.of(site),
-            () -> {
-              channel.checkOpen();
-              source.live.store().checkReachable(site.getSite());
-            });
-      } catch (SessionFailure e) {
-        fetches.put(site, CompletableFuture.failedFuture(e));
-      }
-    }
-
-    /** Agrees with the peers on the sites to replace, in one round. */
-    private void startEvaluations(Map<ControlWatermark, SiteShares> sharesBySite) {
+          .forEach(fetches::startOptionalFetch);
       Map<ControlWatermark, StandbyOffer> offers = new LinkedHashMap<>();
       var ownVote = StandbyVote.newBuilder().setGeneration(RANDOM.nextLong());
       sharesBySite.forEach((site, shares) -> {
-        boolean needed = !fetches.containsKey(site) || !awaitAnswer(site);
+        boolean needed = !fetches.isStarted(site) || !fetches.awaitAnswer(site);
         var offer =
             new StandbyOffer(
                 site,
@@ -137,23 +81,9 @@ public record StandbyContributions(
       List<StandbyVote> votes = exchangeVotes(ownVote.build());
       offers.forEach((site, offer) ->
           offer.countVotes(votes).ifPresent(agreement -> startEvaluation(site, offer, agreement)));
+      return evaluations;
     }
 
-    /**
-     * Returns false if the site is unavailable. Any other failure, such as a refusal, is thrown.
-     */
-    private boolean awaitAnswer(ControlWatermark site) {
-      try {
-        channel.awaitResult(requireNonNull(fetches.get(site)));
-        return true;
-      } catch (SessionFailure e) {
-        channel.checkOpen();
-        if (e.getFailure().getKind() != Kind.SITE_UNAVAILABLE) {
-          throw e;
-        }
-        return false;
-      }
-    }
 
     private List<StandbyVote> exchangeVotes(StandbyVote ownVote) {
       List<StandbyVote> votes = new ArrayList<>(List.of(ownVote));
