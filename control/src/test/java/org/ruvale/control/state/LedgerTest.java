@@ -303,7 +303,7 @@ class LedgerTest {
     driver.commitBatch("b", 0, "first");
     driver.publishNextEpoch();
 
-    assertRefused("unavailable", () -> admitQuery("plan", 0, "0.1"));
+    assertRefused(ErrorCode.UNAVAILABLE, () -> admitQuery("plan", 0, "0.1"));
   }
 
   @Test

@@ -67,8 +67,8 @@ class RestoreStateTest {
   void chargesEachLostDebitOnceWhateverTheOrderOfReports() {
     ControlQuery reserved = admitQuery("reserved");
     advancePhase(Phase.COLLECTING, false);
-    assertRefused("unavailable", () -> admitQuery("new"));
-    assertRefused("unavailable", () -> driver.acquireLease("shuffler-1"));
+    assertRefused(ErrorCode.UNAVAILABLE, () -> admitQuery("new"));
+    assertRefused(ErrorCode.UNAVAILABLE, () -> driver.acquireLease("shuffler-1"));
     List<LedgerJournalEntry> entries = new ArrayList<>();
     for (ControlQuery query :
         List.of(reserved, createLostQuery("a"), createLostQuery("b"), createLostQuery("c"))) {
