@@ -1,6 +1,5 @@
 package org.ruvale.aggregator;
 
-import org.ruvale.aggregator.session.ContributionSource;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -14,6 +13,7 @@ import org.ruvale.aggregator.link.LinkNetwork;
 import org.ruvale.aggregator.schedule.Scheduler;
 import org.ruvale.aggregator.schedule.ThroughputMeter;
 import org.ruvale.aggregator.session.CachePolicy;
+import org.ruvale.aggregator.session.ContributionSource;
 import org.ruvale.aggregator.session.DebitVerifier;
 import org.ruvale.aggregator.session.LiveContributions;
 import org.ruvale.aggregator.session.SessionService;
@@ -97,7 +97,9 @@ public final class AggregatorNode implements RoleServer {
             new TaskLoader(context, control, layouts),
             new Scheduler(settings, throughputMeter),
             throughputMeter,
-            new ContributionSource(new LiveContributions(rowShares), new StandbyContributions(context, standby, computeThreads)),
+            new ContributionSource(
+                new LiveContributions(rowShares),
+                new StandbyContributions(context, standby, computeThreads)),
             sliceShares,
             new CachePolicy(),
             new DebitVerifier(control, debits),

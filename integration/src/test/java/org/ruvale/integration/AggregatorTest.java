@@ -1,6 +1,5 @@
 package org.ruvale.integration;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -314,14 +314,17 @@ class AggregatorTest {
 
   /** Sends each worker the request at its index. The first triple must return no output share. */
   private static void assertSessionFails(
-      List<NodeDescriptor> workers, List<AggregatorEvaluateRequest> requests, String expectedCause) {
+      List<NodeDescriptor> workers,
+      List<AggregatorEvaluateRequest> requests,
+      String expectedCause) {
     var calls =
         IntStream.range(0, workers.size())
             .mapToObj(i -> startCall(gatewayChannels, workers.get(i), requests.get(i)))
             .toList();
     List<AggregatorEvaluateResponse> responses = calls.stream().map(Iterators::getLast).toList();
     assertThat(responses.subList(0, 3)).allMatch(AggregatorEvaluateResponse::hasFailure);
-    assertThat(responses).anyMatch(response -> response.getFailure().getMessage().contains(expectedCause));
+    assertThat(responses)
+        .anyMatch(response -> response.getFailure().getMessage().contains(expectedCause));
   }
 
   private static double countFailedAttempts() throws Exception {

@@ -191,6 +191,27 @@ class ConsoleTest {
   }
 
   @Test
+  void showsEveryPartOfAStudy() throws Exception {
+    String query = Files.readString(Path.of("src/test/resources/client-study.yaml")).strip();
+    browser.enterQuery(query);
+    runQuery();
+
+    JsonNode result = client.runQuery(query).parseBody();
+    assertThat(readChart(ConsoleBrowser.DESKTOP_WIDTH, "study").at("/x/title").asString())
+        .isEqualTo("Standardized rate of admitted (%)");
+    assertThat(browser.getText("#attrition")).contains("adult");
+    assertThat(browser.getText("#measures figcaption")).contains("Hazard ratio (log scale)");
+    assertThat(
+            browser
+                .evaluate(
+                    "Chart.getChart(document.querySelectorAll('#measures canvas')[1]).data.datasets[0].data[0]")
+                .doubleValue())
+        .isEqualTo(result.requiredAt("/measures/hazard/0/hazard_ratios/0").doubleValue());
+    assertThat(browser.getText("#details"))
+        .contains(result.requiredAt("/freshness/cut_at").asString());
+  }
+
+  @Test
   void labelsRatioTicksExactlyAtEveryScale() {
     Random random = new Random(7);
     for (int trial = 0; trial < 60; trial++) {

@@ -1,6 +1,5 @@
 package org.ruvale.integration;
 
-import org.ruvale.protocol.error.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,6 +35,7 @@ import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.security.PemFiles;
 import org.ruvale.protocol.wire.ControlPeerServiceGrpc;

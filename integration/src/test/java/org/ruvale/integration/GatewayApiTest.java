@@ -1,7 +1,5 @@
 package org.ruvale.integration;
 
-import org.ruvale.protocol.error.RefusedException;
-import org.ruvale.protocol.error.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
@@ -43,6 +41,8 @@ import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.Credentials;
 import org.ruvale.protocol.control.ProjectClient;
+import org.ruvale.protocol.error.ErrorCode;
+import org.ruvale.protocol.error.RefusedException;
 import org.ruvale.protocol.node.Node;
 import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.protocol.wire.ControlCredential;
@@ -109,7 +109,9 @@ class GatewayApiTest {
         }
 
         private void runStep(Runnable step) {
-          CompletableFuture.anyOf(cancellation, CompletableFuture.runAsync(step, Thread::startVirtualThread)).join();
+          CompletableFuture.anyOf(
+                  cancellation, CompletableFuture.runAsync(step, Thread::startVirtualThread))
+              .join();
         }
       };
     }

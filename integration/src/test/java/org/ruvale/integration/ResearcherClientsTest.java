@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.Profile;
 import org.ruvale.cluster.NodeProcess;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Installs the Python and R packages, and runs their own tests against a loaded cluster. The rules
@@ -82,6 +84,56 @@ class ResearcherClientsTest {
     cluster.createProject("r", BigDecimal.TEN);
 
     runProgram("Rscript", CLIENTS + "/r/tests/client.R");
+  }
+
+  @Test
+  void clientsShowEveryPartOfAStudy() throws Exception {
+    Path study =
+        Files.copy(
+            Path.of("src/test/resources/client-study.yaml"), directory.resolve("study.yaml"));
+    JsonNode result =
+        cluster
+            .createProject("study", BigDecimal.ONE)
+            .runQuery(Files.readString(study))
+            .parseBody();
+    String cutTime = result.requiredAt("/freshness/cut_at").asString();
+    String adultCount = result.requiredAt("/attrition/1/count").asString();
+    String expected =
+        String.format(
+            Locale.ROOT,
+            "%s %d %s",
+            adultCount,
+            (int) (1000 * result.requiredAt("/measures/hazard/0/hazard_ratios/0").doubleValue()),
+            cutTime);
+
+    assertThat(
+            runProgram(
+                "python3",
+                "-W",
+                "ignore",
+                "-c",
+                """
+                import pathlib, ruvale
+                result = ruvale.Client.from_profile("study").run_query(pathlib.Path("study.yaml"))
+                ratio = result.measures["hazard"]["hazard_ratio"][0]
+                print(result.attrition["count"][1], int(1000 * ratio), result.document["freshness"]["cut_at"])
+                """))
+        .isEqualTo(expected + "\n");
+    assertThat(
+            runProgram(
+                "Rscript",
+                "-e",
+                "library(ruvale); result <- attributes(suppressWarnings(run_query(read_profile('study'),"
+                    + " read_query('study.yaml')))); cat(result$attrition$count[2],"
+                    + " trunc(1000 * result$measures$hazard$hazard_ratio), result$document$freshness$cut_at)"))
+        .isEqualTo(expected);
+    assertThat(
+            CommandResult.runProgram(
+                configureProcess(
+                    CommandResult.createProcessBuilder("query", "--project", "study", study),
+                    cluster.local.getDirectory())))
+        .contains(
+            "admission:", "crude_rate", "hazard_ratio_lower_95", "adult", adultCount, cutTime);
   }
 
   @Test

@@ -94,7 +94,10 @@ final class ShareCall implements ClientResponseObserver<SiteShareRequest, SiteSh
             .get(chunk.getColumnIndex())
             .add(
                 new ChunkShare(
-                    Failpoints.corruptBytes("aggregator.chunk-id", chunk.getChunkId()), chunk.getRowCount(), words, chunk.getChecksum()));
+                    Failpoints.corruptBytes("aggregator.chunk-id", chunk.getChunkId()),
+                    chunk.getRowCount(),
+                    words,
+                    chunk.getChecksum()));
       } else {
         reject("chunk " + chunk.getChunkIndex() + " is out of order or has a wrong size");
       }

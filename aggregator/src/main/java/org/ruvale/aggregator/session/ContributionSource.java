@@ -1,12 +1,12 @@
 package org.ruvale.aggregator.session;
 
 import static java.util.Objects.requireNonNullElseGet;
-import org.ruvale.protocol.wire.ControlWatermark;
-import org.ruvale.aggregator.session.TaskFutures;
-import org.ruvale.aggregator.standby.StandbyContributions;
+
 import java.util.List;
 import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.column.SiteContribution;
+import org.ruvale.aggregator.standby.StandbyContributions;
+import org.ruvale.protocol.wire.ControlWatermark;
 
 /** Fetches the sites' 2-of-2 shares in row order, with standby shares as the fallback. */
 public record ContributionSource(LiveContributions live, StandbyContributions standby) {
@@ -22,9 +22,11 @@ public record ContributionSource(LiveContributions live, StandbyContributions st
     List<Column> heldColumns =
         columns.stream().filter(column -> column.absentParty() != channel.getPartyIndex()).toList();
     SiteFetches fetches = new SiteFetches(live, task, heldColumns, channel);
-    StandbyContributions.Fallback fallback = standby.createFallback(task, columns, channel, fetches);
+    StandbyContributions.Fallback fallback =
+        standby.createFallback(task, columns, channel, fetches);
 
-    fetches.startFetches(task.watermarks().stream().filter(site -> !fallback.hasShares(site)).toList());
+    fetches.startFetches(
+        task.watermarks().stream().filter(site -> !fallback.hasShares(site)).toList());
     var evaluations = fallback.startEvaluations();
     List<ControlWatermark> liveSites =
         task.watermarks().stream().filter(site -> !evaluations.containsKey(site)).toList();
@@ -34,10 +36,13 @@ public record ContributionSource(LiveContributions live, StandbyContributions st
         channel.awaitResult(
             TaskFutures.collectResults(
                 task.watermarks().stream()
-                    .map(site -> requireNonNullElseGet(evaluations.get(site), () -> fetches.getFetch(site)))
+                    .map(site ->
+                        requireNonNullElseGet(evaluations.get(site), () -> fetches.getFetch(site)))
                     .toList()));
     live.verifyShares(
-        heldColumns, liveSites.stream().map(site -> fetches.getFetch(site).join()).toList(), channel);
+        heldColumns,
+        liveSites.stream().map(site -> fetches.getFetch(site).join()).toList(),
+        channel);
     return contributions;
   }
 }

@@ -1,11 +1,11 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.protocol.error.ErrorCode;
 import com.google.protobuf.ByteString;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.LedgerJournal;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.wire.AggregatorFailure.Kind;
 import org.ruvale.protocol.wire.ControlQuery;
@@ -24,8 +24,7 @@ public record DebitVerifier(ControlClient control, LedgerJournal debits) {
               task.query().epsilon(),
               task.query().delta());
     } catch (ControlException e) {
-      boolean refused =
-          e.hasCode(ErrorCode.NOT_DEBITED) || e.hasCode(ErrorCode.NOT_FOUND);
+      boolean refused = e.hasCode(ErrorCode.NOT_DEBITED) || e.hasCode(ErrorCode.NOT_FOUND);
       throw new SessionFailure(
           refused ? Kind.NOT_DEBITED : Kind.TRANSIENT, e.getError().getMessage());
     }

@@ -1,22 +1,16 @@
 package org.ruvale.aggregator.session;
 
 import static java.util.Objects.requireNonNull;
-import com.google.protobuf.InvalidProtocolBufferException;
-import java.security.SecureRandom;
-import java.util.ArrayList;
+
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.column.SiteContribution;
 import org.ruvale.aggregator.link.SessionFailure;
-import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.wire.AggregatorFailure.Kind;
 import org.ruvale.protocol.wire.ControlWatermark;
-import org.ruvale.protocol.wire.StandbyVote;
 
 /** One session's requests to the sites. Only the session's thread uses it. */
 public final class SiteFetches {
@@ -24,7 +18,8 @@ public final class SiteFetches {
   private final Task task;
   private final List<Column> heldColumns;
   private final TripleChannel channel;
-  private final Map<ControlWatermark, CompletableFuture<SiteContribution>> fetches = new HashMap<>();
+  private final Map<ControlWatermark, CompletableFuture<SiteContribution>> fetches =
+      new HashMap<>();
 
   SiteFetches(LiveContributions live, Task task, List<Column> heldColumns, TripleChannel channel) {
     this.live = live;
@@ -41,44 +36,42 @@ public final class SiteFetches {
     return requireNonNull(fetches.get(site));
   }
 
-    void startFetches(List<ControlWatermark> sites) {
-      startFetches(sites, channel::checkOpen);
-    }
+  void startFetches(List<ControlWatermark> sites) {
+    startFetches(sites, channel::checkOpen);
+  }
 
-    private void startFetches(List<ControlWatermark> sites, Runnable checkActive) {
-      var futures = live.requestContributions(task, sites, heldColumns, checkActive);
-      for (int i = 0; i < sites.size(); i++) {
-        fetches.put(sites.get(i), futures.get(i));
-      }
+  private void startFetches(List<ControlWatermark> sites, Runnable checkActive) {
+    var futures = live.requestContributions(task, sites, heldColumns, checkActive);
+    for (int i = 0; i < sites.size(); i++) {
+      fetches.put(sites.get(i), futures.get(i));
     }
+  }
 
-    /** Starts a fetch that fails as soon as all replicas miss their probes. */
-    public void startOptionalFetch(ControlWatermark site) {
-      try {
-        startFetches(
-            List.of(site),
-            () -> {
-              channel.checkOpen();
-              live.store().checkReachable(site.getSite());
-            });
-      } catch (SessionFailure e) {
-        fetches.put(site, CompletableFuture.failedFuture(e));
-      }
+  /** Starts a fetch that fails as soon as all replicas miss their probes. */
+  public void startOptionalFetch(ControlWatermark site) {
+    try {
+      startFetches(
+          List.of(site),
+          () -> {
+            channel.checkOpen();
+            live.store().checkReachable(site.getSite());
+          });
+    } catch (SessionFailure e) {
+      fetches.put(site, CompletableFuture.failedFuture(e));
     }
+  }
 
-    /**
-     * Returns false if the site is unavailable. Any other failure, such as a refusal, is thrown.
-     */
-    public boolean awaitAnswer(ControlWatermark site) {
-      try {
-        channel.awaitResult(getFetch(site));
-        return true;
-      } catch (SessionFailure e) {
-        channel.checkOpen();
-        if (e.getFailure().getKind() != Kind.SITE_UNAVAILABLE) {
-          throw e;
-        }
-        return false;
+  /** Returns false if the site is unavailable. Any other failure, such as a refusal, is thrown. */
+  public boolean awaitAnswer(ControlWatermark site) {
+    try {
+      channel.awaitResult(getFetch(site));
+      return true;
+    } catch (SessionFailure e) {
+      channel.checkOpen();
+      if (e.getFailure().getKind() != Kind.SITE_UNAVAILABLE) {
+        throw e;
       }
+      return false;
     }
+  }
 }

@@ -1,6 +1,5 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.protocol.error.ErrorCode;
 import com.google.common.base.Throwables;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
@@ -12,6 +11,7 @@ import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.control.AdmittedPlans;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.site.SitePolicies;
 import org.ruvale.protocol.wire.AggregatorEvaluateRequest;

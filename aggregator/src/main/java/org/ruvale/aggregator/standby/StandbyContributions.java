@@ -1,12 +1,8 @@
 package org.ruvale.aggregator.standby;
 
-import org.ruvale.aggregator.session.SiteFetches;
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,10 +11,8 @@ import java.util.concurrent.Executor;
 import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.column.SiteContribution;
 import org.ruvale.aggregator.link.SessionFailure;
-import org.ruvale.aggregator.session.ContributionSource;
-import org.ruvale.aggregator.session.LiveContributions;
+import org.ruvale.aggregator.session.SiteFetches;
 import org.ruvale.aggregator.session.Task;
-import org.ruvale.aggregator.session.TaskFutures;
 import org.ruvale.aggregator.session.TripleChannel;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.wire.AggregatorFailure.Kind;
@@ -29,10 +23,12 @@ import org.ruvale.protocol.wire.StandbyVote;
  * Computes a site's contribution from its standby shares if it does not answer or has set {@code
  * standby_always}. They are a sharing of the same planes as the site's, so the result is the same.
  */
-public record StandbyContributions(NodeContext context, StandbyStore store, Executor computeThreads) {
+public record StandbyContributions(
+    NodeContext context, StandbyStore store, Executor computeThreads) {
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  public Fallback createFallback(Task task, List<Column> columns, TripleChannel channel, SiteFetches fetches) {
+  public Fallback createFallback(
+      Task task, List<Column> columns, TripleChannel channel, SiteFetches fetches) {
     return new Fallback(this, task, columns, channel, fetches);
   }
 
@@ -43,9 +39,15 @@ public record StandbyContributions(NodeContext context, StandbyStore store, Exec
     private final TripleChannel channel;
     private final SiteFetches fetches;
     private final Map<ControlWatermark, SiteShares> sharesBySite = new LinkedHashMap<>();
-    private final Map<ControlWatermark, CompletableFuture<SiteContribution>> evaluations = new LinkedHashMap<>();
+    private final Map<ControlWatermark, CompletableFuture<SiteContribution>> evaluations =
+        new LinkedHashMap<>();
 
-    private Fallback(StandbyContributions source, Task task, List<Column> columns, TripleChannel channel, SiteFetches fetches) {
+    private Fallback(
+        StandbyContributions source,
+        Task task,
+        List<Column> columns,
+        TripleChannel channel,
+        SiteFetches fetches) {
       this.source = source;
       this.columns = columns;
       this.channel = channel;
@@ -59,7 +61,9 @@ public record StandbyContributions(NodeContext context, StandbyStore store, Exec
       return sharesBySite.containsKey(site);
     }
 
-    /** Agrees with the peers on the sites to replace, in one round, and returns their evaluations. */
+    /**
+     * Agrees with the peers on the sites to replace, in one round, and returns their evaluations.
+     */
     public Map<ControlWatermark, CompletableFuture<SiteContribution>> startEvaluations() {
       sharesBySite.keySet().stream()
           .filter(site -> !source.store.isAlwaysUsed(site.getSite()))
@@ -83,7 +87,6 @@ public record StandbyContributions(NodeContext context, StandbyStore store, Exec
           offer.countVotes(votes).ifPresent(agreement -> startEvaluation(site, offer, agreement)));
       return evaluations;
     }
-
 
     private List<StandbyVote> exchangeVotes(StandbyVote ownVote) {
       List<StandbyVote> votes = new ArrayList<>(List.of(ownVote));

@@ -33,7 +33,9 @@ class ShareCallTest {
   @Test
   void rejectsAnotherWatermarkOrOtherBatches() {
     assertRejected(createResponse().setWatermark(WATERMARK.getRowCount() + 1), "the watermark");
-    assertRejected(createResponse().setChainedDigest(ByteString.copyFromUtf8("other batches")), "chained digest");
+    assertRejected(
+        createResponse().setChainedDigest(ByteString.copyFromUtf8("other batches")),
+        "chained digest");
   }
 
   @Test
@@ -63,7 +65,8 @@ class ShareCallTest {
     assertThat(status.getDescription()).contains(expectedCause);
   }
 
-  private static CompletableFuture<List<List<ChunkShare>>> receiveResponse(SiteShareResponse.Builder response) {
+  private static CompletableFuture<List<List<ChunkShare>>> receiveResponse(
+      SiteShareResponse.Builder response) {
     Column column = ColumnAdmissionTest.createColumn("a", 1);
     ShareCall call = new ShareCall(WATERMARK, List.of(new ShareCall.ColumnRange(column, 0)));
     call.onNext(response.build());

@@ -1,6 +1,5 @@
 package org.ruvale.control.state;
 
-import org.ruvale.protocol.error.ErrorCode;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_DEBITED;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_ENDED;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_REFUSED;
@@ -17,6 +16,7 @@ import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.control.ControlDigests;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.wire.ControlAdmitQuery;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.ControlLogEntry;

@@ -1,11 +1,10 @@
 package org.ruvale.control.state;
 
-import org.ruvale.protocol.error.ErrorCode;
 import com.google.protobuf.UInt64Value;
 import java.util.List;
 import java.util.Optional;
 import org.ruvale.protocol.control.ControlDigests;
-import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.protocol.wire.ControlWatermark;
 

@@ -1,12 +1,12 @@
 package org.ruvale.control.state;
 
-import org.ruvale.protocol.error.ErrorCode;
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
 import java.util.Locale;
 import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.ProjectClient;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.wire.ControlBudget;
 
 /** Refusals that leave the state unchanged. */
@@ -47,8 +47,7 @@ final class Checks {
     try {
       return Budget.fromMessage(message);
     } catch (IllegalArgumentException | ArithmeticException e) {
-      throw new ControlException(
-          ErrorCode.INVALID_REQUEST, "Invalid budget: " + e.getMessage());
+      throw new ControlException(ErrorCode.INVALID_REQUEST, "Invalid budget: " + e.getMessage());
     }
   }
 }

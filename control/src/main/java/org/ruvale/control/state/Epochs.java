@@ -1,6 +1,5 @@
 package org.ruvale.control.state;
 
-import org.ruvale.protocol.error.ErrorCode;
 import com.google.protobuf.UInt64Value;
 import java.util.HashSet;
 import java.util.List;
@@ -8,9 +7,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.ruvale.protocol.control.ControlDigests;
-import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.EpochSchedule;
 import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.ControlLogEntry;
 import org.ruvale.protocol.wire.ControlRegister;

@@ -1,6 +1,5 @@
 package org.ruvale.control.state;
 
-import org.ruvale.protocol.error.ErrorCode;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_DEBITED;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_ENDED;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_REFUSED;
@@ -14,8 +13,8 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import org.ruvale.protocol.control.Budget;
-import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.QueryStates;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.wire.ControlAdoptQuery;
 import org.ruvale.protocol.wire.ControlAttempt;
 import org.ruvale.protocol.wire.ControlCancelQuery;
@@ -86,14 +85,10 @@ record Ledger(Transaction transaction, QueryTable queries) {
   ControlQuery cancelQuery(ControlCancelQuery request, long timeMillis) {
     ControlQuery query = queries.getQuery(request.getQueryId());
     Checks.checkState(
-        query.getProject().equals(request.getProject()),
-        ErrorCode.NOT_FOUND,
-        "No such query");
+        query.getProject().equals(request.getProject()), ErrorCode.NOT_FOUND, "No such query");
     return QueryStates.isOpen(query)
         ? closeQuery(
-            query,
-            ErrorCode.QUERY_CANCELLED.createError("The query was cancelled"),
-            timeMillis)
+            query, ErrorCode.QUERY_CANCELLED.createError("The query was cancelled"), timeMillis)
         : query;
   }
 
@@ -168,12 +163,14 @@ record Ledger(Transaction transaction, QueryTable queries) {
     if (query.getState() == CONTROL_QUERY_RESERVED
         && entry.getTimeMillis() >= query.getDeadlineMillis() + EXPIRY_DELAY_MILLIS) {
       return Optional.of(
-          ErrorCode.RESERVATION_EXPIRED.createError("No gateway finished the query before its deadline"));
+          ErrorCode.RESERVATION_EXPIRED.createError(
+              "No gateway finished the query before its deadline"));
     }
     if (entry.getFormatVersion() > 1
         && entry.getTimeMillis() >= query.getSubmittedAtMillis() + DEBIT_TIMEOUT.toMillis()) {
       return Optional.of(
-          ErrorCode.QUERY_ABANDONED.createError("No gateway finished the query within " + DEBIT_TIMEOUT.toDays() + " days"));
+          ErrorCode.QUERY_ABANDONED.createError(
+              "No gateway finished the query within " + DEBIT_TIMEOUT.toDays() + " days"));
     }
     return Optional.empty();
   }

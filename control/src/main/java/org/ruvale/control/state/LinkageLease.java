@@ -1,7 +1,6 @@
 package org.ruvale.control.state;
 
 import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.wire.ControlLease;
 
 /** The shufflers' lease. Time only decides when it moves; the token alone makes writes safe. */

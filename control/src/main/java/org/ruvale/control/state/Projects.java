@@ -1,12 +1,12 @@
 package org.ruvale.control.state;
 
-import org.ruvale.protocol.error.ErrorCode;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.wire.ControlAddToken;
 import org.ruvale.protocol.wire.ControlCredential;
 import org.ruvale.protocol.wire.ControlLogEntry;

@@ -1,6 +1,5 @@
 package org.ruvale.control.state;
 
-import org.ruvale.protocol.error.ErrorCode;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_REFUSED;
 
 import com.google.protobuf.ByteString;
@@ -13,6 +12,7 @@ import java.util.function.Supplier;
 import org.ruvale.protocol.control.ControlDigests;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.QueryStates;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.wire.ControlListQueries;
 import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.protocol.wire.ControlResponse;

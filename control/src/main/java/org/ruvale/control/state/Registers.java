@@ -1,9 +1,9 @@
 package org.ruvale.control.state;
 
-import org.ruvale.protocol.error.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.site.SitePolicies;
 import org.ruvale.protocol.wire.ControlRegister;
 

@@ -1,18 +1,16 @@
 package org.ruvale.control.state;
 
-import org.ruvale.protocol.error.ErrorCode;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_ENDED;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
 
 import java.util.List;
 import java.util.Optional;
 import org.ruvale.protocol.control.Budget;
-import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.control.Restores;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.wire.ControlAdvanceRestore;
 import org.ruvale.protocol.wire.ControlAttempt;
-import org.ruvale.protocol.wire.ControlError;
 import org.ruvale.protocol.wire.ControlLogEntry;
 import org.ruvale.protocol.wire.ControlPosition;
 import org.ruvale.protocol.wire.ControlProject;
@@ -109,7 +107,8 @@ record Restore(Transaction transaction) {
                   .setAdmissionIndex(logIndex)
                   .setFinishedAtMillis(entry.getTimeMillis())
                   .setRefusal(
-                      ErrorCode.QUERY_ABANDONED.createError("The result was lost in a restore of control")));
+                      ErrorCode.QUERY_ABANDONED.createError(
+                          "The result was lost in a restore of control")));
       next.setRecoveredDebitCount(restore.getRecoveredDebitCount() + 1)
           .setHighestEpoch(Math.max(restore.getHighestEpoch(), lost.getEpoch()));
     }

@@ -1,6 +1,5 @@
 package org.ruvale.control.state;
 
-import org.ruvale.protocol.error.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.control.state.StateTestDriver.assertRefused;
 import static org.ruvale.control.state.StateTestDriver.createRequest;
@@ -17,8 +16,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.ControlDigests;
-import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.security.Principal;
 import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.protocol.wire.ControlEmpty;
@@ -122,8 +121,7 @@ class ControlStateTest {
 
     write.addWritesBuilder(0).setKey("sites/two").setValue(VALUE);
     assertRefused(
-        ErrorCode.CONFLICT,
-        () -> driver.executeRequest(createRequest().setWriteRegisters(write)));
+        ErrorCode.CONFLICT, () -> driver.executeRequest(createRequest().setWriteRegisters(write)));
     assertThat(driver.getNetwork().registers().keySet()).containsExactly("sites/one");
     driver.writeRegister("sites/one", written.getVersion(), ByteString.EMPTY);
     assertThat(driver.getNetwork().registers()).isEmpty();

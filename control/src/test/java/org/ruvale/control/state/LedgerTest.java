@@ -1,6 +1,5 @@
 package org.ruvale.control.state;
 
-import org.ruvale.protocol.error.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.control.state.StateTestDriver.assertRefused;
 import static org.ruvale.control.state.StateTestDriver.createRequest;
@@ -26,6 +25,7 @@ import org.ruvale.protocol.control.ControlDigests;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.Credentials;
 import org.ruvale.protocol.control.QueryStates;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.site.SitePolicies;
 import org.ruvale.protocol.wire.ControlAddToken;
 import org.ruvale.protocol.wire.ControlAdmitQuery;
@@ -80,8 +80,7 @@ class LedgerTest {
   void exhaustingWaitsForReservationsWhoseRefundWouldReturnBudget() {
     ControlQuery running = admitQuery("running", 0, "0.25");
     assertRefused(
-        ErrorCode.CONFLICT,
-        () -> driver.executeRequest(createRequest().setExhaustBudget("p")));
+        ErrorCode.CONFLICT, () -> driver.executeRequest(createRequest().setExhaustBudget("p")));
     refundQuery(running);
     driver.executeRequest(createRequest().setExhaustBudget("p"));
     assertRefused(ErrorCode.BUDGET_EXCEEDED, () -> admitQuery("running", 0, "0.25"));
@@ -230,8 +229,7 @@ class LedgerTest {
     assertThat(getProject().getReserved().getEpsilon()).isEqualTo("0");
     var foreign = ControlCancelQuery.newBuilder().setProject("q").setQueryId(debited.getId());
     assertRefused(
-        ErrorCode.NOT_FOUND,
-        () -> driver.executeRequest(createRequest().setCancelQuery(foreign)));
+        ErrorCode.NOT_FOUND, () -> driver.executeRequest(createRequest().setCancelQuery(foreign)));
   }
 
   @Test

@@ -1,6 +1,5 @@
 package org.ruvale.control.state;
 
-import org.ruvale.protocol.error.ErrorCode;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.control.state.StateTestDriver.assertRefused;
 import static org.ruvale.control.state.StateTestDriver.createRequest;
@@ -19,9 +18,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.Credentials;
 import org.ruvale.protocol.control.Restores;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.wire.ControlAddToken;
 import org.ruvale.protocol.wire.ControlAdmitQuery;
 import org.ruvale.protocol.wire.ControlAdvanceRestore;

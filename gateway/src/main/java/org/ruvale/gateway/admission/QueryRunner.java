@@ -1,7 +1,5 @@
 package org.ruvale.gateway.admission;
 
-import org.ruvale.protocol.error.RefusedException;
-import org.ruvale.protocol.error.ErrorCode;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_DEBITED;
 
 import com.google.common.collect.Comparators;
@@ -15,13 +13,14 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.ruvale.gateway.execution.ExecutionRequest;
 import org.ruvale.gateway.execution.QueryExecutor;
 import org.ruvale.protocol.control.AdmittedPlans;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.QueryStates;
+import org.ruvale.protocol.error.ErrorCode;
+import org.ruvale.protocol.error.RefusedException;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.wire.ControlAttempt;
@@ -165,7 +164,8 @@ public final class QueryRunner {
         throw new ControlException(refusal);
       }
       ControlResponse response =
-          ledger.refundQuery(query, refusal, !TRANSIENT_CODES.contains(ErrorCode.fromError(refusal)));
+          ledger.refundQuery(
+              query, refusal, !TRANSIENT_CODES.contains(ErrorCode.fromError(refusal)));
       if (response.getQueries(0).getState() == CONTROL_QUERY_DEBITED
           && response.getQueries(0).getAttempt() == query.getAttempt()) {
         throw new UnfinishedQueryException(query.getId(), refusal);
@@ -193,7 +193,10 @@ public final class QueryRunner {
       long[] output = execution.computeOutput();
       Failpoints.hit("gateway.reconstructed");
       ControlResponse response =
-          ledger.storeResult(query, ResultDocuments.buildResult(compiled, query, ledger.control().getEpoch(query.getEpoch()), output));
+          ledger.storeResult(
+              query,
+              ResultDocuments.buildResult(
+                  compiled, query, ledger.control().getEpoch(query.getEpoch()), output));
       Failpoints.hit("gateway.stored");
       return response;
     } finally {
@@ -201,24 +204,22 @@ public final class QueryRunner {
     }
   }
 
-  private ExecutionRequest createRequest(ControlQuery query, CompiledQuery compiled, Duration timeout) {
-    return
-        new ExecutionRequest(
-            query.getProject(),
-            query.getId(),
-            compiled.canonicalText(),
-            AdmittedPlans.fromQuery(query),
-            query.getEpoch(),
-            getWeight(compiled),
-            context.clock().instant().plus(timeout),
-            query.getTicket());
+  private ExecutionRequest createRequest(
+      ControlQuery query, CompiledQuery compiled, Duration timeout) {
+    return new ExecutionRequest(
+        query.getProject(),
+        query.getId(),
+        compiled.canonicalText(),
+        AdmittedPlans.fromQuery(query),
+        query.getEpoch(),
+        getWeight(compiled),
+        context.clock().instant().plus(timeout),
+        query.getTicket());
   }
 
   private CompiledQuery recompileQuery(ControlQuery query) {
     ErrorCode code =
-        QueryStates.isDebited(query)
-            ? ErrorCode.PLAN_CHANGED
-            : ErrorCode.RESERVATION_EXPIRED;
+        QueryStates.isDebited(query) ? ErrorCode.PLAN_CHANGED : ErrorCode.RESERVATION_EXPIRED;
     String message =
         "The release or the network's limits have changed since the query was admitted";
     try {

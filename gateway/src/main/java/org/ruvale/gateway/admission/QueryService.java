@@ -1,6 +1,5 @@
 package org.ruvale.gateway.admission;
 
-import org.ruvale.protocol.error.ErrorCode;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
 
 import com.google.common.collect.Comparators;
@@ -16,6 +15,7 @@ import org.ruvale.gateway.execution.QueryExecutor;
 import org.ruvale.protocol.control.AdmittedPlans;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.QueryStates;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.wire.ControlAdmitQuery;

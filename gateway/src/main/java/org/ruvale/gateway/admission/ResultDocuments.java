@@ -1,15 +1,14 @@
 package org.ruvale.gateway.admission;
 
-import org.ruvale.protocol.error.ErrorCode;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
 
 import java.time.Instant;
 import java.util.List;
 import org.ruvale.protocol.control.Budget;
-import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.control.QueryStates;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.protocol.wire.ControlWatermark;
@@ -74,9 +73,7 @@ final class ResultDocuments {
             .put("epoch", preview.getEpoch())
             .put("stored", preview.getState() == CONTROL_QUERY_RELEASED)
             .put("free", QueryStates.isDebited(preview) || reservedEarlier)
-            .put(
-                "within_budget",
-                !ErrorCode.BUDGET_EXCEEDED.matchesError(preview.getRefusal()));
+            .put("within_budget", !ErrorCode.BUDGET_EXCEEDED.matchesError(preview.getRefusal()));
     if (preview.hasRefusal()) {
       document
           .putObject("refusal")

@@ -1,9 +1,8 @@
 package org.ruvale.gateway.execution;
 
+import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import org.ruvale.protocol.error.RefusedException;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
 
 /** Evaluates admitted queries on the aggregators, and retries until their deadline. */
 public interface QueryExecutor extends AutoCloseable {

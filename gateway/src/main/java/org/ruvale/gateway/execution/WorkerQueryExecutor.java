@@ -1,8 +1,5 @@
 package org.ruvale.gateway.execution;
 
-import java.util.concurrent.CompletionException;
-import org.ruvale.protocol.error.RefusedException;
-import org.ruvale.protocol.error.ErrorCode;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
@@ -13,11 +10,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.node.Failpoints;
+import org.ruvale.protocol.error.ErrorCode;
+import org.ruvale.protocol.error.RefusedException;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.wire.AggregatorFailure;
 import org.ruvale.protocol.wire.AggregatorFailure.Kind;
@@ -294,6 +293,8 @@ public final class WorkerQueryExecutor implements QueryExecutor {
           case TRANSIENT, NOT_DEBITED, UNRECOGNIZED -> ErrorCode.AGGREGATOR_UNAVAILABLE;
         };
     return new RefusedException(
-        code, failure.getMessage(), failure.getSite().isEmpty() ? List.of() : List.of(failure.getSite()));
+        code,
+        failure.getMessage(),
+        failure.getSite().isEmpty() ? List.of() : List.of(failure.getSite()));
   }
 }

@@ -85,9 +85,11 @@ public final class GatewayApi {
         "/v1/query.schema.json",
         http -> sendJson(http, QueryCompiler.getJsonSchema().getBytes(UTF_8)));
     ConsoleRoutes.addRoutes(config);
-    config.routes.exception(Exception.class, (e, http) -> GatewayProblems.describeException(e).sendResponse(http));
     config.routes.exception(
-        HttpResponseException.class, (e, http) -> GatewayProblems.describeException(e).sendResponse(http));
+        Exception.class, (e, http) -> GatewayProblems.describeException(e).sendResponse(http));
+    config.routes.exception(
+        HttpResponseException.class,
+        (e, http) -> GatewayProblems.describeException(e).sendResponse(http));
   }
 
   private void submitQuery(Context http) throws IOException {

@@ -39,13 +39,16 @@ final class GatewayProblems {
       case ControlException e -> Problem.fromError(e.getError());
       case RefusedException e -> Problem.fromError(e.getError());
       case UnfinishedQueryException e -> describeQueryError(e.getError(), e.getQueryId(), true);
-      case OverloadedException e -> Problem.fromCode(ErrorCode.OVERLOADED, detail).withField("retry_after", e.getRetryDelay().toSeconds());
+      case OverloadedException e ->
+          Problem.fromCode(ErrorCode.OVERLOADED, detail)
+              .withField("retry_after", e.getRetryDelay().toSeconds());
       case InvalidQueryException e ->
           Problem.fromCode(ErrorCode.INVALID_QUERY, detail).withField("position", e.getPosition());
       case HttpResponseException e -> Problem.fromCode(getCode(e.getStatus()), detail);
       default -> {
         LOG.error("A request failed", exception);
-        yield Problem.fromCode(ErrorCode.INTERNAL_ERROR, "The gateway failed; its log has the cause");
+        yield Problem.fromCode(
+            ErrorCode.INTERNAL_ERROR, "The gateway failed; its log has the cause");
       }
     };
   }

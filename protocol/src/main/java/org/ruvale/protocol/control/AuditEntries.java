@@ -1,10 +1,10 @@
 package org.ruvale.protocol.control;
 
-import org.ruvale.protocol.error.ErrorCode;
 import com.google.common.base.Ascii;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Collection;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.wire.ControlProject;
 import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.protocol.wire.ControlRefusedSubmission;

@@ -1,6 +1,5 @@
 package org.ruvale.protocol.control;
 
-import org.ruvale.protocol.error.ErrorCode;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
@@ -23,6 +22,7 @@ import org.ruvale.protocol.config.ConfigException;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.rpc.RpcChannels;
 import org.ruvale.protocol.wire.ControlAcquireLease;
@@ -88,7 +88,8 @@ public final class ControlClient implements AutoCloseable {
     ControlClient client =
         create(
             context::network, context.channels(), context.dataDirectory().resolve(POSITION_FILE));
-    context.addHealthCheck(ErrorCode.CONTROL_HISTORY_LOST.getText(), client.connection::isHistoryLost);
+    context.addHealthCheck(
+        ErrorCode.CONTROL_HISTORY_LOST.getText(), client.connection::isHistoryLost);
     client.addListener(state -> {
       try {
         NetworkOrders.checkOrder(context.network(), state);

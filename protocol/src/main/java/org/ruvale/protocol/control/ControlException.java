@@ -1,10 +1,13 @@
 package org.ruvale.protocol.control;
 
-import org.ruvale.protocol.error.ErrorCode;
 import java.util.List;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.wire.ControlError;
 
-/** A refusal by control. Only {@link ErrorCode#CONTROL_UNAVAILABLE} leaves the outcome of a command unknown. */
+/**
+ * A refusal by control. Only {@link ErrorCode#CONTROL_UNAVAILABLE} leaves the outcome of a command
+ * unknown.
+ */
 public final class ControlException extends RuntimeException {
   private static final long serialVersionUID = 1;
 

@@ -55,7 +55,8 @@ public enum ErrorCode {
 
   /** Returns the code of {@code error}, or {@link #INTERNAL_ERROR} if this release lacks it. */
   public static ErrorCode fromError(ControlError error) {
-    return Enums.getIfPresent(ErrorCode.class, Ascii.toUpperCase(error.getCode())).or(INTERNAL_ERROR);
+    return Enums.getIfPresent(ErrorCode.class, Ascii.toUpperCase(error.getCode()))
+        .or(INTERNAL_ERROR);
   }
 
   public String getText() {
@@ -81,6 +82,10 @@ public enum ErrorCode {
 
   /** Returns an error that {@code sites} have caused. */
   public ControlError createError(String message, List<String> sites) {
-    return ControlError.newBuilder().setCode(getText()).setMessage(message).addAllSites(sites).build();
+    return ControlError.newBuilder()
+        .setCode(getText())
+        .setMessage(message)
+        .addAllSites(sites)
+        .build();
   }
 }

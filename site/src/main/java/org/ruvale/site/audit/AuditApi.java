@@ -1,7 +1,5 @@
 package org.ruvale.site.audit;
 
-import org.ruvale.protocol.error.RefusedException;
-import org.ruvale.protocol.error.ErrorCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.javalin.config.JavalinConfig;
@@ -18,6 +16,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.ruvale.protocol.control.AuditEntries;
 import org.ruvale.protocol.control.ProjectClient;
+import org.ruvale.protocol.error.ErrorCode;
+import org.ruvale.protocol.error.RefusedException;
 import org.ruvale.protocol.wire.ControlProject;
 import org.ruvale.protocol.wire.ControlQuery;
 import tools.jackson.databind.json.JsonMapper;
@@ -82,8 +82,7 @@ public record AuditApi(AuditLog auditLog, ProjectClient projects, InstantSource 
           : LocalDate.parse(since);
     } catch (DateTimeParseException e) {
       throw new RefusedException(
-          ErrorCode.INVALID_REQUEST,
-          "since is '" + since + "'; expected YYYY-MM-DD");
+          ErrorCode.INVALID_REQUEST, "since is '" + since + "'; expected YYYY-MM-DD");
     }
   }
 }

@@ -1,6 +1,5 @@
 package org.ruvale.site.audit;
 
-import org.ruvale.protocol.error.ErrorCode;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
@@ -11,6 +10,7 @@ import org.ruvale.protocol.control.AdmittedPlans;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.QueryStates;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.security.Principal;
 import org.ruvale.protocol.site.AdmissionTickets;

@@ -1,6 +1,5 @@
 package org.ruvale.site.http;
 
-import org.ruvale.protocol.error.RefusedException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 import static org.ruvale.protocol.error.ErrorCode.INVALID_REQUEST;
@@ -29,6 +28,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.error.RefusedException;
 import org.ruvale.protocol.site.SitePolicies;
 import org.ruvale.protocol.wire.SitePolicy;
 import org.ruvale.site.ingest.BatchProgress;
@@ -95,8 +95,7 @@ public record SiteApi(
     if (!MessageDigest.isEqual(
         ("Bearer " + token).getBytes(UTF_8), authorization.getBytes(UTF_8))) {
       request.header("WWW-Authenticate", "Bearer");
-      throw new RefusedException(
-          UNAUTHENTICATED, "Expected the bearer token of site " + site);
+      throw new RefusedException(UNAUTHENTICATED, "Expected the bearer token of site " + site);
     }
     if (!isReady.getAsBoolean()) {
       throw new RefusedException(UNAVAILABLE, "This replica is still catching up");

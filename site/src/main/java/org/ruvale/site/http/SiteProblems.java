@@ -1,16 +1,12 @@
 package org.ruvale.site.http;
 
-import org.ruvale.protocol.error.RefusedException;
-import org.ruvale.protocol.error.Problem;
-import com.google.common.base.Ascii;
-import io.javalin.http.HttpStatus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.site.input.InputError;
+import org.ruvale.protocol.error.Problem;
+import org.ruvale.protocol.error.RefusedException;
 import org.ruvale.site.input.InvalidBatchException;
 import org.ruvale.storage.DiskFullException;
 import org.slf4j.Logger;
@@ -26,7 +22,9 @@ final class SiteProblems {
     String detail = String.valueOf(exception.getMessage());
     return switch (exception) {
       case InvalidBatchException e ->
-          Problem.fromCode(ErrorCode.INVALID_BATCH, detail).withField("error_count", e.getErrorCount()).withField("errors", SiteApi.JSON.valueToTree(e.getErrors()));
+          Problem.fromCode(ErrorCode.INVALID_BATCH, detail)
+              .withField("error_count", e.getErrorCount())
+              .withField("errors", SiteApi.JSON.valueToTree(e.getErrors()));
       case RefusedException e -> Problem.fromError(e.getError());
       case DiskFullException _ -> Problem.fromCode(ErrorCode.DISK_FULL, detail);
       case ControlException e when e.hasCode(ErrorCode.INVALID_REQUEST) ->

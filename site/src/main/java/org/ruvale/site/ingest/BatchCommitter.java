@@ -1,7 +1,5 @@
 package org.ruvale.site.ingest;
 
-import org.ruvale.protocol.error.RefusedException;
-import org.ruvale.protocol.error.ErrorCode;
 import static org.ruvale.protocol.error.ErrorCode.DISK_FULL;
 import static org.ruvale.protocol.error.ErrorCode.IDEMPOTENCY_KEY_REQUIRED;
 import static org.ruvale.protocol.error.ErrorCode.IDEMPOTENCY_KEY_REUSED;
@@ -20,6 +18,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.error.ErrorCode;
+import org.ruvale.protocol.error.RefusedException;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.protocol.wire.ControlWatermark;

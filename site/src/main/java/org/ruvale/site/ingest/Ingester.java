@@ -1,6 +1,5 @@
 package org.ruvale.site.ingest;
 
-import org.ruvale.protocol.error.RefusedException;
 import static org.ruvale.protocol.error.ErrorCode.NOT_FOUND;
 
 import java.io.IOException;
@@ -14,6 +13,7 @@ import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.EpochSchedule;
 import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.error.RefusedException;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.site.SiteSecrets;

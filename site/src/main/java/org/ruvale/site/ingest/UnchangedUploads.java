@@ -1,12 +1,12 @@
 package org.ruvale.site.ingest;
 
-import org.ruvale.protocol.error.ErrorCode;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.SiteUnchangedUpload;
 import org.ruvale.protocol.wire.SiteUnchangedUploads;

@@ -1,6 +1,5 @@
 package org.ruvale.site.linkage;
 
-import org.ruvale.protocol.error.ErrorCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
@@ -19,6 +18,7 @@ import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.security.OrganizationKeys;
 import org.ruvale.protocol.site.TransportCipher;
 import org.ruvale.protocol.wire.ControlRegister;

@@ -1,6 +1,5 @@
 package org.ruvale.site.standby;
 
-import org.ruvale.protocol.error.ErrorCode;
 import static org.ruvale.protocol.site.ColumnSharing.CHUNK_ROWS;
 
 import com.google.protobuf.ByteString;
@@ -16,6 +15,7 @@ import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.site.ColumnSharing;
