@@ -3,29 +3,36 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.ruvale</groupId>
   <artifactId>ruvale</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <description>Linked cohort statistics across hospitals, on secret shares</description>
   <modules>
-    <module>query</module>
-    <module>mpc</module>
-    <module>circuit</module>
-    <module>protocol</module>
-    <module>storage</module>
-    <module>encoding</module>
-    <module>linkage</module>
-    <module>site</module>
-    <module>shuffler</module>
-    <module>linker</module>
-    <module>aggregator</module>
-    <module>control</module>
-    <module>gateway</module>
-    <module>client</module>
-    <module>cluster</module>
-    <module>synthetic</module>
-    <module>verification</module>
-    <module>cli</module>
-    <module>tools</module>
+    <module>libraries/admission</module>
+    <module>libraries/circuit</module>
+    <module>libraries/control-client</module>
+    <module>libraries/encoding</module>
+    <module>libraries/layout</module>
+    <module>libraries/linkage</module>
+    <module>libraries/messages</module>
+    <module>libraries/mix</module>
+    <module>libraries/mpc</module>
+    <module>libraries/node</module>
+    <module>libraries/query</module>
+    <module>libraries/schema</module>
+    <module>libraries/sharing</module>
+    <module>libraries/storage</module>
+    <module>roles/aggregator</module>
+    <module>roles/control</module>
+    <module>roles/gateway</module>
+    <module>roles/linker</module>
+    <module>roles/shuffler</module>
+    <module>roles/site</module>
+    <module>clients/java</module>
+    <module>launcher/cli</module>
+    <module>launcher/cluster</module>
+    <module>tools/commands</module>
+    <module>tools/synthetic</module>
+    <module>tools/verification</module>
     <module>integration</module>
   </modules>
   <properties>

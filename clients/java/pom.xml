@@ -4,7 +4,8 @@
   <parent>
     <groupId>org.ruvale</groupId>
     <artifactId>ruvale</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>ruvale-client</artifactId>
   <description>Java client of the gateway and site HTTPS APIs</description>

@@ -4,14 +4,15 @@
   <parent>
     <groupId>org.ruvale</groupId>
     <artifactId>ruvale</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>ruvale-cluster</artifactId>
   <description>Network provisioning and the local cluster launcher</description>
   <dependencies>
     <dependency>
       <groupId>org.ruvale</groupId>
-      <artifactId>ruvale-protocol</artifactId>
+      <artifactId>ruvale-control-client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -23,7 +24,7 @@
   <build>
     <resources>
       <resource>
-        <directory>../packaging</directory>
+        <directory>../../packaging</directory>
         <includes>
           <include>jvm.options</include>
           <include>jvm-log.sed</include>

@@ -4,11 +4,17 @@
   <parent>
     <groupId>org.ruvale</groupId>
     <artifactId>ruvale</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>ruvale-query</artifactId>
   <description>Query language, plan, disclosure control and post-processing; no I/O</description>
   <dependencies>
+    <dependency>
+      <groupId>org.ruvale</groupId>
+      <artifactId>ruvale-schema</artifactId>
+      <version>${project.version}</version>
+    </dependency>
     <dependency>
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
@@ -48,7 +54,7 @@
       </resource>
       <!-- The demo's query and the console's templates. -->
       <resource>
-        <directory>../examples</directory>
+        <directory>../../examples</directory>
         <targetPath>org/ruvale/examples</targetPath>
       </resource>
     </resources>

@@ -4,14 +4,15 @@
   <parent>
     <groupId>org.ruvale</groupId>
     <artifactId>ruvale</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>ruvale-storage</artifactId>
   <description>Checksummed immutable files, replicated and repaired</description>
   <dependencies>
     <dependency>
       <groupId>org.ruvale</groupId>
-      <artifactId>ruvale-protocol</artifactId>
+      <artifactId>ruvale-node</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

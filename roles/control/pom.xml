@@ -4,14 +4,15 @@
   <parent>
     <groupId>org.ruvale</groupId>
     <artifactId>ruvale</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>ruvale-control</artifactId>
   <description>Control role: replicated log, epochs and budget ledger</description>
   <dependencies>
     <dependency>
       <groupId>org.ruvale</groupId>
-      <artifactId>ruvale-protocol</artifactId>
+      <artifactId>ruvale-control-client</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

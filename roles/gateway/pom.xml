@@ -4,7 +4,8 @@
   <parent>
     <groupId>org.ruvale</groupId>
     <artifactId>ruvale</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>ruvale-gateway</artifactId>
   <description>Gateway role: the HTTPS API for researchers</description>
@@ -14,7 +15,7 @@
   <dependencies>
     <dependency>
       <groupId>org.ruvale</groupId>
-      <artifactId>ruvale-protocol</artifactId>
+      <artifactId>ruvale-admission</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -34,7 +35,7 @@
       </resource>
       <!-- The console's reference view. -->
       <resource>
-        <directory>../docs</directory>
+        <directory>../../docs</directory>
         <includes>
           <include>queries.md</include>
         </includes>

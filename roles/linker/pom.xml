@@ -4,14 +4,20 @@
   <parent>
     <groupId>org.ruvale</groupId>
     <artifactId>ruvale</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>ruvale-linker</artifactId>
   <description>Linker role: sharded incremental linkage</description>
   <dependencies>
     <dependency>
       <groupId>org.ruvale</groupId>
-      <artifactId>ruvale-protocol</artifactId>
+      <artifactId>ruvale-node</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.ruvale</groupId>
+      <artifactId>ruvale-mix</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

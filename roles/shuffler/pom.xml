@@ -4,14 +4,25 @@
   <parent>
     <groupId>org.ruvale</groupId>
     <artifactId>ruvale</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
+    <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>ruvale-shuffler</artifactId>
   <description>Shuffler role: mixes, layouts and epochs</description>
   <dependencies>
     <dependency>
       <groupId>org.ruvale</groupId>
-      <artifactId>ruvale-protocol</artifactId>
+      <artifactId>ruvale-control-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.ruvale</groupId>
+      <artifactId>ruvale-layout</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.ruvale</groupId>
+      <artifactId>ruvale-mix</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

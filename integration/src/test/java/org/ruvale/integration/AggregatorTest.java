@@ -34,6 +34,7 @@ import org.ruvale.client.RefusalException;
 import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.provision.NodeDirectory;
+import org.ruvale.protocol.admission.AdmittedPlans;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
@@ -352,7 +353,7 @@ class AggregatorTest {
   private static AggregatorEvaluateRequest attachTicket(AggregatorEvaluateRequest.Builder request) {
     NetworkConfig network = cluster.local.getNetwork();
     CompiledQuery compiled =
-        new QueryCompiler(network.getQuerySettings()).compile(request.getQuery());
+        new QueryCompiler(AdmittedPlans.getQuerySettings(network)).compile(request.getQuery());
     ControlQuery query =
         ControlQuery.newBuilder()
             .setId(request.getQueryId())

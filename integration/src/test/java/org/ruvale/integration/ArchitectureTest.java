@@ -9,7 +9,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.ruvale.protocol.site.TransportCipher;
+import org.ruvale.protocol.mix.TransportCipher;
 
 /** The trust boundaries, as rules on which code may use which. */
 class ArchitectureTest {
@@ -37,13 +37,14 @@ class ArchitectureTest {
         .belongToAnyOf(TransportCipher.class)
         .should()
         .onlyBeAccessed()
-        .byAnyPackage(listPackages("site", "linker", "protocol.site", "verification"))
+        .byAnyPackage(listPackages("site", "linker", "protocol.mix", "verification"))
         .check(CLASSES);
   }
 
   @Test
   void onlySitesAndAggregatorsHandleShares() {
     checkUsers("mpc", "circuit", "site", "aggregator", "verification");
+    checkUsers("protocol.sharing", "site", "aggregator", "verification");
     checkUsers("circuit", "site", "aggregator", "verification");
   }
 

@@ -27,6 +27,7 @@ import org.ruvale.cluster.provision.CertificateAuthority;
 import org.ruvale.cluster.provision.MembershipRequest;
 import org.ruvale.cluster.provision.NodeDirectory;
 import org.ruvale.protocol.Versions;
+import org.ruvale.protocol.admission.AdmittedPlans;
 import org.ruvale.protocol.config.ConfigFiles;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.rpc.RpcChannels;
@@ -90,7 +91,8 @@ class OperationsTest {
           .contains("ruvale_site_ledger_reads_total 0.0");
     }
     CompiledQuery compiled =
-        new QueryCompiler(cluster.local.getNetwork().getQuerySettings()).compile(QUERY);
+        new QueryCompiler(AdmittedPlans.getQuerySettings(cluster.local.getNetwork()))
+            .compile(QUERY);
     String column = compiled.plan().columns().getFirst().text();
     AdmissionTicket ticket =
         TestTickets.issueTicket(

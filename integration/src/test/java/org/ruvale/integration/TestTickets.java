@@ -3,9 +3,10 @@ package org.ruvale.integration;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.List;
+import org.ruvale.protocol.admission.AdmittedPlans;
+import org.ruvale.protocol.control.AdmissionTickets;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.security.OrganizationKeys;
-import org.ruvale.protocol.site.AdmissionTickets;
 import org.ruvale.protocol.wire.AdmissionTicket;
 import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.protocol.wire.ControlUpdate;
@@ -29,7 +30,8 @@ final class TestTickets {
           .setValue(ByteString.copyFrom(key));
     }
     return AdmissionTickets.issueTicket(
-        AdmissionTickets.createClaims(query, AdmissionTickets.listColumns(compiled), Instant.now()),
+        AdmissionTickets.createClaims(
+            query, AdmittedPlans.listColumnDigests(compiled), Instant.now()),
         sites,
         NetworkState.EMPTY.applyUpdate(registers.build()));
   }

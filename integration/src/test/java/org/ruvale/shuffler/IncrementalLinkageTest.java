@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.ruvale.linkage.ComponentLinker;
 import org.ruvale.linkage.LinkageModel;
 import org.ruvale.protocol.layout.RowIds;
-import org.ruvale.protocol.site.StrangerEstimate;
+import org.ruvale.protocol.mix.StrangerEstimate;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.RecordLedger;

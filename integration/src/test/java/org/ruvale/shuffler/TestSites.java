@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.ruvale.linker.InProcessLinker;
 import org.ruvale.protocol.layout.RowIds;
-import org.ruvale.protocol.site.TransportCipher;
+import org.ruvale.protocol.mix.TransportCipher;
 import org.ruvale.protocol.wire.SiteEncodingBlock;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.protocol.wire.SiteStrangerCounts;

@@ -196,10 +196,10 @@ class HistoryCheckerTest {
   void scheduleHasEveryFailpointOfTheSources() throws IOException {
     Pattern call = Pattern.compile("Failpoints\\.hit\\(\"([^\"]+)\"");
     List<String> names = new ArrayList<>();
-    for (String module :
-        List.of("site", "shuffler", "linker", "aggregator", "control", "gateway", "storage")) {
-      try (Stream<Path> files = Files.walk(Path.of("..", module, "src", "main", "java"))) {
-        for (Path file : files.filter(Files::isRegularFile).toList()) {
+    for (String group : List.of("roles", "libraries")) {
+      try (Stream<Path> files = Files.walk(Path.of("..", group))) {
+        for (Path file :
+            files.filter(path -> path.toString().matches(".*/src/main/.*[.]java")).toList()) {
           call.matcher(Files.readString(file))
               .results()
               .forEach(match -> names.add(match.group(1)));

@@ -1,2 +1,2 @@
-/** Messages, network configuration, TLS identity, node runtime and control client. */
+/** The code that roles share to talk to each other. */
 package org.ruvale.protocol;

@@ -22,10 +22,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.expression.Interval;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Release;
-import org.ruvale.query.schema.ColumnEncoding;
 import org.ruvale.query.schema.DataDictionary;
 import tools.jackson.databind.JsonNode;
 

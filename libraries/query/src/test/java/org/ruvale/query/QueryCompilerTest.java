@@ -33,7 +33,7 @@ class QueryCompilerTest {
 
   static List<String> listQueries() throws IOException {
     var queries = new ArrayList<String>();
-    try (Stream<Path> files = Files.list(Path.of("../examples"))) {
+    try (Stream<Path> files = Files.list(Path.of("../../examples"))) {
       for (Path file : files.filter(x -> x.toString().endsWith(".yaml")).sorted().toList()) {
         queries.add(Files.readString(file));
       }
@@ -119,7 +119,7 @@ class QueryCompilerTest {
   @Test
   void readmissionSharesEightBitsBesideTheDates() throws IOException {
     CompiledQuery query =
-        COMPILER.compile(Files.readString(Path.of("../examples/readmission.yaml")));
+        COMPILER.compile(Files.readString(Path.of("../../examples/readmission.yaml")));
     Plan plan = query.plan();
 
     assertThat(plan.columns().stream().map(RecordExpression::getWidth))

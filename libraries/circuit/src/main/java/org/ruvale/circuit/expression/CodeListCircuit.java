@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.ruvale.mpc.circuit.Bit;
-import org.ruvale.query.expression.CodeRange;
+import org.ruvale.query.schema.CodeRange;
 
 /**
  * {@code has_code} on secret-shared code lists, for sites that keep standby shares. A list is a

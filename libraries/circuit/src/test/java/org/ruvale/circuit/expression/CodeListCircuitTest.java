@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.SharedCircuit;
-import org.ruvale.query.expression.CodeRange;
+import org.ruvale.query.schema.CodeRange;
 
 class CodeListCircuitTest {
   @ParameterizedTest

@@ -1,7 +1,7 @@
 package org.ruvale.circuit.expression;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.ruvale.query.schema.ColumnEncoding.DATE_RANGE;
+import static org.ruvale.query.expression.ColumnEncoding.DATE_RANGE;
 
 import java.time.LocalDate;
 import java.util.ArrayList;

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.query.QuerySettings;
 import org.ruvale.query.schema.DataDictionary;
 import tools.jackson.databind.JsonNode;
 
@@ -107,12 +106,6 @@ public record NetworkConfig(
       return Duration.ofSeconds(seconds);
     }
     return isOnLoopback() ? Duration.ZERO : PrivacyLimits.DEFAULT_EPOCH_INTERVAL;
-  }
-
-  /** Returns the settings under which gateways and aggregators compile a query to one plan. */
-  public QuerySettings getQuerySettings() {
-    return new QuerySettings(
-        dictionary, sites, privacy.maxQueryEpsilon(), privacy.queryDelta(), privacy.minCellSize());
   }
 
   /** Returns {@code defaults} with the fields replaced that the network sets for {@code role}. */

@@ -1,14 +1,14 @@
 package org.ruvale.query.compiler;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static org.ruvale.query.expression.CodePatterns.parsePattern;
+import static org.ruvale.query.schema.CodePatterns.parsePattern;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
-import org.ruvale.query.expression.CodeRange;
+import org.ruvale.query.schema.CodeRange;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.query.syntax.DocumentNode;
 import org.ruvale.query.syntax.Suggestions;

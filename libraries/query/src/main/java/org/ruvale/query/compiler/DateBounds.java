@@ -1,6 +1,6 @@
 package org.ruvale.query.compiler;
 
-import static org.ruvale.query.schema.ColumnEncoding.DATE_RANGE;
+import static org.ruvale.query.expression.ColumnEncoding.DATE_RANGE;
 
 import java.util.HashMap;
 import java.util.List;

@@ -1,6 +1,7 @@
 package org.ruvale.query.expression;
 
 import java.util.List;
+import org.ruvale.query.schema.CodeRange;
 
 /** A leaf of an {@link Expression}: a value that the evaluator's caller supplies. */
 public sealed interface Input {

@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.ruvale.query.schema.ColumnEncoding;
+import org.ruvale.query.schema.CodeRange;
 import org.ruvale.query.schema.DataDictionary;
 
 /**

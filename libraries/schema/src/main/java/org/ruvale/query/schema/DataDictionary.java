@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.query.expression.CodePatterns;
 
 /**
  * The stored clinical columns of a network. Derived columns are not listed.

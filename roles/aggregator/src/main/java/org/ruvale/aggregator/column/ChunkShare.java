@@ -3,7 +3,7 @@ package org.ruvale.aggregator.column;
 import com.google.protobuf.ByteString;
 import org.ruvale.aggregator.layout.PlaneView;
 import org.ruvale.mpc.party.ShareChecksum;
-import org.ruvale.protocol.site.ColumnSharing;
+import org.ruvale.protocol.sharing.ColumnSharing;
 
 /**
  * This operator's XOR share of one chunk of a site's column.

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import org.ruvale.mpc.party.Peer;
-import org.ruvale.protocol.site.ColumnSharing;
+import org.ruvale.protocol.sharing.ColumnSharing;
 import org.ruvale.query.expression.RecordExpression;
 
 /**

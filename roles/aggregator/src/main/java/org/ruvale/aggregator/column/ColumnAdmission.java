@@ -3,7 +3,7 @@ package org.ruvale.aggregator.column;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashCode;
-import org.ruvale.protocol.site.ColumnSharing;
+import org.ruvale.protocol.sharing.ColumnSharing;
 
 /**
  * Decides which columns enter a cache. Most queries have a filter column that no later query uses;

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.ruvale.aggregator.column.ShareCall.ColumnRange;
 import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.site.ColumnSharing;
+import org.ruvale.protocol.sharing.ColumnSharing;
 import org.ruvale.protocol.wire.ControlWatermark;
 
 /**

@@ -3,7 +3,7 @@ package org.ruvale.aggregator.layout;
 import java.util.Arrays;
 import org.ruvale.protocol.layout.Bucket;
 import org.ruvale.protocol.layout.Segment;
-import org.ruvale.protocol.site.ColumnSharing;
+import org.ruvale.protocol.sharing.ColumnSharing;
 
 /** Numbers the blocks of consecutive site rows that one segment can refer to. */
 final class SourceBlocks {

@@ -5,7 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import java.util.Comparator;
 import java.util.List;
 import org.ruvale.mpc.party.SharedPlane;
-import org.ruvale.protocol.site.ColumnSharing;
+import org.ruvale.protocol.sharing.ColumnSharing;
 import org.ruvale.query.expression.Input;
 
 /**

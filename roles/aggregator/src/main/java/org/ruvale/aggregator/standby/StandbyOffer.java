@@ -10,12 +10,12 @@ import java.util.Map;
 import java.util.Optional;
 import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.standby.CodeMatchCache.Entry;
-import org.ruvale.protocol.site.StandbyLayout;
+import org.ruvale.protocol.sharing.StandbyLayout;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.StandbySiteVote;
 import org.ruvale.protocol.wire.StandbyVote;
+import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.expression.Input;
-import org.ruvale.query.schema.ColumnEncoding;
 import org.ruvale.query.schema.DataDictionary;
 
 /**

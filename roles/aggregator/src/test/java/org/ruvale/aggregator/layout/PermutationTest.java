@@ -16,7 +16,7 @@ import org.ruvale.protocol.layout.Layout;
 import org.ruvale.protocol.layout.MaskedSegment;
 import org.ruvale.protocol.layout.RowIds;
 import org.ruvale.protocol.layout.Segment;
-import org.ruvale.protocol.site.ColumnSharing;
+import org.ruvale.protocol.sharing.ColumnSharing;
 
 class PermutationTest {
   private static final int[] SITE_ROW_COUNTS = {150_001, 70, 65_536};

@@ -3,8 +3,8 @@ package org.ruvale.control.state;
 import java.util.ArrayList;
 import java.util.List;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.control.SitePolicies;
 import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.site.SitePolicies;
 import org.ruvale.protocol.wire.ControlRegister;
 
 /** Versioned compare-and-set values. {@link Permissions} decides who may access each key. */

@@ -16,7 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.ruvale.gateway.execution.ExecutionRequest;
 import org.ruvale.gateway.execution.QueryExecutor;
-import org.ruvale.protocol.control.AdmittedPlans;
+import org.ruvale.protocol.admission.AdmittedPlans;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.error.ErrorCode;

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.ruvale.gateway.execution.OverloadedException;
 import org.ruvale.gateway.execution.QueryExecutor;
-import org.ruvale.protocol.control.AdmittedPlans;
+import org.ruvale.protocol.admission.AdmittedPlans;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.error.ErrorCode;
@@ -40,7 +40,7 @@ public record QueryService(
   /** Admits a query, or finds it in the ledger, and waits for it. */
   public ControlResponse submitQuery(Submission submission, Duration wait) {
     long waitEndNanos = System.nanoTime() + wait.toNanos();
-    QuerySettings settings = context.network().getQuerySettings();
+    QuerySettings settings = AdmittedPlans.getQuerySettings(context.network());
     CompiledQuery compiled;
     try {
       compiled = new QueryCompiler(settings).compile(submission.document());
@@ -65,7 +65,7 @@ public record QueryService(
 
   /** Returns the report of a dry run, which changes nothing in the ledger. */
   public ObjectNode previewQuery(Submission submission) {
-    QuerySettings settings = context.network().getQuerySettings();
+    QuerySettings settings = AdmittedPlans.getQuerySettings(context.network());
     try {
       CompiledQuery compiled = new QueryCompiler(settings).compile(submission.document());
       return ResultDocuments.buildDryRun(

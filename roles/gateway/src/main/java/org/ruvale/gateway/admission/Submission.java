@@ -1,10 +1,9 @@
 package org.ruvale.gateway.admission;
 
 import java.time.Duration;
-import org.ruvale.protocol.control.AdmittedPlans;
+import org.ruvale.protocol.admission.AdmittedPlans;
 import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.control.ControlDigests;
-import org.ruvale.protocol.site.AdmissionTickets;
 import org.ruvale.protocol.wire.ControlAdmitQuery;
 import org.ruvale.protocol.wire.ControlCredential;
 import org.ruvale.query.CompiledQuery;
@@ -46,6 +45,6 @@ public record Submission(
         .addAllSites(compiled.plan().sites())
         .setSiteCount(settings.sites().size())
         .setMinCellSize(settings.minCellSize());
-    return request.addAllColumnDigests(AdmissionTickets.listColumns(compiled));
+    return request.addAllColumnDigests(AdmittedPlans.listColumnDigests(compiled));
   }
 }

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.ruvale.linkage.EncodingLayout;
 import org.ruvale.linkage.Encodings;
-import org.ruvale.protocol.site.TransportCipher;
+import org.ruvale.protocol.mix.TransportCipher;
 import org.ruvale.protocol.wire.LinkerMix;
 import org.ruvale.protocol.wire.LinkerPosition;
 

@@ -2,7 +2,7 @@ package org.ruvale.shuffler.ledger;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
-import org.ruvale.protocol.site.StrangerEstimate;
+import org.ruvale.protocol.mix.StrangerEstimate;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.LinkerPosition;
 import org.ruvale.protocol.wire.ShufflerBlocks;

@@ -13,7 +13,7 @@ import java.util.concurrent.Future;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.ruvale.protocol.site.StrangerEstimate;
+import org.ruvale.protocol.mix.StrangerEstimate;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.SiteEncodingBlock;
 import org.ruvale.protocol.wire.SiteEncodingRequest;

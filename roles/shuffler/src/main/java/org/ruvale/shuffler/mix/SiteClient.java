@@ -17,7 +17,7 @@ import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.site.TransportCipher;
+import org.ruvale.protocol.mix.TransportCipher;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.SiteEncodingBlock;
 import org.ruvale.protocol.wire.SiteEncodingRequest;

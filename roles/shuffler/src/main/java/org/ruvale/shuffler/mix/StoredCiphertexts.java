@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.Lock;
 import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.site.TransportCipher;
+import org.ruvale.protocol.mix.TransportCipher;
 import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.ShufflerCiphertexts;

@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.ruvale.protocol.site.TransportCipher;
+import org.ruvale.protocol.mix.TransportCipher;
 import org.ruvale.shuffler.ledger.RecordToken;
 
 /**

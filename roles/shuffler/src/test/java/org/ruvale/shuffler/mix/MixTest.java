@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.ruvale.protocol.site.TransportCipher;
+import org.ruvale.protocol.mix.TransportCipher;
 import org.ruvale.protocol.wire.SiteEncodingBlock;
 import org.ruvale.shuffler.ledger.RecordToken;
 

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.ruvale.protocol.site.TransportCipher;
+import org.ruvale.protocol.mix.TransportCipher;
 import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.ShufflerGeneration;

@@ -6,15 +6,15 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.micrometer.core.instrument.Counter;
 import java.util.Optional;
-import org.ruvale.protocol.control.AdmittedPlans;
+import org.ruvale.protocol.admission.AdmittedPlans;
+import org.ruvale.protocol.control.AdmissionTickets;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.QueryStates;
+import org.ruvale.protocol.control.SitePolicies;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.security.Principal;
-import org.ruvale.protocol.site.AdmissionTickets;
-import org.ruvale.protocol.site.SitePolicies;
 import org.ruvale.protocol.wire.AdmissionClaims;
 import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.protocol.wire.SiteShareRequest;
@@ -90,7 +90,7 @@ public final class ShareAuthorizer {
               context.network(), query.getText(), AdmittedPlans.fromQuery(query))
           .map(compiled ->
               AdmissionTickets.createClaims(
-                  query, AdmissionTickets.listColumns(compiled), context.clock().instant()));
+                  query, AdmittedPlans.listColumnDigests(compiled), context.clock().instant()));
     } catch (ControlException e) {
       if (e.hasCode(ErrorCode.NOT_FOUND)) {
         return Optional.empty();

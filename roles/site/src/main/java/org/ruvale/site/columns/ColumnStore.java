@@ -2,7 +2,7 @@ package org.ruvale.site.columns;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
-import static org.ruvale.protocol.site.ColumnSharing.CHUNK_ROWS;
+import static org.ruvale.protocol.sharing.ColumnSharing.CHUNK_ROWS;
 
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
@@ -10,7 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.ruvale.query.schema.ColumnEncoding;
+import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.query.schema.DataDictionary.Column;
 import org.ruvale.query.schema.DataDictionary.Kind;

@@ -1,6 +1,6 @@
 package org.ruvale.site.columns;
 
-import org.ruvale.protocol.site.ColumnSharing;
+import org.ruvale.protocol.sharing.ColumnSharing;
 import org.ruvale.query.expression.Interval;
 import org.ruvale.site.segment.Block;
 

@@ -16,7 +16,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.encoding.DataQualityFlag;
 import org.ruvale.encoding.Encoder;
-import org.ruvale.query.schema.ColumnEncoding;
+import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.schema.DataDictionary.Column;
 import org.ruvale.query.schema.DataDictionary.Kind;
 import org.ruvale.site.input.CsvSource;

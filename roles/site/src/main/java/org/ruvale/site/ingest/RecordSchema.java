@@ -2,8 +2,8 @@ package org.ruvale.site.ingest;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.ruvale.protocol.site.StandbyLayout;
-import org.ruvale.query.schema.ColumnEncoding;
+import org.ruvale.protocol.sharing.StandbyLayout;
+import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.query.schema.DataDictionary.Kind;
 import org.ruvale.site.input.Header;

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.ruvale.query.schema.ColumnEncoding;
+import org.ruvale.query.schema.CodeRange;
 
 /** Splits a cell into normalized codes. */
 public final class CodeListParser {
@@ -51,7 +51,7 @@ public final class CodeListParser {
       int firstIndex = codes.size();
       for (String part : DIAGNOSIS_PARTS.split(entry)) {
         if (DIAGNOSIS.matcher(part).matches() && !DIAGNOSIS_RANGE.matcher(part).matches()) {
-          codes.add(ColumnEncoding.normalizeCode(part));
+          codes.add(CodeRange.normalizeCode(part));
         } else if (!NullMarkers.isNull(part)) {
           checkArgument(
               !UNCONFIRMED_MARKER.matcher(part).matches(),
@@ -84,7 +84,7 @@ public final class CodeListParser {
               : PARTS.splitToList(entry);
       for (String part : parts) {
         if (!NullMarkers.isNull(part)) {
-          codes.add(ColumnEncoding.normalizeCode(removeZeroFraction(NumericText.checkExact(part))));
+          codes.add(CodeRange.normalizeCode(removeZeroFraction(NumericText.checkExact(part))));
           checkArgument(
               parts.size() == 1 || codes.getLast().length() >= MIN_SEPARATE_CODE_LENGTH,
               "the space or comma could separate codes or be part of one; separate codes by |");

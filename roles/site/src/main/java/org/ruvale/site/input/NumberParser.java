@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.query.schema.ColumnEncoding;
+import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.schema.DataDictionary.Column;
 
 /**

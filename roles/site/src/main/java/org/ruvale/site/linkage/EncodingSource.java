@@ -1,7 +1,7 @@
 package org.ruvale.site.linkage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.ruvale.protocol.site.TransportCipher.RECORD_TOKEN_BYTES;
+import static org.ruvale.protocol.mix.TransportCipher.RECORD_TOKEN_BYTES;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
@@ -23,7 +23,7 @@ import org.ruvale.encoding.EncodingSettings;
 import org.ruvale.encoding.Identity;
 import org.ruvale.encoding.NameCounts;
 import org.ruvale.linkage.EncodingLayout;
-import org.ruvale.protocol.site.TransportCipher;
+import org.ruvale.protocol.mix.TransportCipher;
 import org.ruvale.protocol.wire.SiteEncodingBlock;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.protocol.wire.SiteStrangerCounts;

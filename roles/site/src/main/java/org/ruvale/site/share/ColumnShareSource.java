@@ -1,8 +1,8 @@
 package org.ruvale.site.share;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.ruvale.protocol.site.ColumnSharing.CHUNK_ROWS;
-import static org.ruvale.protocol.site.MaskStreams.SEED_BYTES;
+import static org.ruvale.protocol.sharing.ColumnSharing.CHUNK_ROWS;
+import static org.ruvale.protocol.sharing.MaskStreams.SEED_BYTES;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -23,8 +23,8 @@ import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.ruvale.circuit.expression.ExpressionCircuit;
-import org.ruvale.protocol.site.ColumnSharing;
-import org.ruvale.protocol.site.MaskStreams;
+import org.ruvale.protocol.sharing.ColumnSharing;
+import org.ruvale.protocol.sharing.MaskStreams;
 import org.ruvale.protocol.wire.SiteColumnChunk;
 import org.ruvale.query.expression.RecordExpression;
 import org.ruvale.site.columns.ColumnChunk;

@@ -1,6 +1,6 @@
 package org.ruvale.site.standby;
 
-import static org.ruvale.protocol.site.ColumnSharing.CHUNK_ROWS;
+import static org.ruvale.protocol.sharing.ColumnSharing.CHUNK_ROWS;
 
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -8,7 +8,7 @@ import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.rpc.Caller;
-import org.ruvale.protocol.site.StandbyLayout;
+import org.ruvale.protocol.sharing.StandbyLayout;
 import org.ruvale.protocol.wire.StandbyChunk;
 import org.ruvale.protocol.wire.StandbyChunkRequest;
 import org.ruvale.protocol.wire.StandbyChunkServiceGrpc;

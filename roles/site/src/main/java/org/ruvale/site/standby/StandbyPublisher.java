@@ -1,6 +1,6 @@
 package org.ruvale.site.standby;
 
-import static org.ruvale.protocol.site.ColumnSharing.CHUNK_ROWS;
+import static org.ruvale.protocol.sharing.ColumnSharing.CHUNK_ROWS;
 
 import com.google.protobuf.ByteString;
 import io.grpc.StatusRuntimeException;
@@ -15,12 +15,12 @@ import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.control.StandbySites;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.site.ColumnSharing;
-import org.ruvale.protocol.site.StandbyLayout;
-import org.ruvale.protocol.site.StandbySites;
+import org.ruvale.protocol.sharing.ColumnSharing;
+import org.ruvale.protocol.sharing.StandbyLayout;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.StandbyColumn;

@@ -5,9 +5,10 @@ import static com.google.common.base.Preconditions.checkArgument;
 import java.util.List;
 import java.util.Map;
 import org.ruvale.circuit.expression.CodeListCircuit;
-import org.ruvale.protocol.site.StandbyLayout;
+import org.ruvale.protocol.sharing.StandbyLayout;
 import org.ruvale.protocol.wire.StandbyColumn;
-import org.ruvale.query.schema.ColumnEncoding;
+import org.ruvale.query.expression.ColumnEncoding;
+import org.ruvale.query.schema.CodeRange;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.query.schema.DataDictionary.Column;
 
@@ -34,10 +35,10 @@ public record StandbySettings(
         "standby_code_slots must be from 1 to 200 for each column: %s",
         codeSlots);
     checkArgument(
-        codeLength >= 1 && codeLength <= ColumnEncoding.MAX_CODE_LENGTH,
+        codeLength >= 1 && codeLength <= CodeRange.MAX_CODE_LENGTH,
         "standby_code_length is %s; expected 1 to %s",
         codeLength,
-        ColumnEncoding.MAX_CODE_LENGTH);
+        CodeRange.MAX_CODE_LENGTH);
   }
 
   /** Returns the clinical and derived columns, never an identifier; none if not enabled. */

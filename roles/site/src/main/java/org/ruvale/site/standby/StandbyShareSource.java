@@ -1,7 +1,7 @@
 package org.ruvale.site.standby;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.ruvale.protocol.site.MaskStreams.SEED_BYTES;
+import static org.ruvale.protocol.sharing.MaskStreams.SEED_BYTES;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -18,10 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import org.ruvale.circuit.expression.CodeListCircuit;
-import org.ruvale.protocol.site.ColumnSharing;
-import org.ruvale.protocol.site.MaskStreams;
-import org.ruvale.protocol.site.StandbyChunks;
-import org.ruvale.protocol.site.StandbyLayout;
+import org.ruvale.protocol.sharing.ColumnSharing;
+import org.ruvale.protocol.sharing.MaskStreams;
+import org.ruvale.protocol.sharing.StandbyChunks;
+import org.ruvale.protocol.sharing.StandbyLayout;
 import org.ruvale.protocol.wire.StandbyChunk;
 import org.ruvale.protocol.wire.StandbyChunkRequest;
 import org.ruvale.protocol.wire.StandbyColumn;

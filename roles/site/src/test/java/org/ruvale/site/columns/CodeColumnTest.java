@@ -8,7 +8,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ruvale.query.expression.CodeRange;
+import org.ruvale.query.schema.CodeRange;
 
 class CodeColumnTest {
   /** The cases cover rows that span words, both scan kernels, and more than 2^16 distinct codes. */

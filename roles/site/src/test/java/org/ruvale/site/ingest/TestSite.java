@@ -13,7 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.ruvale.protocol.site.StandbyLayout;
+import org.ruvale.protocol.sharing.StandbyLayout;
 import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.site.SiteDirectory;

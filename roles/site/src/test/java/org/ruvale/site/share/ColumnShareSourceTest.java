@@ -2,7 +2,7 @@ package org.ruvale.site.share;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.ruvale.protocol.site.ColumnSharing.CHUNK_ROWS;
+import static org.ruvale.protocol.sharing.ColumnSharing.CHUNK_ROWS;
 
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
@@ -16,10 +16,10 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.ruvale.protocol.site.ColumnSharing;
+import org.ruvale.protocol.sharing.ColumnSharing;
 import org.ruvale.protocol.wire.SiteColumnChunk;
+import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.expression.RecordExpression;
-import org.ruvale.query.schema.ColumnEncoding;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.site.columns.ColumnStore;
 import org.ruvale.site.ingest.TestSite;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.ruvale.query.schema.ColumnEncoding;
+import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.verification.oracle.ClinicalColumn;
 import org.ruvale.verification.oracle.Oracle;

@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 import org.ruvale.encoding.EncodingSettings;
 import org.ruvale.encoding.Identity;
 import org.ruvale.encoding.NameCounts;
-import org.ruvale.protocol.site.StrangerEstimate;
+import org.ruvale.protocol.mix.StrangerEstimate;
 import org.ruvale.protocol.wire.SiteStrangerCounts;
 import org.ruvale.site.linkage.StrangerCounter;
 import org.ruvale.verification.linkage.LabelledRecords.Row;

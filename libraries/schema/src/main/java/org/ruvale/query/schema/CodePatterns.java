@@ -1,4 +1,4 @@
-package org.ruvale.query.expression;
+package org.ruvale.query.schema;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -6,7 +6,6 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.util.List;
 import java.util.regex.Pattern;
-import org.ruvale.query.schema.ColumnEncoding;
 
 /**
  * Reads the patterns of {@code has_code} in the notations of published code lists. A notation with
@@ -65,14 +64,13 @@ public final class CodePatterns {
         CharMatcher.whitespace().matchesNoneOf(text),
         "the code pattern '%s' contains a space; write each code as a pattern of its own",
         text);
-    boolean isDiagnosis =
-        column.equals("diagnoses") || column.equals(ColumnEncoding.PRINCIPAL_DIAGNOSIS.name());
+    boolean isDiagnosis = column.equals("diagnoses") || column.equals("principal_diagnosis");
     String prefix = isDiagnosis ? TRAILING_X.matcher(text).replaceFirst("") : text;
     checkArgument(
         !AMBIGUOUS_X.matcher(prefix).matches(),
         "the x of '%s' can be a wildcard or part of the code; a pattern is a prefix, so leave a"
             + " wildcard out or list its codes, and write a code in capitals without its dot",
         text);
-    return ColumnEncoding.normalizeCode(prefix);
+    return CodeRange.normalizeCode(prefix);
   }
 }

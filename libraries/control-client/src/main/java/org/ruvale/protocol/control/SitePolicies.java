@@ -1,10 +1,8 @@
-package org.ruvale.protocol.site;
+package org.ruvale.protocol.control;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Instant;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.SitePolicy;
 

@@ -1,8 +1,7 @@
-package org.ruvale.protocol.site;
+package org.ruvale.protocol.control;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Optional;
-import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.StandbyState;

@@ -1,4 +1,4 @@
-package org.ruvale.protocol.site;
+package org.ruvale.protocol.mix;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

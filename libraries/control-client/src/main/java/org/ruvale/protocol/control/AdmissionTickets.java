@@ -1,4 +1,4 @@
-package org.ruvale.protocol.site;
+package org.ruvale.protocol.control;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,11 +10,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.wire.AdmissionClaims;
 import org.ruvale.protocol.wire.AdmissionTicket;
 import org.ruvale.protocol.wire.ControlQuery;
-import org.ruvale.query.CompiledQuery;
 
 /**
  * Issues and verifies {@link AdmissionTicket}s. Each site shares one MAC key with control, so a
@@ -30,11 +28,6 @@ public final class AdmissionTickets {
 
   public static String getRegisterKey(String site) {
     return "site/" + site + "/admission-key";
-  }
-
-  /** Returns the digests of all columns that workers may request for {@code query}. */
-  public static List<ByteString> listColumns(CompiledQuery query) {
-    return query.plan().columns().stream().map(column -> hashColumn(column.text())).toList();
   }
 
   public static ByteString hashColumn(String text) {

@@ -1,9 +1,12 @@
-package org.ruvale.protocol.control;
+package org.ruvale.protocol.admission;
 
 import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Optional;
 import org.ruvale.protocol.config.NetworkConfig;
+import org.ruvale.protocol.config.PrivacyLimits;
+import org.ruvale.protocol.control.AdmissionTickets;
 import org.ruvale.protocol.wire.AggregatorAdmittedPlan;
 import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.query.CompiledQuery;
@@ -16,6 +19,24 @@ import org.ruvale.query.QuerySettings;
  */
 public final class AdmittedPlans {
   private AdmittedPlans() {}
+
+  /** Returns the settings under which all roles compile a query to one plan. */
+  public static QuerySettings getQuerySettings(NetworkConfig network) {
+    PrivacyLimits privacy = network.privacy();
+    return new QuerySettings(
+        network.dictionary(),
+        network.sites(),
+        privacy.maxQueryEpsilon(),
+        privacy.queryDelta(),
+        privacy.minCellSize());
+  }
+
+  /** Returns the digests of all columns that workers may request for {@code query}. */
+  public static List<ByteString> listColumnDigests(CompiledQuery query) {
+    return query.plan().columns().stream()
+        .map(column -> AdmissionTickets.hashColumn(column.text()))
+        .toList();
+  }
 
   public static ByteString getDigest(CompiledQuery compiled) {
     return ByteString.copyFrom(compiled.plan().digest().asBytes());
@@ -33,7 +54,7 @@ public final class AdmittedPlans {
   /** Returns nothing if {@code text} now has another plan; an empty {@code plan} accepts any. */
   public static Optional<CompiledQuery> compileQuery(
       NetworkConfig network, String text, AggregatorAdmittedPlan plan) {
-    QuerySettings settings = network.getQuerySettings();
+    QuerySettings settings = getQuerySettings(network);
     if (plan.getSiteCount() > 0) {
       settings =
           new QuerySettings(

@@ -1,4 +1,4 @@
-package org.ruvale.protocol.site;
+package org.ruvale.protocol.sharing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

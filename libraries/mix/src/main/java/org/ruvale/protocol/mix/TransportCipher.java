@@ -1,4 +1,4 @@
-package org.ruvale.protocol.site;
+package org.ruvale.protocol.mix;
 
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;

@@ -1,8 +1,8 @@
-package org.ruvale.query.expression;
+package org.ruvale.query.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static org.ruvale.query.expression.CodePatterns.parsePattern;
+import static org.ruvale.query.schema.CodePatterns.parsePattern;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

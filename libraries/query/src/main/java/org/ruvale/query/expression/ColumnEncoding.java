@@ -1,10 +1,8 @@
-package org.ruvale.query.schema;
+package org.ruvale.query.expression;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Ascii;
-import com.google.common.base.CharMatcher;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
@@ -13,11 +11,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
-import org.ruvale.query.expression.CodeRange;
-import org.ruvale.query.expression.Expression;
-import org.ruvale.query.expression.Expressions;
-import org.ruvale.query.expression.Input;
-import org.ruvale.query.expression.Interval;
+import org.ruvale.query.schema.CodeRange;
+import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.query.schema.DataDictionary.Column;
 import org.ruvale.query.schema.DataDictionary.Kind;
 
@@ -35,7 +30,6 @@ public final class ColumnEncoding {
 
   public static final Interval DATE_RANGE =
       new Interval(MIN_DATE.toEpochDay(), MAX_DATE.toEpochDay());
-  public static final int MAX_CODE_LENGTH = 20;
 
   /** Derived: completed years at {@code start_date}; see {@link #computeAge}. */
   public static final Column AGE = Column.ofNumber("age", "0", "90");
@@ -50,9 +44,6 @@ public final class ColumnEncoding {
   public static final Column SITE = Column.ofNumber("site", "0", "1023");
 
   private static final int MAX_PLAUSIBLE_AGE = 115;
-  private static final CharMatcher CODE_PUNCTUATION = CharMatcher.anyOf(".- ");
-  private static final CharMatcher CODE_CHARACTERS =
-      CharMatcher.inRange('0', '9').or(CharMatcher.inRange('A', 'Z'));
 
   private ColumnEncoding() {}
 
@@ -98,20 +89,6 @@ public final class ColumnEncoding {
       case NUMBER -> encodeNumber(column, text);
       case CODES -> throw new IllegalArgumentException(column.name() + " has no integer value");
     };
-  }
-
-  /**
-   * Returns the code in upper case without dots, hyphens and spaces: {@code i50.9} is {@code I509}.
-   *
-   * @throws IllegalArgumentException if the result is empty, too long or not alphanumeric
-   */
-  public static String normalizeCode(String text) {
-    String code = Ascii.toUpperCase(CODE_PUNCTUATION.removeFrom(text));
-    checkArgument(
-        !code.isEmpty() && code.length() <= MAX_CODE_LENGTH && CODE_CHARACTERS.matchesAllOf(code),
-        "a code must have 1 to %s letters and digits, with optional dots",
-        MAX_CODE_LENGTH);
-    return code;
   }
 
   /** Returns completed years capped at 90, or nothing if the age is outside 0 to 115. */

@@ -1,12 +1,18 @@
-package org.ruvale.query.expression;
+package org.ruvale.query.schema;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import java.util.Comparator;
-import org.ruvale.query.schema.ColumnEncoding;
 
 /** An inclusive range of normalized code prefixes. A single prefix has {@code first = last}. */
 public record CodeRange(String first, String last) implements Comparable<CodeRange> {
+  public static final int MAX_CODE_LENGTH = 20;
+
+  private static final CharMatcher CODE_PUNCTUATION = CharMatcher.anyOf(".- ");
+  private static final CharMatcher CODE_CHARACTERS =
+      CharMatcher.inRange('0', '9').or(CharMatcher.inRange('A', 'Z'));
   private static final Comparator<CodeRange> ORDER =
       Comparator.comparing(CodeRange::first).thenComparing(CodeRange::last);
 
@@ -25,11 +31,24 @@ public record CodeRange(String first, String last) implements Comparable<CodeRan
    */
   public static CodeRange parse(String text) {
     String[] ends = text.split("-", 2);
-    return new CodeRange(
-        ColumnEncoding.normalizeCode(ends[0]), ColumnEncoding.normalizeCode(ends[ends.length - 1]));
+    return new CodeRange(normalizeCode(ends[0]), normalizeCode(ends[ends.length - 1]));
   }
 
-  /** Tests a code that {@link ColumnEncoding#normalizeCode} has returned. */
+  /**
+   * Returns the code in upper case without dots, hyphens and spaces: {@code i50.9} is {@code I509}.
+   *
+   * @throws IllegalArgumentException if the result is empty, too long or not alphanumeric
+   */
+  public static String normalizeCode(String text) {
+    String code = Ascii.toUpperCase(CODE_PUNCTUATION.removeFrom(text));
+    checkArgument(
+        !code.isEmpty() && code.length() <= MAX_CODE_LENGTH && CODE_CHARACTERS.matchesAllOf(code),
+        "a code must have 1 to %s letters and digits, with optional dots",
+        MAX_CODE_LENGTH);
+    return code;
+  }
+
+  /** Tests a code that {@link #normalizeCode} has returned. */
   public boolean matches(String code) {
     return code.compareTo(first) >= 0 && (code.compareTo(last) <= 0 || code.startsWith(last));
   }

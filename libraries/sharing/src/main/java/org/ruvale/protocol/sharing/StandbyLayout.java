@@ -1,4 +1,4 @@
-package org.ruvale.protocol.site;
+package org.ruvale.protocol.sharing;
 
 import com.google.common.hash.Hashing;
 import java.util.HashMap;

@@ -1,4 +1,4 @@
-package org.ruvale.protocol.site;
+package org.ruvale.protocol.mix;
 
 import java.util.List;
 import java.util.Optional;

@@ -1,0 +1,2 @@
+/** The data dictionary and the notation of clinical codes. */
+package org.ruvale.query.schema;
