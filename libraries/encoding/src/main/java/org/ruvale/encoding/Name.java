@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param ending the last two letters of the last word
  * @param head the first four letters of the root; a typo in a long name spares it or the tail
  * @param tail the last four letters of the last word
- * @param letters the multiset of the letters outside optional words, folded into 22 bits
+ * @param letters the multiset of all letters, folded into 22 bits
  * @param ordinal see {@link NameWords#ordinal}
  */
 record Name(
@@ -80,7 +80,7 @@ record Name(
 
   /** Creates a name of one word, whose spelling is folded already. */
   static Name fromSpelling(String spelling) {
-    return fromWords(new NameWords(List.of(spelling), "", false, 0, NameWords.Kind.NAME));
+    return fromWords(new NameWords(List.of(spelling), "", 0, NameWords.Kind.NAME));
   }
 
   private static Name fromWords(NameWords parsed) {
@@ -106,7 +106,7 @@ record Name(
         hashText(last.substring(last.length() - 2)),
         hashText(root.substring(0, Math.min(AFFIX_LETTERS, root.length()))),
         hashText(last.substring(Math.max(0, last.length() - AFFIX_LETTERS))),
-        foldLetters(parsed.hasOptionalWords() ? first : TextNormalizer.concatenateWords(words)),
+        foldLetters(TextNormalizer.concatenateWords(words)),
         parsed.ordinal(),
         parsed.kind());
   }

@@ -12,12 +12,9 @@ import java.util.regex.Pattern;
  *
  * @param words with folded spelling; empty for a missing name or a placeholder
  * @param bareSecondWord the second of {@code words} without its particles
- * @param hasOptionalWords whether other records may omit the later words, as with a middle name,
- *     rather than join them to the first, as in "Xiao Ming" and "Anne-Marie"
  * @param ordinal 1 to 3 for a birth order or a generation, as in "Twin B" and "Jr"; otherwise 0
  */
-record NameWords(
-    List<String> words, String bareSecondWord, boolean hasOptionalWords, int ordinal, Kind kind) {
+record NameWords(List<String> words, String bareSecondWord, int ordinal, Kind kind) {
   /** What the text stands for. */
   enum Kind {
     NAME,
@@ -61,7 +58,6 @@ record NameWords(
 
   private static final Set<String> PARTICLES =
       WordLists.splitToSet("van von der den de del della di da dos du la le el al bin mc mac st o");
-  private static final int MAX_SYLLABLE_LETTERS = 4;
   private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
   private static final String DIGIT_LETTERS = "olseasbtbg";
   private static final String FOLDED_LETTERS = "abkdefghijklmnopkrstuvwxis";
@@ -69,20 +65,20 @@ record NameWords(
   static NameWords parse(String text) {
     List<String> rawWords = TextNormalizer.splitWords(text);
     if (AMBIGUOUS_WORDS.contains(text.strip())) {
-      return groupWords(rawWords, false, Kind.AMBIGUOUS);
+      return groupWords(rawWords, Kind.AMBIGUOUS);
     }
     String joined = TextNormalizer.concatenateWords(rawWords);
     List<String> pieces = mayBeTemporary(text, joined) ? splitPieces(text) : rawWords;
     if (pieces.stream().anyMatch(TEMPORARY_WORD.asMatchPredicate()) || isNewbornCode(pieces)) {
-      return new NameWords(List.of(), "", false, findBirthOrder(pieces), Kind.PLACEHOLDER);
+      return new NameWords(List.of(), "", findBirthOrder(pieces), Kind.PLACEHOLDER);
     }
     if (PLACEHOLDER_WORDS.contains(joined)
         || (!rawWords.isEmpty() && PLACEHOLDER_WORDS.contains(rawWords.getFirst()))
         || joined.equals("null")
         || text.strip().equalsIgnoreCase("n/a")) {
-      return new NameWords(List.of(), "", false, 0, Kind.PLACEHOLDER);
+      return new NameWords(List.of(), "", 0, Kind.PLACEHOLDER);
     }
-    return groupWords(rawWords, text.contains("-"), Kind.NAME);
+    return groupWords(rawWords, Kind.NAME);
   }
 
   /** Spares most names the regular expression for word boundaries. */
@@ -114,7 +110,7 @@ record NameWords(
   }
 
   /** Drops titles and initials, and joins particles such as "van" to the following word. */
-  private static NameWords groupWords(List<String> rawWords, boolean isHyphenated, Kind kind) {
+  private static NameWords groupWords(List<String> rawWords, Kind kind) {
     var words = new ArrayList<String>(rawWords.size());
     String pending = "";
     String secondWord = "";
@@ -139,9 +135,7 @@ record NameWords(
         pending = "";
       }
     }
-    boolean hasOptionalWords =
-        words.size() > 1 && !isHyphenated && words.getFirst().length() > MAX_SYLLABLE_LETTERS;
-    return new NameWords(words, secondWord, hasOptionalWords, ordinal, kind);
+    return new NameWords(words, secondWord, ordinal, kind);
   }
 
   /** Unifies spellings of one sound, and reads digits as the letters that scanners confuse. */

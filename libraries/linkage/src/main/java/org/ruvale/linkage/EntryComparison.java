@@ -84,12 +84,10 @@ public final class EntryComparison {
 
   /** Two single words with one first word have one prefix, so these two names are both compound. */
   private boolean hasCompoundConflict() {
-    int distance = LetterCode.decodeDistance(getDifference(SketchField.GIVEN_LETTERS));
-    // Distances 1 and 2 are a typo in a second word whose letters are in the sketch.
     return isEqual(SketchField.GIVEN_FIRST_WORD)
         && getDifference(SketchField.GIVEN_COMPOUND) == 0
         && !isEqual(SketchField.GIVEN_PREFIX)
-        && (distance == 0 || distance > 2);
+        && LetterCode.decodeDistance(getDifference(SketchField.GIVEN_LETTERS)) > 2;
   }
 
   /** Returns whether exactly one name is compound, and its second word is the other name. */
@@ -108,9 +106,7 @@ public final class EntryComparison {
     boolean sameRoot = isEqual(SketchField.GIVEN_ROOT);
     if (firstWord == EQUAL && sameRoot) {
       // A middle name on one side only is about as frequent, and as conclusive, as a typo.
-      return distance == 0 && isEqual(SketchField.GIVEN_PREFIX)
-          ? Evidence.NAME_EQUAL
-          : Evidence.NAME_TYPO;
+      return distance == 0 ? Evidence.NAME_EQUAL : Evidence.NAME_TYPO;
     }
     int spelling =
         gradeSpelling(distance, isEqual(SketchField.GIVEN_PREFIX), SketchField.GIVEN_CLASS);

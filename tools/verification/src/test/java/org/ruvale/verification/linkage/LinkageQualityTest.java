@@ -3,10 +3,13 @@ package org.ruvale.verification.linkage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,7 +17,9 @@ import org.ruvale.encoding.EncodingSettings;
 import org.ruvale.encoding.Identity;
 import org.ruvale.encoding.NameTable;
 import org.ruvale.linkage.LinkageModel;
+import org.ruvale.synthetic.ErrorKind;
 import org.ruvale.synthetic.Population;
+import org.ruvale.synthetic.SyntheticRecord;
 import org.ruvale.verification.linkage.LabelledRecords.Row;
 
 /** Regression bounds for the default settings, on small standard populations. */
@@ -28,7 +33,9 @@ class LinkageQualityTest {
       int personCount, boolean withPatientIds, double minF1) {
     InMemoryReport report = measureLinkage(generateRecords(personCount, withPatientIds));
     assertThat(report.f1()).isGreaterThan(minF1);
-    assertThat(report.personCountError()).isCloseTo(0, within(0.01));
+    double unlinkableShare =
+        withPatientIds ? 0 : (double) countUnlinkableRecords(personCount) / personCount;
+    assertThat(report.personCountError()).isBetween(-0.01, 0.01 + unlinkableShare);
     assertThat(report.estimatedPrecision()).isCloseTo(report.precision(), within(0.015));
     assertThat(report.estimatedRecall()).isCloseTo(report.recall(), within(0.05));
     assertThat(report.implausibleClusterShare()).isZero();
@@ -58,7 +65,7 @@ class LinkageQualityTest {
 
   /** Replaces letters at random, beyond the errors that the records have already. */
   @ParameterizedTest
-  @CsvSource({"0.1,0.95"})
+  @CsvSource({"0.1,0.95", "0.4,0.9", "0.8,0.75"})
   void estimatesTheRecallWhereBlocksLosePairs(double typoRate, double minRecall) {
     InMemoryReport report =
         measureLinkage(
@@ -131,9 +138,27 @@ class LinkageQualityTest {
     assertThat(linkage.getComparisonCount()).isLessThan(10L * encoded.table().getRecordCount());
   }
 
+  /** Counts aliases and bare middle names, which look like twins, among persons' later records. */
+  private static long countUnlinkableRecords(int personCount) {
+    Population population = createPopulation(personCount);
+    Set<Long> personIds = new HashSet<>();
+    return IntStream.range(0, population.getChunkCount())
+        .mapToObj(population::generateChunk)
+        .flatMap(List::stream)
+        .map(SyntheticRecord::truth)
+        .filter(truth -> !personIds.add(truth.personId()))
+        .filter(truth ->
+            truth.errors().contains(ErrorKind.ALIAS)
+                || truth.errors().contains(ErrorKind.MIDDLE_NAME_USED))
+        .count();
+  }
+
+  private static Population createPopulation(int personCount) {
+    return new Population(personCount, 3, Population.createSiteNames(3));
+  }
+
   private static LabelledRecords generateRecords(int personCount, boolean withPatientIds) {
-    return LabelledRecords.generate(
-        new Population(personCount, 3, Population.createSiteNames(3)), withPatientIds);
+    return LabelledRecords.generate(createPopulation(personCount), withPatientIds);
   }
 
   private static LabelledRecords changeIdentities(
