@@ -208,7 +208,7 @@ class ConsoleTest {
                 .doubleValue())
         .isEqualTo(result.requiredAt("/measures/hazard/0/hazard_ratios/0").doubleValue());
     assertThat(browser.getText("#details"))
-        .contains(result.requiredAt("/freshness/cut_at").asString());
+        .contains("recall", result.requiredAt("/freshness/cut_at").asString());
   }
 
   @Test

@@ -374,6 +374,26 @@ class GatewayApiTest {
   }
 
   @Test
+  void oversizedResultIsRefusedBeforeTheDebit() throws Exception {
+    for (int labelLength : List.of(40_000, 200_000)) {
+      String query =
+          """
+          variables: {n: {aggregate: count}}
+          group_by:
+            n: {value: n, bins: %s}
+            label: CASE WHEN n > 1 THEN '%s' ELSE 'other' END
+          measure: {type: count}
+          epsilon: 1
+          """
+              .formatted(IntStream.range(0, 2048).boxed().toList(), "x".repeat(labelLength));
+      Reply refused = submitQuery(0, query, "", 20);
+      assertThat(refused.getCode()).isEqualTo("400 invalid_query");
+      assertThat(refused.json().path("detail").asString()).contains("256");
+    }
+    assertBudget("0", "0");
+  }
+
+  @Test
   void badRequestsAndDryRunsCostNothing() throws Exception {
     String query = createQuery(1, "1");
     assertThat(submitQuery(0, query, "?dry_run=true", 0).response().statusCode()).isEqualTo(200);

@@ -77,6 +77,15 @@ class QueryLifecycleTest {
   }
 
   @Test
+  @Order(0)
+  void raisedBudgetScalesDeltaUnlessItIsGiven() throws Exception {
+    runCommand("raise", "--epsilon 20 --delta 0.0001");
+    assertThat(researcher.fetchProject().path("delta_total").asDouble()).isEqualTo(0.0001);
+    runCommand("raise", "--epsilon 60");
+    assertThat(researcher.fetchProject().path("delta_total").asDouble()).isEqualTo(0.0003);
+  }
+
+  @Test
   @Order(1)
   void newSiteChangesNeitherAStoredResultNorADebitedQuery() throws Exception {
     byte[] stored = researcher.runQuery(BY_SITE).body();

@@ -97,14 +97,14 @@ class ResearcherClientsTest {
             .runQuery(Files.readString(study))
             .parseBody();
     String cutTime = result.requiredAt("/freshness/cut_at").asString();
-    String adultCount = result.requiredAt("/attrition/1/count").asString();
+    String adultCount = result.requiredAt("/attrition/0/count").asString();
     String expected =
         String.format(
             Locale.ROOT,
-            "%s %d %s",
+            "%s %d %s %d",
             adultCount,
             (int) (1000 * result.requiredAt("/measures/hazard/0/hazard_ratios/0").doubleValue()),
-            cutTime);
+            cutTime, result.required("linkage").size());
 
     assertThat(
             runProgram(
@@ -116,7 +116,7 @@ class ResearcherClientsTest {
                 import pathlib, ruvale
                 result = ruvale.Client.from_profile("study").run_query(pathlib.Path("study.yaml"))
                 ratio = result.measures["hazard"]["hazard_ratio"][0]
-                print(result.attrition["count"][1], int(1000 * ratio), result.document["freshness"]["cut_at"])
+                print(result.attrition["count"][0], int(1000 * ratio), result.document["freshness"]["cut_at"], len(result.document["linkage"]))
                 """))
         .isEqualTo(expected + "\n");
     assertThat(
@@ -124,8 +124,8 @@ class ResearcherClientsTest {
                 "Rscript",
                 "-e",
                 "library(ruvale); result <- attributes(suppressWarnings(run_query(read_profile('study'),"
-                    + " read_query('study.yaml')))); cat(result$attrition$count[2],"
-                    + " trunc(1000 * result$measures$hazard$hazard_ratio), result$document$freshness$cut_at)"))
+                    + " read_query('study.yaml')))); cat(result$attrition$count[1],"
+                    + " trunc(1000 * result$measures$hazard$hazard_ratio), result$document$freshness$cut_at, length(result$document$linkage))"))
         .isEqualTo(expected);
     assertThat(
             CommandResult.runProgram(
@@ -133,7 +133,7 @@ class ResearcherClientsTest {
                     CommandResult.createProcessBuilder("query", "--project", "study", study),
                     cluster.local.getDirectory())))
         .contains(
-            "admission:", "crude_rate", "hazard_ratio_lower_95", "adult", adultCount, cutTime);
+            "admission:", "crude_rate", "hazard_ratio_lower_95", "adult", "recall", adultCount, cutTime);
   }
 
   @Test
