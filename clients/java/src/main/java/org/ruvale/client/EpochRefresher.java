@@ -41,10 +41,7 @@ public record EpochRefresher(Profile profile, String project, GatewayClient clie
   }
 
   private static long saveEpoch(Path file, long epoch) throws IOException {
-    Path temporaryFile = Files.createTempFile(file.getParent(), ".", ".tmp");
-    Files.writeString(
-        temporaryFile, Long.toString(epoch), StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    Profile.replaceFile(file, Long.toString(epoch));
     return epoch;
   }
 }

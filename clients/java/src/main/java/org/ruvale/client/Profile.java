@@ -1,5 +1,6 @@
 package org.ruvale.client;
 
+import java.nio.file.StandardOpenOption;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -100,12 +101,15 @@ public record Profile(Path directory, List<URI> gateways, Map<String, List<URI>>
   }
 
   private void saveToken(String kind, String name, String token) throws IOException {
-    Path file = getTokenFile(kind, name);
-    // A temporary file is readable by its owner only.
+    replaceFile(getTokenFile(kind, name), token + "\n");
+  }
+
+  /** Replaces {@code file} atomically with one that only its owner can read. */
+  static void replaceFile(Path file, String content) throws IOException {
     Path temporaryFile =
         Files.createTempFile(Files.createDirectories(file.getParent()), ".", ".tmp");
-    Files.move(
-        Files.writeString(temporaryFile, token + "\n"), file, StandardCopyOption.ATOMIC_MOVE);
+    Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   private Path getTokenFile(String kind, String name) {

@@ -1,5 +1,6 @@
 package org.ruvale.storage;
 
+import org.ruvale.protocol.file.AtomicFiles;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.file.StandardOpenOption.READ;
 
@@ -58,7 +59,7 @@ public final class FileStore {
     if (parent != null && !Files.isDirectory(directory)) {
       createDirectory(parent);
       Files.createDirectories(directory);
-      TemporaryFile.syncDirectory(parent);
+      AtomicFiles.syncPath(parent);
     }
   }
 
@@ -130,7 +131,7 @@ public final class FileStore {
   }
 
   void syncDirectory() throws IOException {
-    TemporaryFile.syncDirectory(directory);
+    AtomicFiles.syncPath(directory);
   }
 
   private static boolean isValidName(String name) {

@@ -1,5 +1,6 @@
 package org.ruvale.storage;
 
+import org.ruvale.protocol.file.AtomicFiles;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 
@@ -29,12 +30,6 @@ public final class TemporaryFile extends OutputStream {
     output = new FileOutputStream(path.toFile());
   }
 
-  static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory, READ)) {
-      channel.force(true);
-    }
-  }
-
   public Path getPath() {
     return path;
   }
@@ -61,9 +56,7 @@ public final class TemporaryFile extends OutputStream {
 
   /** Syncs the contents, renames the file atomically and syncs the directory. */
   void moveTo(Path target) throws IOException {
-    output.getFD().sync();
-    Files.move(path, target, ATOMIC_MOVE);
-    syncDirectory(directory);
+    AtomicFiles.move(path, target);
   }
 
   @Override

@@ -71,7 +71,7 @@ final class CheckpointStorage implements StateMachineStorage {
       Directories.deleteRecursively(partial);
       state.createCheckpoint(partial, lastEntry.getIndex());
       Failpoints.hit("control.snapshot-written");
-      Files.move(partial, getPath(lastEntry), StandardCopyOption.ATOMIC_MOVE);
+      AtomicFiles.move(partial, getPath(lastEntry));
     }
     publishSnapshot(lastEntry);
   }

@@ -70,8 +70,7 @@ final class RaftDirectory {
   /** Moves the storage aside, deleting nothing, and returns where it is now. */
   Path quarantineStorage() throws IOException {
     Path target = root.resolve(QUARANTINE_PREFIX + System.currentTimeMillis());
-    Files.move(storage, target, StandardCopyOption.ATOMIC_MOVE);
-    AtomicFiles.syncPath(root);
+    AtomicFiles.move(storage, target);
     return target;
   }
 

@@ -1,5 +1,6 @@
 package org.ruvale.verification.bench;
 
+import org.ruvale.protocol.file.AtomicFiles;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
@@ -154,9 +155,6 @@ final class Workspace {
 
   private void saveState(boolean loaded, int runCount, List<Batch> batches) throws IOException {
     state = new State(FORMAT_VERSION, population, loaded, runCount, List.copyOf(batches));
-    Path temporaryFile =
-        Files.writeString(
-            directory.resolve("bench.json.tmp"), JsonMapper.shared().writeValueAsString(state));
-    Files.move(temporaryFile, getStateFile(directory), StandardCopyOption.ATOMIC_MOVE);
+    AtomicFiles.write(getStateFile(directory), JsonMapper.shared().writeValueAsBytes(state));
   }
 }

@@ -1,5 +1,6 @@
 package org.ruvale.verification.history;
 
+import org.ruvale.protocol.file.AtomicFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -137,11 +138,7 @@ final class Testbed implements AutoCloseable {
   synchronized void setClockOffset(NodeProcess node, Duration offset)
       throws IOException, InterruptedException {
     Path file = node.getDirectory().path().resolve("clock-offset");
-    Files.move(
-        Files.writeString(
-            file.resolveSibling("clock-offset.tmp"), "%+d\n".formatted(offset.toSeconds())),
-        file,
-        StandardCopyOption.ATOMIC_MOVE);
+    AtomicFiles.writeString(file, "%+d\n".formatted(offset.toSeconds()));
     if (!offset.isZero() && skewedNodes.add(node.getDescriptor().name())) {
       node.kill();
       startProcess(
