@@ -1,5 +1,6 @@
 package org.ruvale.integration;
 
+import org.ruvale.protocol.control.QueryId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
@@ -306,7 +307,7 @@ class GatewayApiTest {
     TestCluster.waitUntil(
         "the other gateway releases the query",
         TIMEOUT,
-        () -> cluster.admin.getControl().getQuery(queryId).getState() == CONTROL_QUERY_RELEASED);
+        () -> cluster.admin.getControl().getQuery(new QueryId(queryId)).getState() == CONTROL_QUERY_RELEASED);
     startGateway(0);
     assertBudget("1", "0");
   }

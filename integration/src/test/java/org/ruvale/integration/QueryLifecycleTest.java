@@ -1,5 +1,6 @@
 package org.ruvale.integration;
 
+import org.ruvale.protocol.control.QueryId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.ruvale.integration.TestCluster.waitUntil;
@@ -296,7 +297,7 @@ class QueryLifecycleTest {
     waitUntil(
         "the query is " + state,
         TIMEOUT,
-        () -> cluster.admin.getControl().getQuery(query.getId()).getState() == state);
+        () -> cluster.admin.getControl().getQuery(QueryId.fromQuery(query)).getState() == state);
   }
 
   private JsonNode runCommand(String subcommand, String arguments) throws Exception {

@@ -1,5 +1,6 @@
 package org.ruvale.cli;
 
+import org.ruvale.protocol.control.QueryId;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
@@ -129,7 +130,7 @@ final class ProjectCommand {
     // An administrator needs no running gateway.
     if (AdminClient.hasCertificate(target.profile.readProfile())) {
       try (AdminClient admin = target.profile.connectAdmin()) {
-        entry = AuditEntries.describeQuery(admin.getProjects().cancelQuery(target.name, queryId));
+        entry = AuditEntries.describeQuery(admin.getProjects().cancelQuery(target.name, new QueryId(queryId)));
       }
     } else {
       entry = target.profile.connectGateway(target.name).cancelQuery(queryId);

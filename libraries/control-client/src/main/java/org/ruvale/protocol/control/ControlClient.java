@@ -233,8 +233,8 @@ public final class ControlClient implements AutoCloseable {
   }
 
   /** Reads a query's ledger entry linearizably. */
-  public ControlQuery getQuery(String queryId) {
-    return executeRequest(createRequest().setGetQuery(queryId)).getQueries(0);
+  public ControlQuery getQuery(QueryId queryId) {
+    return executeRequest(createRequest().setGetQuery(queryId.text())).getQueries(0);
   }
 
   /**
@@ -242,7 +242,7 @@ public final class ControlClient implements AutoCloseable {
    * fails with {@code NOT_DEBITED} or {@code NOT_FOUND} otherwise.
    */
   public ControlQuery confirmDebit(
-      String queryId, ByteString planDigest, long epoch, BigDecimal epsilon, BigDecimal delta) {
+      QueryId queryId, ByteString planDigest, long epoch, BigDecimal epsilon, BigDecimal delta) {
     ControlQuery query = getQuery(queryId);
     if (!QueryStates.isDebited(query)
         || !query.getPlanDigest().equals(planDigest)

@@ -73,8 +73,8 @@ public record ProjectClient(ControlClient control) {
   }
 
   /** Ends the query if it is open, and returns its ledger entry either way. */
-  public ControlQuery cancelQuery(String project, String queryId) {
-    var cancel = ControlCancelQuery.newBuilder().setProject(project).setQueryId(queryId);
+  public ControlQuery cancelQuery(String project, QueryId queryId) {
+    var cancel = ControlCancelQuery.newBuilder().setProject(project).setQueryId(queryId.text());
     control.executeRequest(ControlRequest.newBuilder().setCancelQuery(cancel));
     return control.getQuery(queryId);
   }

@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.session;
 
+import org.ruvale.protocol.control.QueryId;
 import com.google.protobuf.ByteString;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.protocol.control.ControlClient;
@@ -18,7 +19,7 @@ public record DebitVerifier(ControlClient control, LedgerJournal debits) {
     try {
       debit =
           control.confirmDebit(
-              task.request().getQueryId(),
+              new QueryId(task.request().getQueryId()),
               ByteString.copyFrom(task.query().plan().digest().asBytes()),
               task.epoch().getNumber(),
               task.query().epsilon(),

@@ -1,5 +1,6 @@
 package org.ruvale.gateway.admission;
 
+import org.ruvale.protocol.control.QueryId;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
@@ -59,8 +60,8 @@ public record LedgerClient(ControlClient control, LedgerJournal journal) {
                     .setAdoptionCount(query.getAdoptionCount())));
   }
 
-  ControlResponse readQuery(String queryId) {
-    return control.executeRequest(ControlRequest.newBuilder().setGetQuery(queryId));
+  ControlResponse readQuery(QueryId queryId) {
+    return control.executeRequest(ControlRequest.newBuilder().setGetQuery(queryId.text()));
   }
 
   void debitQuery(ControlQuery query) {

@@ -1,5 +1,6 @@
 package org.ruvale.gateway.admission;
 
+import org.ruvale.protocol.control.QueryId;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_DEBITED;
 
 import com.google.common.collect.Comparators;
@@ -98,7 +99,7 @@ public final class QueryRunner {
           ControlResponse current = ledger.adoptQuery(listed);
           if (current.getQueries(0).getGateway().equals(context.self().name())) {
             // Only a read has the text.
-            current = ledger.readQuery(listed.getId());
+            current = ledger.readQuery(QueryId.fromQuery(listed));
           }
           ControlQuery query = current.getQueries(0);
           if (!QueryStates.isOpen(query)
@@ -153,7 +154,7 @@ public final class QueryRunner {
       ControlError refusal = describeFailure(query, e);
       outcome = refusal.getCode();
       if (e instanceof CancellationException) {
-        ControlResponse current = ledger.readQuery(query.getId());
+        ControlResponse current = ledger.readQuery(QueryId.fromQuery(query));
         if (!QueryStates.isOpen(current.getQueries(0))
             || current.getQueries(0).getAttempt() != query.getAttempt()) {
           outcome = "stopped";
@@ -168,7 +169,7 @@ public final class QueryRunner {
               query, refusal, !TRANSIENT_CODES.contains(ErrorCode.fromError(refusal)));
       if (response.getQueries(0).getState() == CONTROL_QUERY_DEBITED
           && response.getQueries(0).getAttempt() == query.getAttempt()) {
-        throw new UnfinishedQueryException(query.getId(), refusal);
+        throw new UnfinishedQueryException(QueryId.fromQuery(query), refusal);
       }
       return response;
     } finally {
@@ -208,7 +209,7 @@ public final class QueryRunner {
       ControlQuery query, CompiledQuery compiled, Duration timeout) {
     return new ExecutionRequest(
         query.getProject(),
-        query.getId(),
+        QueryId.fromQuery(query),
         compiled.canonicalText(),
         AdmittedPlans.fromQuery(query),
         query.getEpoch(),

@@ -1,5 +1,6 @@
 package org.ruvale.gateway.admission;
 
+import org.ruvale.protocol.control.QueryId;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
 
 import com.google.common.collect.Comparators;
@@ -46,7 +47,7 @@ public record QueryService(
       compiled = new QueryCompiler(settings).compile(submission.document());
     } catch (InvalidQueryException e) {
       ControlQuery debited = findDebitedQuery(submission, settings).orElseThrow(() -> e);
-      return awaitOutcome(ledger.readQuery(debited.getId()), waitEndNanos);
+      return awaitOutcome(ledger.readQuery(QueryId.fromQuery(debited)), waitEndNanos);
     }
     ControlAdmitQuery.Builder admission = submission.createAdmission(settings, compiled);
     ControlResponse response;
@@ -77,7 +78,7 @@ public record QueryService(
   }
 
   /** Waits for a query of {@code project}; another project's query does not exist for it. */
-  public ControlResponse awaitQuery(String project, String queryId, Duration wait) {
+  public ControlResponse awaitQuery(String project, QueryId queryId, Duration wait) {
     ControlResponse response = ledger.readQuery(queryId);
     if (!response.getQueries(0).getProject().equals(project)) {
       throw new ControlException(ErrorCode.NOT_FOUND, "No such query");
@@ -143,7 +144,7 @@ public record QueryService(
       } else {
         Uninterruptibles.sleepUninterruptibly(pollInterval);
         pollInterval = Comparators.min(pollInterval.plus(MIN_POLL_INTERVAL), MAX_POLL_INTERVAL);
-        response = ledger.readQuery(query.getId());
+        response = ledger.readQuery(QueryId.fromQuery(query));
       }
     }
     return response;

@@ -1,21 +1,22 @@
 package org.ruvale.gateway.admission;
 
+import org.ruvale.protocol.control.QueryId;
 import org.ruvale.protocol.wire.ControlError;
 
 /** A debited query whose result could not be computed yet. A retry costs nothing. */
 public final class UnfinishedQueryException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
-  private final String queryId;
+  private final QueryId queryId;
   private final ControlError error;
 
-  UnfinishedQueryException(String queryId, ControlError error) {
+  UnfinishedQueryException(QueryId queryId, ControlError error) {
     super(error.getMessage());
     this.queryId = queryId;
     this.error = error;
   }
 
-  public String getQueryId() {
+  public QueryId getQueryId() {
     return queryId;
   }
 

@@ -88,7 +88,7 @@ final class Attempt {
     AggregatorEvaluateRequest request =
         AggregatorEvaluateRequest.newBuilder()
             .setProject(query.project())
-            .setQueryId(query.queryId())
+            .setQueryId(query.queryId().text())
             .setQuery(query.canonicalQuery())
             .setAdmittedPlan(query.admittedPlan())
             .setEpoch(query.epoch())

@@ -1,5 +1,6 @@
 package org.ruvale.gateway.execution;
 
+import org.ruvale.protocol.control.QueryId;
 import java.time.Instant;
 import org.ruvale.protocol.wire.AdmissionTicket;
 import org.ruvale.protocol.wire.AggregatorAdmittedPlan;
@@ -15,7 +16,7 @@ import org.ruvale.protocol.wire.AggregatorAdmittedPlan;
  */
 public record ExecutionRequest(
     String project,
-    String queryId,
+    QueryId queryId,
     String canonicalQuery,
     AggregatorAdmittedPlan admittedPlan,
     long epoch,

@@ -1,5 +1,6 @@
 package org.ruvale.gateway.http;
 
+import org.ruvale.protocol.control.QueryId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
@@ -115,7 +116,7 @@ public final class GatewayApi {
 
   private JsonNode cancelQuery(Context http, ControlProject project) {
     return AuditEntries.describeQuery(
-        projects.cancelQuery(project.getName(), http.pathParam("id")));
+        projects.cancelQuery(project.getName(), new QueryId(http.pathParam("id"))));
   }
 
   private JsonNode listEpochs(ControlProject project) {
@@ -131,7 +132,7 @@ public final class GatewayApi {
     sendQuery(
         http,
         ResultFormat.readFrom(http),
-        queries.awaitQuery(project.getName(), http.pathParam("id"), Requests.readWait(http)));
+        queries.awaitQuery(project.getName(), new QueryId(http.pathParam("id")), Requests.readWait(http)));
   }
 
   private JsonNode getHistory(Context http) {

@@ -1,5 +1,6 @@
 package org.ruvale.gateway.http;
 
+import org.ruvale.protocol.control.QueryId;
 import io.javalin.http.HttpResponseException;
 import org.ruvale.gateway.admission.UnfinishedQueryException;
 import org.ruvale.gateway.execution.OverloadedException;
@@ -24,13 +25,13 @@ final class GatewayProblems {
   static Problem describeQuery(ControlQuery query) {
     ControlError error = query.getRefusal();
     if (!QueryStates.isDebited(query)) {
-      return describeQueryError(error, query.getId(), false);
+      return describeQueryError(error, QueryId.fromQuery(query), false);
     }
     String detail =
         ("%s. The query stays debited at epoch %d, and sending it again costs nothing. To pay for a"
                 + " new answer, name a newer epoch or change the query")
             .formatted(error.getMessage(), query.getEpoch());
-    return describeQueryError(error.toBuilder().setMessage(detail).build(), query.getId(), true);
+    return describeQueryError(error.toBuilder().setMessage(detail).build(), QueryId.fromQuery(query), true);
   }
 
   static Problem describeException(Exception exception) {
@@ -53,8 +54,8 @@ final class GatewayProblems {
     };
   }
 
-  private static Problem describeQueryError(ControlError error, String queryId, boolean debited) {
-    return Problem.fromError(error).withField("query_id", queryId).withField("debited", debited);
+  private static Problem describeQueryError(ControlError error, QueryId queryId, boolean debited) {
+    return Problem.fromError(error).withField("query_id", queryId.text()).withField("debited", debited);
   }
 
   private static ErrorCode getCode(int httpStatus) {

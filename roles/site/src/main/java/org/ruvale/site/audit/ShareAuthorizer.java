@@ -1,5 +1,6 @@
 package org.ruvale.site.audit;
 
+import org.ruvale.protocol.control.QueryId;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
@@ -68,7 +69,7 @@ public final class ShareAuthorizer {
         AdmissionTickets.verifyTicket(
                 request.getTicket(), site, ticketKey, context.clock().instant())
             .filter(ticket -> coversRequest(ticket, request))
-            .or(() -> readClaims(request.getQueryId()).filter(read -> coversRequest(read, request)))
+            .or(() -> readClaims(new QueryId(request.getQueryId())).filter(read -> coversRequest(read, request)))
             .orElseThrow(() ->
                 refuseRequest(
                     caller,
@@ -79,7 +80,7 @@ public final class ShareAuthorizer {
   }
 
   /** Derives the claims from the ledger, for a query without a ticket, such as an adopted one. */
-  private Optional<AdmissionClaims> readClaims(String queryId) {
+  private Optional<AdmissionClaims> readClaims(QueryId queryId) {
     ledgerReadCount.increment();
     try {
       ControlQuery query = control.getQuery(queryId);
