@@ -1,6 +1,5 @@
 package org.ruvale.integration;
 
-import org.ruvale.protocol.control.QueryId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
@@ -42,6 +41,7 @@ import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.Credentials;
 import org.ruvale.protocol.control.ProjectClient;
+import org.ruvale.protocol.control.QueryId;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.error.RefusedException;
 import org.ruvale.protocol.node.Node;
@@ -307,7 +307,9 @@ class GatewayApiTest {
     TestCluster.waitUntil(
         "the other gateway releases the query",
         TIMEOUT,
-        () -> cluster.admin.getControl().getQuery(new QueryId(queryId)).getState() == CONTROL_QUERY_RELEASED);
+        () ->
+            cluster.admin.getControl().getQuery(new QueryId(queryId)).getState()
+                == CONTROL_QUERY_RELEASED);
     startGateway(0);
     assertBudget("1", "0");
   }

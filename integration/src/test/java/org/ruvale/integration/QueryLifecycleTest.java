@@ -1,6 +1,5 @@
 package org.ruvale.integration;
 
-import org.ruvale.protocol.control.QueryId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.ruvale.integration.TestCluster.waitUntil;
@@ -34,6 +33,7 @@ import org.ruvale.cluster.provision.Profiles;
 import org.ruvale.protocol.config.ConfigFiles;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.control.QueryId;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.protocol.wire.ControlQueryState;

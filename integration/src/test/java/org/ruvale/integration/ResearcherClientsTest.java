@@ -104,7 +104,8 @@ class ResearcherClientsTest {
             "%s %d %s %d",
             adultCount,
             (int) (1000 * result.requiredAt("/measures/hazard/0/hazard_ratios/0").doubleValue()),
-            cutTime, result.required("linkage").size());
+            cutTime,
+            result.required("linkage").size());
 
     assertThat(
             runProgram(
@@ -133,7 +134,13 @@ class ResearcherClientsTest {
                     CommandResult.createProcessBuilder("query", "--project", "study", study),
                     cluster.local.getDirectory())))
         .contains(
-            "admission:", "crude_rate", "hazard_ratio_lower_95", "adult", "recall", adultCount, cutTime);
+            "admission:",
+            "crude_rate",
+            "hazard_ratio_lower_95",
+            "adult",
+            "recall",
+            adultCount,
+            cutTime);
   }
 
   @Test

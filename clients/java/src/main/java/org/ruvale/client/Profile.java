@@ -1,11 +1,11 @@
 package org.ruvale.client;
 
-import java.nio.file.StandardOpenOption;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -109,7 +109,7 @@ public record Profile(Path directory, List<URI> gateways, Map<String, List<URI>>
     Path temporaryFile =
         Files.createTempFile(Files.createDirectories(file.getParent()), ".", ".tmp");
     Files.writeString(temporaryFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   private Path getTokenFile(String kind, String name) {

@@ -1,6 +1,5 @@
 package org.ruvale.cli;
 
-import org.ruvale.protocol.control.QueryId;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
@@ -14,6 +13,7 @@ import org.ruvale.client.Profile;
 import org.ruvale.cluster.AdminClient;
 import org.ruvale.protocol.control.AuditEntries;
 import org.ruvale.protocol.control.Budget;
+import org.ruvale.protocol.control.QueryId;
 import org.ruvale.protocol.wire.ControlResponse;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -130,7 +130,9 @@ final class ProjectCommand {
     // An administrator needs no running gateway.
     if (AdminClient.hasCertificate(target.profile.readProfile())) {
       try (AdminClient admin = target.profile.connectAdmin()) {
-        entry = AuditEntries.describeQuery(admin.getProjects().cancelQuery(target.name, new QueryId(queryId)));
+        entry =
+            AuditEntries.describeQuery(
+                admin.getProjects().cancelQuery(target.name, new QueryId(queryId)));
       }
     } else {
       entry = target.profile.connectGateway(target.name).cancelQuery(queryId);

@@ -1,6 +1,5 @@
 package org.ruvale.storage;
 
-import org.ruvale.protocol.file.AtomicFiles;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.file.StandardOpenOption.READ;
 
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.ruvale.protocol.file.AtomicFiles;
 
 /**
  * A directory of immutable, versioned, checksummed files. A file appears whole and durable, or not

@@ -1,15 +1,11 @@
 package org.ruvale.storage;
 
-import org.ruvale.protocol.file.AtomicFiles;
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.READ;
-
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.ruvale.protocol.file.AtomicFiles;
 
 /** A file that is deleted on close unless it was durably renamed to its final name. */
 public final class TemporaryFile extends OutputStream {

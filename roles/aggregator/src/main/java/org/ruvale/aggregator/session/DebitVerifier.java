@@ -1,11 +1,11 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.protocol.control.QueryId;
 import com.google.protobuf.ByteString;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.LedgerJournal;
+import org.ruvale.protocol.control.QueryId;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.wire.AggregatorFailure.Kind;

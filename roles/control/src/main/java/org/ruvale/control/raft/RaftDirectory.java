@@ -4,7 +4,6 @@ import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.ruvale.control.state.Directories;
 import org.ruvale.protocol.file.AtomicFiles;

@@ -1,6 +1,5 @@
 package org.ruvale.gateway.admission;
 
-import org.ruvale.protocol.control.QueryId;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
@@ -16,6 +15,7 @@ import java.util.zip.GZIPOutputStream;
 import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.LedgerJournal;
+import org.ruvale.protocol.control.QueryId;
 import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.wire.ControlAdmitQuery;
 import org.ruvale.protocol.wire.ControlAdoptQuery;

@@ -1,6 +1,5 @@
 package org.ruvale.gateway.admission;
 
-import org.ruvale.protocol.control.QueryId;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
 
 import com.google.common.collect.Comparators;
@@ -15,6 +14,7 @@ import org.ruvale.gateway.execution.OverloadedException;
 import org.ruvale.gateway.execution.QueryExecutor;
 import org.ruvale.protocol.admission.AdmittedPlans;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.control.QueryId;
 import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.node.Failpoints;

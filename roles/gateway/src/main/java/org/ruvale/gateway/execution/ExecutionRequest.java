@@ -1,7 +1,7 @@
 package org.ruvale.gateway.execution;
 
-import org.ruvale.protocol.control.QueryId;
 import java.time.Instant;
+import org.ruvale.protocol.control.QueryId;
 import org.ruvale.protocol.wire.AdmissionTicket;
 import org.ruvale.protocol.wire.AggregatorAdmittedPlan;
 

@@ -1,6 +1,5 @@
 package org.ruvale.gateway.http;
 
-import org.ruvale.protocol.control.QueryId;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.io.Resources;
@@ -21,6 +20,7 @@ import org.ruvale.gateway.admission.Submission;
 import org.ruvale.protocol.control.AuditEntries;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ProjectClient;
+import org.ruvale.protocol.control.QueryId;
 import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.wire.ControlCredential;
@@ -132,7 +132,8 @@ public final class GatewayApi {
     sendQuery(
         http,
         ResultFormat.readFrom(http),
-        queries.awaitQuery(project.getName(), new QueryId(http.pathParam("id")), Requests.readWait(http)));
+        queries.awaitQuery(
+            project.getName(), new QueryId(http.pathParam("id")), Requests.readWait(http)));
   }
 
   private JsonNode getHistory(Context http) {

@@ -1,10 +1,10 @@
 package org.ruvale.gateway.http;
 
-import org.ruvale.protocol.control.QueryId;
 import io.javalin.http.HttpResponseException;
 import org.ruvale.gateway.admission.UnfinishedQueryException;
 import org.ruvale.gateway.execution.OverloadedException;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.control.QueryId;
 import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.error.Problem;
@@ -31,7 +31,8 @@ final class GatewayProblems {
         ("%s. The query stays debited at epoch %d, and sending it again costs nothing. To pay for a"
                 + " new answer, name a newer epoch or change the query")
             .formatted(error.getMessage(), query.getEpoch());
-    return describeQueryError(error.toBuilder().setMessage(detail).build(), QueryId.fromQuery(query), true);
+    return describeQueryError(
+        error.toBuilder().setMessage(detail).build(), QueryId.fromQuery(query), true);
   }
 
   static Problem describeException(Exception exception) {
@@ -55,7 +56,9 @@ final class GatewayProblems {
   }
 
   private static Problem describeQueryError(ControlError error, QueryId queryId, boolean debited) {
-    return Problem.fromError(error).withField("query_id", queryId.text()).withField("debited", debited);
+    return Problem.fromError(error)
+        .withField("query_id", queryId.text())
+        .withField("debited", debited);
   }
 
   private static ErrorCode getCode(int httpStatus) {

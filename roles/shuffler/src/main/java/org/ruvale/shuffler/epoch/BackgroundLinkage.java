@@ -10,6 +10,7 @@ import java.util.concurrent.Future;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.layout.RowIds;
+import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.ShufflerPostponement;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
@@ -17,7 +18,6 @@ import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.mix.Mixer;
 import org.ruvale.shuffler.mix.RowRange;
 import org.ruvale.shuffler.mix.SiteClient;
-import org.ruvale.shuffler.runtime.TaskGroup;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.ShufflerState;
 import org.ruvale.shuffler.layout.LayoutEditor;
@@ -11,7 +12,6 @@ import org.ruvale.shuffler.layout.MergePolicy;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.LedgerFiles;
 import org.ruvale.shuffler.ledger.RecordLedger;
-import org.ruvale.shuffler.runtime.TaskGroup;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

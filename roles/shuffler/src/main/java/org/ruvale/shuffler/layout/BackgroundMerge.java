@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.concurrent.Future;
 import org.ruvale.protocol.layout.MaskedSegment;
 import org.ruvale.protocol.layout.Segment;
+import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.shuffler.files.ShufflerFiles;
-import org.ruvale.shuffler.runtime.TaskGroup;
 
 /** A merge of a snapshot of segments, which runs beside epochs and is adopted by a later one. */
 record BackgroundMerge(List<StoredSegment> sources, Future<List<Segment>> result) {

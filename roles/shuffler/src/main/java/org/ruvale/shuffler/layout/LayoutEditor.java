@@ -19,13 +19,13 @@ import org.ruvale.protocol.layout.Layout;
 import org.ruvale.protocol.layout.LayoutReader;
 import org.ruvale.protocol.layout.MaskedSegment;
 import org.ruvale.protocol.layout.Segment;
+import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.LayoutManifest;
 import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.shuffler.layout.PersonIndex.Person;
 import org.ruvale.shuffler.ledger.RecordLedger;
 import org.ruvale.shuffler.linkers.ClusterSet;
-import org.ruvale.shuffler.runtime.TaskGroup;
 
 /**
  * Turns one layout into the next, at a cost in proportion to the change. An instance whose result

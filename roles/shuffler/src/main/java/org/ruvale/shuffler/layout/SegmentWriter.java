@@ -11,8 +11,8 @@ import org.ruvale.protocol.layout.PersonVisitor;
 import org.ruvale.protocol.layout.RowIds;
 import org.ruvale.protocol.layout.Segment;
 import org.ruvale.protocol.layout.SegmentBuilder;
+import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.shuffler.files.ShufflerFiles;
-import org.ruvale.shuffler.runtime.TaskGroup;
 
 /** Collects persons and stores them as segments of a bounded size. */
 final class SegmentWriter implements PersonVisitor {

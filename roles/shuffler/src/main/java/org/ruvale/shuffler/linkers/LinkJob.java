@@ -13,10 +13,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.wire.LinkerLinkRequest;
 import org.ruvale.protocol.wire.LinkerLinkResponse;
 import org.ruvale.protocol.wire.LinkerShards;
-import org.ruvale.shuffler.runtime.TaskGroup;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

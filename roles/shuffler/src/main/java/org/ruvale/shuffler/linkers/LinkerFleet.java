@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.wire.LinkerMix;
 import org.ruvale.protocol.wire.LinkerPosition;
 import org.ruvale.protocol.wire.LinkerServiceGrpc;
@@ -19,7 +20,6 @@ import org.ruvale.protocol.wire.LinkerServiceGrpc.LinkerServiceBlockingStub;
 import org.ruvale.protocol.wire.LinkerShards;
 import org.ruvale.protocol.wire.LinkerShardsRequest;
 import org.ruvale.shuffler.runtime.HealthMonitor;
-import org.ruvale.shuffler.runtime.TaskGroup;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -7,11 +7,11 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.Future;
+import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.wire.LinkerMix;
 import org.ruvale.protocol.wire.LinkerPosition;
 import org.ruvale.shuffler.linkers.LinkerFleet;
 import org.ruvale.shuffler.linkers.Shards;
-import org.ruvale.shuffler.runtime.TaskGroup;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

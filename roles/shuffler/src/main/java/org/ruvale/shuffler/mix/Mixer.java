@@ -12,13 +12,13 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongPredicate;
 import org.ruvale.protocol.node.Failpoints;
+import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.wire.LinkerMix;
 import org.ruvale.protocol.wire.LinkerPosition;
 import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.RecordLedger;
 import org.ruvale.shuffler.linkers.LinkerFleet;
-import org.ruvale.shuffler.runtime.TaskGroup;
 
 /**
  * Moves rows from the sites to the linkers in a pipeline of bounded mixes. Linkers see each

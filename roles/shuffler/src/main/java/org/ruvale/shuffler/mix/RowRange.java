@@ -14,6 +14,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ruvale.protocol.mix.StrangerEstimate;
+import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.SiteEncodingBlock;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
@@ -21,7 +22,6 @@ import org.ruvale.protocol.wire.SiteStrangerCounts;
 import org.ruvale.protocol.wire.SiteStrangerRequest;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.RecordToken;
-import org.ruvale.shuffler.runtime.TaskGroup;
 
 /**
  * Each site's rows from {@code base} up to {@code endRows}, encoded for that generation.

@@ -1,6 +1,5 @@
 package org.ruvale.site.audit;
 
-import org.ruvale.protocol.control.QueryId;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
@@ -11,6 +10,7 @@ import org.ruvale.protocol.admission.AdmittedPlans;
 import org.ruvale.protocol.control.AdmissionTickets;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.control.QueryId;
 import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.control.SitePolicies;
 import org.ruvale.protocol.error.ErrorCode;
@@ -69,7 +69,9 @@ public final class ShareAuthorizer {
         AdmissionTickets.verifyTicket(
                 request.getTicket(), site, ticketKey, context.clock().instant())
             .filter(ticket -> coversRequest(ticket, request))
-            .or(() -> readClaims(new QueryId(request.getQueryId())).filter(read -> coversRequest(read, request)))
+            .or(() ->
+                readClaims(new QueryId(request.getQueryId()))
+                    .filter(read -> coversRequest(read, request)))
             .orElseThrow(() ->
                 refuseRequest(
                     caller,

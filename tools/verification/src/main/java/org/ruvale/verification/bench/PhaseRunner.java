@@ -15,6 +15,7 @@ import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.verification.bench.BenchReport.PhaseReport;
 import tools.jackson.databind.JsonNode;
 
@@ -63,7 +64,7 @@ record PhaseRunner(LocalCluster cluster, Workspace workspace, ClusterDriver driv
         after =
             ResourceUsage.fetchUsage(
                     nodes.stream().filter(node -> !failedNodes.contains(node)).toList())
-                .addNodes(Tasks.awaitAll(List.of(usageAtFault)).getFirst());
+                .addNodes(TaskGroup.awaitResults(List.of(usageAtFault)).getFirst());
       } finally {
         usageAtFault.cancel(true);
         fault.repairFault();
@@ -73,7 +74,7 @@ record PhaseRunner(LocalCluster cluster, Workspace workspace, ClusterDriver driv
           PhaseReport.createReport(
               phase,
               answers,
-              Tasks.awaitAll(batchWaits),
+              TaskGroup.awaitResults(batchWaits),
               footprint.finishSampling(),
               after.subtractUsage(before),
               nodes.size()));
@@ -116,7 +117,7 @@ record PhaseRunner(LocalCluster cluster, Workspace workspace, ClusterDriver driv
       sleepUntil(due);
       answers.add(executor.submit(() -> driver.submitQuery(request, due)));
     }
-    return Tasks.awaitAll(answers);
+    return TaskGroup.awaitResults(answers);
   }
 
   /** A site's batches commit in order, because the oracle must know each row's index. */

@@ -1,6 +1,5 @@
 package org.ruvale.verification.bench;
 
-import org.ruvale.protocol.file.AtomicFiles;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.ruvale.protocol.file.AtomicFiles;
 import org.ruvale.synthetic.Population;
 import org.ruvale.synthetic.PopulationWriter;
 import org.ruvale.synthetic.SyntheticRecord;

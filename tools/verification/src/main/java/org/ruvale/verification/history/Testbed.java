@@ -1,11 +1,9 @@
 package org.ruvale.verification.history;
 
-import org.ruvale.protocol.file.AtomicFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -20,6 +18,7 @@ import org.ruvale.cluster.provision.Profiles;
 import org.ruvale.protocol.config.ConfigFiles;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.file.AtomicFiles;
 import org.ruvale.protocol.node.Failpoints;
 import tools.jackson.databind.node.ObjectNode;
 

@@ -1,4 +1,4 @@
-package org.ruvale.shuffler.runtime;
+package org.ruvale.protocol.node;
 
 import com.google.common.base.Throwables;
 import java.io.IOException;
