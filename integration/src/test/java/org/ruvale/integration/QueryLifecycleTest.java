@@ -80,6 +80,9 @@ class QueryLifecycleTest {
   @Test
   @Order(0)
   void raisedBudgetScalesDeltaUnlessItIsGiven() throws Exception {
+    project = "raised";
+    cluster.admin.createProject(project, BigDecimal.TEN, new BigDecimal("1e-6"));
+    researcher = GatewayClient.create(cluster.local.getProfile(), project);
     runCommand("raise", "--epsilon 20 --delta 0.0001");
     assertThat(researcher.fetchProject().path("delta_total").asDouble()).isEqualTo(0.0001);
     runCommand("raise", "--epsilon 60");
