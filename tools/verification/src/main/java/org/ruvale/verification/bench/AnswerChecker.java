@@ -1,5 +1,6 @@
 package org.ruvale.verification.bench;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,16 +9,18 @@ import java.util.TreeMap;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.verification.evaluation.LinkReader;
 import org.ruvale.verification.evaluation.Oracles;
+import org.ruvale.verification.oracle.EpochLinks;
 import org.ruvale.verification.oracle.ExpectedResult;
 import org.ruvale.verification.oracle.Oracle;
 
 /** Collects released answers with their epochs' layouts, and compares them with the oracle. */
 final class AnswerChecker {
-  private static final int TIMED_QUERIES_PER_CLASS = 3;
+  /** An expanded epoch takes 8 bytes for each record. */
+  private static final int CONCURRENT_EPOCH_COUNT = 4;
 
   private final LinkReader links;
   private final Map<Long, LinkReader.Snapshot> snapshots = new TreeMap<>();
-  private final List<Answer> answers = new ArrayList<>();
+  private final List<ReleasedAnswer> answers = new ArrayList<>();
 
   private record Verdict(boolean correct, long unitCount) {}
 
@@ -26,13 +29,11 @@ final class AnswerChecker {
   }
 
   /** Keeps the released answers, and fetches their layouts while the epochs are retained. */
-  void addAnswers(List<Answer> newAnswers) throws IOException {
-    for (Answer answer : newAnswers) {
-      if (answer.isReleased()) {
-        answers.add(answer);
-        if (!snapshots.containsKey(answer.epoch())) {
-          snapshots.put(answer.epoch(), links.readSnapshot(answer.epoch()));
-        }
+  void addAnswers(List<ReleasedAnswer> newAnswers) throws IOException {
+    for (ReleasedAnswer answer : newAnswers) {
+      answers.add(answer);
+      if (!snapshots.containsKey(answer.epoch())) {
+        snapshots.put(answer.epoch(), links.readSnapshot(answer.epoch()));
       }
     }
   }
@@ -52,15 +53,18 @@ final class AnswerChecker {
           .getState()
           .batches()
           .forEach(batch -> oracle.addBatch(batch.site(), workspace.getBatchFile(batch)));
-      for (LinkReader.Snapshot snapshot : snapshots.values()) {
-        oracle.addEpoch(snapshot.expandLinks());
+      for (var group : Iterables.partition(snapshots.values(), CONCURRENT_EPOCH_COUNT)) {
+        for (EpochLinks epoch :
+            Tasks.mapConcurrently(group, group.size(), LinkReader.Snapshot::expandLinks)) {
+          oracle.addEpoch(epoch);
+        }
       }
       oracle.prepareRecords();
       System.err.printf(
           "The oracle has %d epochs after %.0f s%n",
           snapshots.size(), Tasks.getSecondsSince(start));
       // One statement does not keep every core busy.
-      int concurrency = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 6);
+      int concurrency = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 6);
       List<Verdict> verdicts =
           Tasks.mapConcurrently(answers, concurrency, answer -> checkAnswer(oracle, answer));
       return new BenchReport.Check(
@@ -74,8 +78,8 @@ final class AnswerChecker {
     }
   }
 
-  private static Verdict checkAnswer(Oracle oracle, Answer answer) {
-    ExpectedResult expected = oracle.evaluateQuery(answer.request().query(), answer.epoch());
+  private static Verdict checkAnswer(Oracle oracle, ReleasedAnswer answer) {
+    ExpectedResult expected = oracle.evaluateQuery(answer.query(), answer.epoch());
     List<String> mismatches = expected.findMismatches(answer.body());
     if (!mismatches.isEmpty()) {
       System.err.printf(
@@ -83,31 +87,23 @@ final class AnswerChecker {
           answer.epoch(),
           mismatches.size(),
           String.join("\n", mismatches.subList(0, Math.min(5, mismatches.size()))),
-          answer.request().query());
+          answer.query());
     }
     return new Verdict(
         mismatches.isEmpty(),
         expected.listGroups().stream().mapToLong(ExpectedResult.GroupCounts::count).sum());
   }
 
-  /** Times a few queries of each class again, each alone. */
+  /** Times the first query of each class again, alone. */
   private Map<String, Double> timePlaintextQueries(Oracle oracle) {
-    Map<String, Double> medians = new TreeMap<>();
-    for (QueryKind queryClass :
-        answers.stream().map(answer -> answer.request().queryClass()).distinct().toList()) {
-      List<Double> seconds = new ArrayList<>();
-      for (Answer answer : answers) {
-        if (answer.request().queryClass() == queryClass
-            && seconds.size() < TIMED_QUERIES_PER_CLASS) {
-          long start = System.nanoTime();
-          oracle.evaluateQuery(answer.request().query(), answer.epoch());
-          seconds.add(Tasks.getSecondsSince(start));
-        }
+    Map<String, Double> seconds = new TreeMap<>();
+    for (ReleasedAnswer answer : answers) {
+      if (!seconds.containsKey(answer.queryClass())) {
+        long start = System.nanoTime();
+        oracle.evaluateQuery(answer.query(), answer.epoch());
+        seconds.put(answer.queryClass(), BenchReport.roundFigure(Tasks.getSecondsSince(start)));
       }
-      medians.put(
-          queryClass.getLabel(),
-          BenchReport.Waits.summarizeWaits(seconds.stream().mapToDouble(value -> value)).p50());
     }
-    return medians;
+    return seconds;
   }
 }

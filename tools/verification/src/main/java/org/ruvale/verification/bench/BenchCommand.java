@@ -100,6 +100,11 @@ public final class BenchCommand implements Callable<Integer> {
           "Instead of queries, time the acknowledgement of N batches of 1000 rows, and three of --daily-rows, under a real network's epoch interval while one site is down.")
   int acknowledgementCount;
 
+  @Option(
+      names = "--defer-check",
+      description = "Store the answers; the next run on --cluster without this option checks them.")
+  boolean deferCheck;
+
   @Option(names = "--json", description = "Print only JSON.")
   boolean json;
 
@@ -118,6 +123,7 @@ public final class BenchCommand implements Callable<Integer> {
     checkArgument(
         epsilon == null || epsilon.signum() > 0, "--epsilon %s must be positive", epsilon);
     checkArgument(!keepRunning || clusterDirectory != null, "--keep-running needs --cluster");
+    checkArgument(!deferCheck || clusterDirectory != null, "--defer-check needs --cluster");
     checkArgument(
         epochRetentionSeconds == null
             || clusterDirectory == null
@@ -140,17 +146,14 @@ public final class BenchCommand implements Callable<Integer> {
         runInDirectory(
             directory,
             (cluster, workspace, stopNodes) ->
-                new Benchmark(cluster, workspace, phases, epsilon, warmUpRounds, dailyOptions)
-                    .runBenchmark(stopNodes));
+                new Benchmark(
+                        cluster, workspace, phases, epsilon, warmUpRounds, dailyOptions, deferCheck)
+                    .runBenchmark(stopNodes, json ? System.err : System.out));
     System.out.println(Reports.formatReport(report, json));
     if (!json) {
-      System.out.printf(
-          "%n%d answers checked, %d wrong%n",
-          report.check().checkedAnswers(), report.check().wrongAnswers());
-      System.out.println(report.check().formatCohorts());
-      report.phases().forEach(phase -> System.out.println(phase.formatSummary()));
+      System.out.printf("%n%s%n", report.formatSummary());
     }
-    return report.check().wrongAnswers() == 0 ? 0 : 1;
+    return report.check() == null || report.check().wrongAnswers() == 0 ? 0 : 1;
   }
 
   /** A measurement on a running cluster. */

@@ -1,6 +1,7 @@
 package org.ruvale.verification.bench;
 
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
 import com.google.common.collect.Maps;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.verification.bench.ResourceUsage.Counters;
 
@@ -20,9 +22,25 @@ import org.ruvale.verification.bench.ResourceUsage.Counters;
  * The output of a run.
  *
  * @param load absent when an earlier run loaded the cluster
+ * @param check absent with {@code --defer-check}
  */
 record BenchReport(
-    long people, int sites, @Nullable Load load, Check check, List<PhaseReport> phases) {
+    long people, int sites, @Nullable Load load, @Nullable Check check, List<PhaseReport> phases) {
+  /** Returns one line for each phase, and then the check's verdict. */
+  String formatSummary() {
+    String verdict =
+        check == null
+            ? "NOT CHECKED: the next run without --defer-check checks these answers"
+            : "%s%n%d answers checked in %.0f s, %d wrong"
+                .formatted(
+                    check.formatCohorts(),
+                    check.checkedAnswers(),
+                    check.seconds(),
+                    check.wrongAnswers());
+    return Stream.concat(phases.stream().map(PhaseReport::formatSummary), Stream.of(verdict))
+        .collect(joining(System.lineSeparator()));
+  }
+
   /** From the first byte of CSV to the epoch that contains all of it. */
   record Load(
       long records,
@@ -34,7 +52,8 @@ record BenchReport(
   /**
    * The comparison with the oracle.
    *
-   * @param plaintextSeconds DuckDB's median time for each class, on the pooled and linked records
+   * @param plaintextSeconds DuckDB's time for one query of each class, on the pooled and linked
+   *     records
    * @param cohortPercent the units that the answers describe, as a percentage of all persons
    */
   record Check(
@@ -197,17 +216,19 @@ record BenchReport(
 
     /** Returns where the time and the CPU went. */
     String formatDetails() {
-      return "  median waits %s%n  MB (median/mean/largest) %s%n  slowest %s%n  %.1f GB, %.2f queries/s"
+      return "  median waits %s%n  MB (median/mean/largest) %s%n  slowest %s%n  %.1f GB, %.2f queries/s%n  core-s %s"
           .formatted(
               Maps.transformValues(waitsByClass, Waits::p50),
               Maps.transformValues(operatorMegabytesByClass, Distribution::formatValues),
               slowestQueries,
               footprint.peakMemoryGb(),
-              queriesPerSecond);
+              queriesPerSecond,
+              Maps.transformValues(coreSecondsByRole, "%.2f"::formatted));
     }
 
+    /** Returns a single line. */
     String formatSummary() {
-      return "%s: %d queries, %d refused, p50 %.3f s, p99 %.3f s, %.3f core-s and %.2f MB a query%s%s%n  core-s %s"
+      return "%s: %d queries, %d refused, p50 %.3f s, p99 %.3f s, %.3f core-s and %.2f MB a query%s%s"
               .formatted(
                   phase,
                   waits.count(),
@@ -222,12 +243,11 @@ record BenchReport(
                           .formatted(operatorMegabytes.p50(), operatorMegabytes.max()),
                   unmeasuredNodes == 0
                       ? ""
-                      : " (without " + unmeasuredNodes + " nodes that did not answer)",
-                  Maps.transformValues(coreSecondsByRole, "%.2f"::formatted))
+                      : " (without " + unmeasuredNodes + " nodes that did not answer)")
           + (outcomes.countRefusals() == 0
               ? ""
-              : "%n  %.2f answers/s: %s".formatted(queriesPerSecond, outcomes.formatOutcomes()))
-          + (sweep == null ? "" : "%n  sweep: %s".formatted(sweep.formatOutcomes()));
+              : "; %.2f answers/s: %s".formatted(queriesPerSecond, outcomes.formatOutcomes()))
+          + (sweep == null ? "" : "; sweep: " + sweep.formatOutcomes());
     }
   }
 

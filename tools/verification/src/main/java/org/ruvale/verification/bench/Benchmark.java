@@ -3,6 +3,7 @@ package org.ruvale.verification.bench;
 import static org.ruvale.verification.bench.ClusterDriver.LOAD_TIMEOUT;
 
 import java.io.IOException;
+import java.io.PrintStream;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,12 +25,14 @@ record Benchmark(
     List<Phase> phases,
     @Nullable BigDecimal epsilon,
     int warmUpRounds,
-    DailyOptions dailyOptions) {
+    DailyOptions dailyOptions,
+    boolean deferCheck) {
   /** The epsilon at which the noise of every statistic is zero. */
   static final BigDecimal EXACT_EPSILON = new BigDecimal("1e15");
 
   /** Runs everything; {@code beforeCheck} runs once the cluster is no longer needed. */
-  BenchReport runBenchmark(Runnable beforeCheck) throws IOException, InterruptedException {
+  BenchReport runBenchmark(Runnable beforeCheck, PrintStream progress)
+      throws IOException, InterruptedException {
     NetworkConfig network = cluster.getNetwork();
     Population population = workspace.getState().population();
     for (Phase phase : phases) {
@@ -55,6 +58,7 @@ record Benchmark(
 
     PhaseRunner runner = new PhaseRunner(cluster, workspace, driver);
     List<BenchReport.PhaseReport> reports = new ArrayList<>();
+    DeferredAnswers deferred = new DeferredAnswers(workspace.getDirectory());
     AnswerChecker checker;
     try (LinkReader links = new LinkReader(cluster)) {
       checker = new AnswerChecker(links);
@@ -63,24 +67,33 @@ record Benchmark(
       for (int index = 0; index < phases.size(); index++) {
         System.err.println("Running " + phases.get(index).getDescription());
         PhaseRunner.Outcome outcome = runner.runPhase(phases.get(index), schedules.get(index));
-        System.err.println("Unchecked: " + outcome.report().formatSummary());
+        progress.println("Unchecked: " + outcome.report().formatSummary());
         System.err.println(outcome.report().formatDetails());
         reports.add(outcome.report());
-        checker.addAnswers(outcome.answers());
+        if (deferCheck) {
+          deferred.appendAnswers(ReleasedAnswer.listReleased(outcome.answers()));
+        } else {
+          checker.addAnswers(ReleasedAnswer.listReleased(outcome.answers()));
+        }
       }
-      checker.addAnswers(runner.askSequentially(exact));
-      for (String site : network.sites()) {
-        links.writeRowOrder(workspace.getDirectory(), site);
+      if (deferCheck) {
+        return new BenchReport(
+            population.personCount(), network.sites().size(), load, null, reports);
       }
+      checker.addAnswers(deferred.readAnswers());
+      checker.addAnswers(ReleasedAnswer.listReleased(runner.askSequentially(exact)));
+      Tasks.mapConcurrently(
+          network.sites(),
+          Runtime.getRuntime().availableProcessors(),
+          site -> links.prepareRowOrder(workspace.getDirectory(), site));
     }
     beforeCheck.run();
     System.err.println("Checking the answers");
-    return new BenchReport(
-        population.personCount(),
-        network.sites().size(),
-        load,
-        checker.checkAnswers(workspace, network),
-        reports);
+    BenchReport.Check check = checker.checkAnswers(workspace, network);
+    if (check.wrongAnswers() == 0) {
+      deferred.deleteAnswers();
+    }
+    return new BenchReport(population.personCount(), network.sites().size(), load, check, reports);
   }
 
   /** Returns {@code roundCount} queries of each class that the phases use. */

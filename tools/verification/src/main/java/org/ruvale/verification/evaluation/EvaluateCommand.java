@@ -54,6 +54,34 @@ public final class EvaluateCommand {
   }
 
   @Command(
+      name = "export-row-order",
+      description =
+          "Write row-order/SITE.csv for the sites on this machine, for 'bench' on another.")
+  void exportRowOrder(
+      @Option(
+              names = "--cluster",
+              required = true,
+              paramLabel = "DIR",
+              description = "The cluster's directory.")
+          Path clusterDirectory,
+      @Option(
+              names = "--out",
+              required = true,
+              paramLabel = "DIR",
+              description = "The output directory.")
+          Path outputDirectory)
+      throws IOException {
+    LocalCluster cluster = LocalCluster.open(clusterDirectory);
+    try (LinkReader reader = new LinkReader(cluster)) {
+      for (String site : cluster.getNetwork().sites()) {
+        if (reader.hasLocalReplica(site)) {
+          System.out.println(reader.writeRowOrder(outputDirectory, site));
+        }
+      }
+    }
+  }
+
+  @Command(
       name = "in-memory",
       description = "Encode, link and score labelled records in one process, without a cluster.")
   void evaluateInMemory(

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.protocol.config.NetworkConfig;
@@ -121,13 +122,40 @@ public final class LinkReader implements AutoCloseable {
   public Path writeRowOrder(Path directory, String site) throws IOException {
     Path file = getRowOrderFile(directory, site);
     Files.createDirectories(file.getParent());
-    long rowCount =
-        NetworkState.getWatermark(control.readState().latestEpoch(), site).getRowCount();
+    long rowCount = readRowCount(site);
     try (CsvWriter output = CsvWriter.builder().build(file)) {
       output.writeRecord("record_id");
       readRecordIds(site, rowCount, (recordId, _) -> output.writeRecord(recordId));
     }
     return file;
+  }
+
+  /** Returns whether a replica of {@code site} has its data on this machine. */
+  public boolean hasLocalReplica(String site) {
+    return cluster.getNodes(Role.SITE).stream()
+        .filter(replica -> replica.getDescriptor().organization().equals(site))
+        .anyMatch(replica -> Files.exists(replica.getDirectory().getDataDirectory()));
+  }
+
+  /** Writes a site's row order, or validates the copy that another machine has exported. */
+  public Path prepareRowOrder(Path directory, String site) throws IOException {
+    if (hasLocalReplica(site)) {
+      return writeRowOrder(directory, site);
+    }
+    Path file = getRowOrderFile(directory, site);
+    long rowCount = readRowCount(site);
+    try (Stream<String> lines = Files.exists(file) ? Files.lines(file) : Stream.empty()) {
+      if (lines.count() <= rowCount) {
+        throw new IOException(
+            "%s lacks some of the %d rows of %s; run 'ruvale evaluate export-row-order' on a replica's machine, and copy the file"
+                .formatted(file, rowCount, site));
+      }
+    }
+    return file;
+  }
+
+  private long readRowCount(String site) {
+    return NetworkState.getWatermark(control.readState().latestEpoch(), site).getRowCount();
   }
 
   @Override

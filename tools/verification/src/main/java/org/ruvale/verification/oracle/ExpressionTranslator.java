@@ -30,6 +30,9 @@ final class ExpressionTranslator {
       CREATE MACRO month_of_day(d) AS month(DATE '1970-01-01' + d::INTEGER)
       """;
 
+  private static final int MAX_PREFILTER_LENGTH = 4;
+  private static final int MAX_PREFILTER_COUNT = 4;
+
   private static final Pattern TOKEN =
       Pattern.compile("'(?:[^']|'')*'|\\d*\\.?\\d+(?:[eE][+-]?\\d)?|\\w+|<=|>=|<>|!=|\\S");
   private static final Set<String> KEYWORDS =
@@ -157,12 +160,32 @@ final class ExpressionTranslator {
             .forEach(pattern -> addMatchingPrefixes(pattern, isDiagnosis, alternatives));
       }
     }
-    return alternatives.isEmpty()
-        ? "false"
-        : "coalesce(regexp_matches(c_%s, %s), false)"
-            .formatted(
-                arguments.getFirst(),
-                quoteText(alternatives.stream().collect(joining("|", "\\|(?:", ")"))));
+    if (alternatives.isEmpty()) {
+      return "false";
+    }
+    String column = "c_" + arguments.getFirst();
+    return "(CASE WHEN %s THEN coalesce(regexp_matches(%s, %s), false) ELSE false END)"
+        .formatted(
+            formatPrefilter(column, alternatives),
+            column,
+            quoteText(alternatives.stream().collect(joining("|", "\\|(?:", ")"))));
+  }
+
+  /** Returns a few substring searches that every match passes, at a fraction of a regex's cost. */
+  private static String formatPrefilter(String column, Set<String> alternatives) {
+    List<String> literals = alternatives.stream().map(regex -> regex.replace("\\|", "|")).toList();
+    for (int length = MAX_PREFILTER_LENGTH; length > 0; length--) {
+      Set<String> prefixes = new TreeSet<>();
+      for (String literal : literals) {
+        prefixes.add(literal.substring(0, Math.min(length, literal.length())));
+      }
+      if (prefixes.size() <= MAX_PREFILTER_COUNT) {
+        return prefixes.stream()
+            .map(prefix -> "contains(%s, %s)".formatted(column, quoteText(prefix)))
+            .collect(joining(" OR "));
+      }
+    }
+    return "true";
   }
 
   /** Expands a prefix or a range of prefixes to regular expressions for the codes that occur. */

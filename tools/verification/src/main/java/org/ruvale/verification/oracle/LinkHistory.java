@@ -90,6 +90,7 @@ final class LinkHistory {
       throws SQLException {
     int[] changedRows =
         IntStream.range(0, Math.max(before.length, after.length))
+            .parallel()
             .filter(row -> getPerson(before, row) != getPerson(after, row))
             .toArray();
     for (int start = 0; start < changedRows.length; start += CHUNK_ROW_COUNT) {

@@ -100,7 +100,7 @@ public final class Oracle implements AutoCloseable {
         AttritionCheck.create(query, x -> listStrata(createTranslator(x), records));
     List<String> contributingSites =
         database.queryRows(
-            "SELECT DISTINCT c_site FROM records WHERE first_version <= " + links.getVersion(epoch),
+            "SELECT c_site FROM site_versions WHERE first_version <= " + links.getVersion(epoch),
             row -> row.getString(1));
     return new ExpectedResult(query, epoch, contributingSites, tables, attrition);
   }
@@ -136,6 +136,8 @@ public final class Oracle implements AutoCloseable {
         """
         CREATE OR REPLACE TABLE records AS
         SELECT * EXCLUDE (record_id, deleted, content_hash) FROM ingested JOIN (%s) USING (row_key) ORDER BY person;
+        CREATE OR REPLACE TABLE site_versions AS
+        SELECT c_site, min(first_version) AS first_version FROM records GROUP BY c_site;
         CHECKPOINT
         """
             .formatted(LinkHistory.formatLinksQuery()));
