@@ -267,3 +267,28 @@ measures:
     event: death IS NOT NULL
     bins: [0, 365, 730]
     covariates: {age: {value: age, min: 40, max: 90}}
+---
+# A study of episodes, with a reference to the index record.
+title: Heart failure readmission, 2025
+episodes:
+  stay: {where: record_type = 'inpatient', max_gap: 1}
+index:
+  select: first
+  from: stay
+  where: has_code(principal_diagnosis, 'I50')
+variables:
+  age: {aggregate: index, value: age}
+  diabetes: {aggregate: exists, where: "has_code(diagnoses, 'E10-E14')", window: {anchor: start_date, from: -365, to: 0}}
+  died: {aggregate: exists, where: record_type = 'death', window: {anchor: end_date, to: 0}}
+  readmitted: {aggregate: exists, from: stay, window: {anchor: end_date, from: 1, to: 30}}
+  elsewhere: {aggregate: exists, from: stay, where: site <> index.site, window: {anchor: end_date, from: 1, to: 30}}
+attrition:
+  elderly: age >= 65
+  survived: NOT died
+measures:
+  age: {type: mean, value: age, min: 65, max: 90}
+  diabetes: {type: rate, event: diabetes}
+  readmission:
+    type: rate
+    event: readmitted
+    standardize: {by: {age: {value: age, bins: [65, 75, 85, 91]}}, weights: [0.55, 0.33, 0.12]}

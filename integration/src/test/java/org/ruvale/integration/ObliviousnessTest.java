@@ -74,8 +74,8 @@ class ObliviousnessTest {
       List<String> queries =
           Stream.concat(
                   PROBES.stream(),
-                  LongStream.range(0, 16)
-                      .mapToObj(seed -> new RandomQueries(seed).createQuery("2")))
+                  LongStream.range(0, 19)
+                      .mapToObj(seed -> new RandomQueries(seed, seed >= 16).createQuery("2")))
               .toList();
       for (String query : queries) {
         transcript.observations().add(submitWithoutWaiting(cluster.local.getProfile(), query));

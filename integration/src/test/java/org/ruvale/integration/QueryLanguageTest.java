@@ -71,6 +71,21 @@ class QueryLanguageTest {
   }
 
   @Test
+  void generatedQueriesOfEpisodesEqualTheOracle() {
+    SoftAssertions softly = new SoftAssertions();
+    int[] informativeCount = {0};
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + 2L * QUERIES_PER_MEASURE; seed++) {
+      String query = new RandomQueries(seed, true).createQuery(EXACT_EPSILON);
+      softly
+          .assertThatCode(() -> informativeCount[0] += checkGeneratedQuery(query) ? 1 : 0)
+          .as("seed %d:%n%s", seed, query)
+          .doesNotThrowAnyException();
+    }
+    softly.assertAll();
+    assertThat(informativeCount[0]).isGreaterThanOrEqualTo(QUERIES_PER_MEASURE / 2);
+  }
+
+  @Test
   void personWithAThousandRecordsIsNotTruncated() throws Exception {
     String query =
         """

@@ -1,8 +1,10 @@
 package org.ruvale.integration;
 
+import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Generates well-typed expressions with every operator, over the given names of each type. */
 record RandomExpressions(
@@ -29,6 +31,15 @@ record RandomExpressions(
           "sex", List.of("'female'", "'male'", "'other'"),
           "ward", List.of("'icu'", "'surgery'", "'medical'"),
           "site", List.of("'hospital-01'", "'hospital-02'", "'hospital-03'"));
+
+  /** Returns a generator that also names each column of the index record. */
+  RandomExpressions withIndexColumns() {
+    return new RandomExpressions(
+        random,
+        Maps.transformValues(
+            names, columns -> columns.stream().flatMap(x -> Stream.of(x, "index." + x)).toList()),
+        recordLevel);
+  }
 
   String createExpression(ValueType type, int depth) {
     if (depth == 0) {
@@ -132,6 +143,9 @@ record RandomExpressions(
   private String createCodeTest() {
     String column =
         pickText("diagnoses", "principal_diagnosis", "procedures", "medications", "lab_codes");
+    if (names.get(ValueType.TEXT).contains("index.site")) {
+      column = pickText("", "index.") + column;
+    }
     if (random.nextInt(6) == 0) {
       return "(" + column + pickText(" IS NULL)", " IS NOT NULL)");
     }
@@ -152,7 +166,7 @@ record RandomExpressions(
 
   private String createCategoryTest() {
     String column = createLeaf(ValueType.TEXT);
-    List<String> levels = LEVELS.get(column);
+    List<String> levels = LEVELS.get(column.replace("index.", ""));
     String level = levels.get(random.nextInt(levels.size()));
     return "("
         + column

@@ -24,18 +24,28 @@ final class RandomQueries {
   private final RandomExpressions persons;
   private final Map<String, String> variables = new LinkedHashMap<>();
   private final boolean hasIndex;
+  private final boolean usesEpisodes;
+  private final String indexSource;
 
   RandomQueries(long seed) {
+    this(seed, false);
+  }
+
+  /** With {@code usesEpisodes}, the query also has references to the index record. */
+  RandomQueries(long seed, boolean usesEpisodes) {
     this.seed = seed;
+    this.usesEpisodes = usesEpisodes;
     random = new SplittableRandom(seed);
     records = new RandomExpressions(random, RandomExpressions.COLUMNS, true);
     hasIndex = random.nextInt(4) > 0;
+    indexSource = createSource();
+    RandomExpressions rows = usesEpisodes && hasIndex ? records.withIndexColumns() : records;
     Map<ValueType, List<String>> names = new EnumMap<>(ValueType.class);
     for (ValueType type : ValueType.values()) {
       names.put(type, new ArrayList<>());
       for (int index = 0; index < 2; index++) {
         String name = "v" + variables.size();
-        variables.put(name, createVariable(type));
+        variables.put(name, createVariable(type, rows));
         names.get(type).add(name);
       }
     }
@@ -57,13 +67,22 @@ final class RandomQueries {
           .append("  g%d: %s\n".formatted(factor, createFactor()));
     }
     StringBuilder query = new StringBuilder("code_lists: {cardiac: [I50, I51-I52]}\n");
+    if (usesEpisodes) {
+      query.append(
+          "episodes: {stay: {max_gap: %d%s}, Stay: {max_gap: %d%s}}\n"
+              .formatted(
+                  random.nextInt(3),
+                  createWhere(records),
+                  random.nextInt(30),
+                  createWhere(records)));
+    }
     if (hasIndex) {
       query.append(
           "index: {select: %s%s}\n"
               .formatted(
                   records.pickText(
                       "first", "first", "last", "last", "all, limit: 1", "all, limit: 3"),
-                  createWhere()));
+                  createWhere(records) + indexSource));
     }
     variables
         .keySet()
@@ -76,8 +95,8 @@ final class RandomQueries {
     return query.append(usage).append("epsilon: " + epsilon + "\n").toString();
   }
 
-  private String createVariable(ValueType type) {
-    String value = ", value: \"" + records.createExpression(type, random.nextInt(3)) + "\"";
+  private String createVariable(ValueType type, RandomExpressions rows) {
+    String value = ", value: \"" + rows.createExpression(type, random.nextInt(3)) + "\"";
     if (hasIndex && random.nextInt(3) == 0) {
       return "{aggregate: index" + value + "}";
     }
@@ -110,19 +129,27 @@ final class RandomQueries {
                     "from: -10, to: 10",
                     "from: -40, to: -1",
                     "from: -70000, to: 70000"));
+    String source = createSource();
     return "{aggregate: "
         + aggregate
-        + createWhere()
+        + source
+        + createWhere(rows)
         + (hasIndex && random.nextBoolean() ? window : "")
-        + (hasIndex && random.nextInt(4) == 0 ? ", exclude_index: true}" : "}");
+        + (hasIndex && source.equals(indexSource) && random.nextInt(4) == 0
+            ? ", exclude_index: true}"
+            : "}");
   }
 
-  private String createWhere() {
+  private String createSource() {
+    return usesEpisodes ? records.pickText("", ", from: stay", ", from: stay", ", from: Stay") : "";
+  }
+
+  private String createWhere(RandomExpressions rows) {
     return random.nextInt(3) == 0
         ? ""
         : ", where: \""
-            + records.createExpression(BOOLEAN, 2)
-            + records.pickText("", " OR " + records.createExpression(BOOLEAN, 1))
+            + rows.createExpression(BOOLEAN, 2)
+            + records.pickText("", " OR " + rows.createExpression(BOOLEAN, 1))
             + "\"";
   }
 

@@ -172,7 +172,7 @@ class CompactionTest {
   /** Returns persons with three records, of whom {@code memberCount} have an index record. */
   private static TestBucket generateCohort(Plan plan, long seed, int memberCount) {
     Random random = new Random(seed);
-    int filterColumn = TestPlans.getColumnIndex(plan.index().filter());
+    int filterColumn = TestPlans.getColumnIndex(plan.selection().conditions().getFirst());
     long[][][] records = new long[131_072][3][];
     for (long[][] person : records) {
       Arrays.setAll(

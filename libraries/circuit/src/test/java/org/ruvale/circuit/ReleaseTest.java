@@ -116,6 +116,7 @@ class ReleaseTest {
               plan.sites(),
               plan.columns(),
               plan.selection(),
+              plan.episodes(),
               plan.index(),
               plan.variables(),
               plan.tabulation(),

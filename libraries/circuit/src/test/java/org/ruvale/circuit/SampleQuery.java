@@ -30,25 +30,40 @@ enum SampleQuery {
         type: linear_regression
         outcome: {value: age, min: 0, max: 90}
         covariates: {sex: sex, readmitted: readmitted}
-      """);
+      """),
+  EPISODES(
+      """
+      episodes: {stay: {where: record_type = 'inpatient', max_gap: 1}}
+      measure: {type: rate, event: readmitted}
+      """,
+      ", from: stay");
 
   private static final QueryCompiler COMPILER =
       new QueryCompiler(
           new QuerySettings(
-              DataDictionary.DEFAULT, List.of("a"), BigDecimal.TWO, new BigDecimal("1e-9"), 10));
+              DataDictionary.DEFAULT,
+              List.of("a"),
+              BigDecimal.valueOf(1_000),
+              new BigDecimal("1e-9"),
+              10));
 
   final String text;
 
   SampleQuery(String measure) {
+    this(measure, "");
+  }
+
+  SampleQuery(String measure, String fromField) {
     text =
         """
-        index: {select: first, where: "has_code(diagnoses, 'I50')"}
+        index: {select: first%1$s, where: "has_code(diagnoses, 'I50')"}
         variables:
           sex: {aggregate: index, value: sex}
           age: {aggregate: index, value: age}
-          readmitted: {aggregate: exists, window: {anchor: end_date, from: 1, to: 30}}
+          readmitted: {aggregate: exists%1$s, window: {anchor: end_date, from: 1, to: 30}}
         epsilon: 1
         """
+                .formatted(fromField)
             + measure;
   }
 

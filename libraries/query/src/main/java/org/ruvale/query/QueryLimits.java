@@ -6,6 +6,7 @@ public final class QueryLimits {
   public static final int MAX_EXPRESSION_TOKENS = 10_000;
   public static final int MAX_EXPRESSION_DEPTH = 64;
   public static final int MAX_VARIABLES = 64;
+  public static final int MAX_EPISODE_DEFINITIONS = 4;
   public static final int MAX_INDEX_LIMIT = 100;
   public static final int MAX_WINDOW_DAYS = 100_000;
   public static final int MAX_GROUPS = 4_096;

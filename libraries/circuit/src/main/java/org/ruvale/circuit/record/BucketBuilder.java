@@ -44,16 +44,19 @@ final class BucketBuilder {
   List<Bit> buildUnits() {
     Plan.Index index = program.plan.index();
     List<UnitFields.Unit> units = new ArrayList<>();
-    // A selected person has a first unit, and only selected persons are live.
-    boolean isSelected = program.plan.selection() != null;
+    // Only selected persons are live. Each has a record that meets a condition of the selection.
+    Plan.Selection preselection = program.plan.selection();
+    boolean hasFirstUnit =
+        preselection != null
+            && (index == null || preselection.conditions().contains(index.filter()));
     if (index == null) {
-      Bit exists = isSelected ? Bit.ONE : Rows.reduceOr(wires.present, slotCount);
+      Bit exists = hasFirstUnit ? Bit.ONE : Rows.reduceOr(wires.present, slotCount);
       units.add(new UnitBuilder(null).buildUnit(exists));
     } else {
       Bit candidates = records.compileCondition(index.filter()).and(wires.present);
       for (int unit = 0; unit < program.countUnits(slotCount); unit++) {
         Selection selection = selectRecord(candidates, index.orderKey(), index.last());
-        Bit exists = isSelected && unit == 0 ? Bit.ONE : selection.exists();
+        Bit exists = hasFirstUnit && unit == 0 ? Bit.ONE : selection.exists();
         units.add(new UnitBuilder(selection).buildUnit(exists));
         candidates = candidates.xor(selection.oneHot());
       }
@@ -146,7 +149,11 @@ final class BucketBuilder {
     }
 
     private BitVector selectIndexValue(int valueIndex) {
-      return requireNonNull(index).selectValue(compileIndexValue(valueIndex));
+      Expression value = requireNonNull(program.plan.index()).values().get(valueIndex);
+      return value.getOperator() == Operator.INPUT
+              && value.getInput() instanceof Input.EpisodeEnd(int definitionIndex)
+          ? wires.getEpisodes(definitionIndex).selectEnd(requireNonNull(index))
+          : requireNonNull(index).selectValue(records.compile(value));
     }
 
     /** Returns the variable minus the minimum of its range. */

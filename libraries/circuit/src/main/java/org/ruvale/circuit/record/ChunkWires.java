@@ -45,6 +45,7 @@ final class ChunkWires {
   private final List<Bit> inputs = new ArrayList<>();
   private final List<Function<Chunk, SharedPlane>> sources = new ArrayList<>();
   private final Map<Integer, BitVector> columns = new TreeMap<>();
+  private final Map<Integer, EpisodeCircuit> episodes = new HashMap<>();
   private final Map<String, Bit> matrices = new HashMap<>();
 
   private ChunkWires(Plan plan, int slotCount, Bit present, Bit live) {
@@ -71,7 +72,7 @@ final class ChunkWires {
 
   /** Returns a compiler for expressions over record columns. */
   ExpressionCompiler createCompiler() {
-    return new ExpressionCompiler(input -> getColumn(((Input.SharedColumn) input).index()));
+    return new ExpressionCompiler(this::getRecordInput);
   }
 
   /** Returns a compiler for expressions over record columns and one index record's values. */
@@ -79,7 +80,7 @@ final class ChunkWires {
     return new ExpressionCompiler(input ->
         input instanceof Input.IndexValue value
             ? indexValues.apply(value.index())
-            : getColumn(((Input.SharedColumn) input).index()));
+            : getRecordInput(input));
   }
 
   Bit getMatrix(String key, int rowCount) {
@@ -95,6 +96,20 @@ final class ChunkWires {
         new SharedCircuit(partyIndex, inputs, outputs),
         List.copyOf(sources),
         Collections.unmodifiableSortedSet(new TreeSet<>(columns.keySet())));
+  }
+
+  private BitVector getRecordInput(Input input) {
+    return switch (input) {
+      case Input.SharedColumn(int index) -> getColumn(index);
+      case Input.StartsEpisode(int index) -> BitVector.of(getEpisodes(index).getStartFlags());
+      case Input.EpisodeEnd(int index) -> getEpisodes(index).getEnds();
+      default -> throw new IllegalArgumentException(input + " is not an input of a record");
+    };
+  }
+
+  EpisodeCircuit getEpisodes(int index) {
+    return episodes.computeIfAbsent(
+        index, _ -> new EpisodeCircuit(plan.episodes().get(index), createCompiler(), present));
   }
 
   private BitVector getColumn(int index) {

@@ -1,5 +1,7 @@
 package org.ruvale.circuit.record;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -139,9 +141,8 @@ public final class RecordProgram {
   }
 
   private SplitFilter splitFilter(Expression filter) {
-    List<Expression> conjuncts = new ArrayList<>();
-    collectConjuncts(filter, conjuncts);
-    List<Expression> window = conjuncts.stream().filter(RecordProgram::isPairPredicate).toList();
+    List<Expression> conjuncts = new ArrayList<>(Expressions.splitOperands(Operator.AND, filter));
+    List<Expression> window = conjuncts.stream().filter(this::isPairPredicate).toList();
     conjuncts.removeAll(window);
     return new SplitFilter(
         Expressions.andAll(conjuncts),
@@ -152,17 +153,23 @@ public final class RecordProgram {
     return derivations.computeIfAbsent(derivation.getKey(), _ -> derivation);
   }
 
-  private static void collectConjuncts(Expression expression, List<Expression> conjuncts) {
-    if (expression.getOperator() == Operator.AND) {
-      expression.getOperands().forEach(operand -> collectConjuncts(operand, conjuncts));
-    } else {
-      conjuncts.add(expression);
+  /** Returns whether the columns of a record and of the index record determine a conjunct. */
+  private boolean isPairPredicate(Expression conjunct) {
+    List<Expression> recordValues = new ArrayList<>();
+    List<Expression> indexValues = new ArrayList<>();
+    for (Expression leaf : Expression.listInputs(List.of(conjunct))) {
+      if (leaf.getInput() instanceof Input.IndexValue(int index)) {
+        indexValues.add(requireNonNull(plan.index()).values().get(index));
+      } else {
+        recordValues.add(leaf);
+      }
     }
+    return readsOnlyColumns(recordValues) && readsOnlyColumns(indexValues);
   }
 
-  private static boolean isPairPredicate(Expression expression) {
-    List<Expression> leaves = Expression.listInputs(List.of(expression));
-    return leaves.stream().anyMatch(leaf -> leaf.getInput() instanceof Input.IndexValue)
-        && leaves.stream().anyMatch(leaf -> leaf.getInput() instanceof Input.SharedColumn);
+  private static boolean readsOnlyColumns(List<Expression> values) {
+    return !values.isEmpty()
+        && Expression.listInputs(values).stream()
+            .allMatch(leaf -> leaf.getInput() instanceof Input.SharedColumn);
   }
 }

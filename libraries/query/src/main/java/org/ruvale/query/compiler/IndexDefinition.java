@@ -4,6 +4,8 @@ import static org.ruvale.query.QueryLimits.MAX_INDEX_LIMIT;
 import static org.ruvale.query.expression.Expressions.TRUE;
 import static org.ruvale.query.expression.Expressions.and;
 
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.ruvale.query.expression.Expression;
@@ -13,14 +15,21 @@ import org.ruvale.query.syntax.DocumentNode;
 /**
  * The query's {@code index}.
  *
- * @param filter a site expression
+ * @param scope the records or the episodes that it selects from
+ * @param filter over site inputs and episode inputs
  * @param facts simpler equivalents, on an index record, of the inputs of its dates
  */
 record IndexDefinition(
-    Expression filter, boolean last, boolean all, int limit, Map<Expression, Expression> facts) {
+    RecordScope scope,
+    Expression filter,
+    boolean last,
+    boolean all,
+    int limit,
+    Map<Expression, Expression> facts) {
 
-  static IndexDefinition read(DocumentNode node, RecordScope scope) {
-    node.checkFields("select", "where", "limit");
+  static IndexDefinition read(DocumentNode node, EpisodeDefinitions episodes) {
+    node.checkFields("select", "from", "where", "limit");
+    RecordScope scope = episodes.readScope(node);
     String select = node.getField("select").readKeyword("first", "last", "all");
     int limit = 1;
     if (select.equals("all")) {
@@ -30,23 +39,19 @@ record IndexDefinition(
     }
     SqlValue start = scope.resolveName("start_date");
     SqlValue end = scope.resolveName("end_date");
-    Expression where =
-        node.findField("where").map(x -> scope.bindCondition(x).value()).orElse(TRUE);
-    Expression filter = and(where, start.present());
-    Map<Expression, Expression> facts =
-        Map.of(
-            start.present(),
-            TRUE,
-            end.present(),
-            TRUE,
-            start.value(),
-            DateBounds.infer(filter, start.value()).narrow(start.value()),
-            end.value(),
-            DateBounds.infer(filter, end.value()).narrow(end.value()));
-    return new IndexDefinition(filter, select.equals("last"), select.equals("all"), limit, facts);
+    Expression where = and(and(scope.readWhere(node), start.present()), scope.getRowFilter());
+    // The implied condition bounds dates and levels, and shares its column with the selection.
+    Expression filter = and(where, episodes.findSiteCondition(where));
+    Map<Expression, Expression> facts = new HashMap<>();
+    for (SqlValue date : List.of(start, end)) {
+      facts.put(date.present(), TRUE);
+      facts.put(date.value(), DateBounds.infer(filter, date.value()).narrow(date.value()));
+    }
+    return new IndexDefinition(
+        scope, filter, select.equals("last"), select.equals("all"), limit, facts);
   }
 
-  /** Returns a site expression that equals {@code expression} on every index record. */
+  /** Returns an expression that equals {@code expression} on every index record. */
   Expression simplify(Expression expression) {
     return Expressions.replace(expression, node -> Optional.ofNullable(facts.get(node)));
   }

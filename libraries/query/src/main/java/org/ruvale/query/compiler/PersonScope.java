@@ -1,5 +1,7 @@
 package org.ruvale.query.compiler;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.util.Map;
 import org.ruvale.query.syntax.DocumentNode;
 import org.ruvale.query.syntax.Suggestions;
@@ -16,6 +18,11 @@ final class PersonScope extends Scope {
   @Override
   SqlValue resolveName(String name) {
     SqlValue value = variables.get(name);
+    checkArgument(
+        !name.startsWith(Syntax.INDEX_PREFIX),
+        "%s is a column; declare a variable as {aggregate: index, value: %s}",
+        name,
+        name.replace(Syntax.INDEX_PREFIX, ""));
     if (value == null) {
       throw new IllegalArgumentException(
           "unknown variable "

@@ -23,11 +23,16 @@ import org.ruvale.query.plan.Tabulation;
  * The parts of person expressions that depend on the index record alone move to the sites when that
  * leaves fewer bits to share and select.
  */
-record Planner(Optional<IndexDefinition> index, Variables definitions, Expression startDate) {
+record Planner(
+    EpisodeDefinitions episodes,
+    Optional<IndexDefinition> index,
+    Variables definitions,
+    Expression startDate) {
   /** The parts of a {@link Plan} that precede disclosure control. */
   record Dataflow(
       List<RecordExpression> columns,
       List<Expression> selection,
+      List<Plan.Episodes> episodes,
       Optional<Plan.Index> index,
       List<Plan.Variable> variables,
       Tabulation tabulation) {}
@@ -41,7 +46,7 @@ record Planner(Optional<IndexDefinition> index, Variables definitions, Expressio
   Dataflow planDataflow(Tabulation logical, List<List<Expression>> conditions) {
     Tabulation tabulation = logical.withFilter(groupIndexConjuncts(logical.filter()));
     List<Expression> roots = tabulation.listExpressions();
-    var columns = new SharedColumns();
+    var columns = new SharedColumns(episodes);
     Map<Expression, Expression> replacements = new HashMap<>();
     for (Expression value : chooseIndexValues(roots)) {
       replacements.put(value, columns.shareIndexValue(value));
@@ -65,6 +70,7 @@ record Planner(Optional<IndexDefinition> index, Variables definitions, Expressio
     return new Dataflow(
         columns.getColumns(),
         selection,
+        columns.getEpisodes(),
         plannedIndex,
         variables,
         tabulation.mapExpressions(root ->

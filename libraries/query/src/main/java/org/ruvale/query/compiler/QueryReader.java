@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.QuerySettings;
 import org.ruvale.query.expression.Expression;
@@ -49,6 +50,7 @@ public final class QueryReader {
         root.checkFields(
             "title",
             "code_lists",
+            "episodes",
             "index",
             "variables",
             "cohort",
@@ -64,9 +66,11 @@ public final class QueryReader {
   public CompiledQuery compileQuery() {
     var codeLists = new CodeLists(settings.dictionary(), root.findField("code_lists"));
     var records = new RecordScope(settings, codeLists);
+    var episodes = new EpisodeDefinitions(records, root.findField("episodes"));
+    SqlValue startDate = records.resolveName("start_date");
     Optional<IndexDefinition> index =
-        root.findField("index").map(node -> IndexDefinition.read(node, records));
-    var variables = new Variables(records, index);
+        root.findField("index").map(node -> IndexDefinition.read(node, episodes));
+    var variables = new Variables(episodes, index, startDate);
     PersonScope persons = variables.readScope(root.findField("variables"));
     root.findNonNullField("title").ifPresent(DocumentNode::readString);
     List<Dimension> dimensions = readDimensions(persons);
@@ -83,7 +87,8 @@ public final class QueryReader {
 
     Expression filter = studyReader.getFilter();
     List<List<Expression>> selection =
-        new SelectionReader(index, variables).listConditions(filter, Tabulation.countCells(groups));
+        new SelectionReader(episodes, index, variables)
+            .listConditions(filter, Tabulation.countCells(groups));
     CapacityBudget capacityBudget =
         selection.isEmpty()
             ? CapacityBudget.NONE
@@ -99,7 +104,7 @@ public final class QueryReader {
         Errors.locate(measureNode, () -> DisclosureControl.protectStudy(study, parameters));
     checkResultSize(mechanism, measureNode);
 
-    var planner = new Planner(index, variables, records.resolveName("start_date").value());
+    var planner = new Planner(episodes, index, variables, startDate.value());
     var tabulation = new Tabulation(filter, groups, mechanism.tallies());
     Planner.Dataflow dataflow =
         Errors.locate(root, () -> planner.planDataflow(tabulation, selection));
@@ -139,10 +144,12 @@ public final class QueryReader {
             dataflow.tabulation(),
             mechanism.releases());
     return new Plan(
-        PlanDigest.computeDigest(parts),
+        PlanDigest.computeDigest(
+            Stream.concat(parts.stream(), dataflow.episodes().stream()).toList()),
         sites,
         dataflow.columns(),
         selection.orElse(null),
+        dataflow.episodes(),
         dataflow.index().orElse(null),
         dataflow.variables(),
         dataflow.tabulation(),

@@ -7,10 +7,14 @@ import static org.ruvale.query.expression.Expressions.TRUE;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.query.QuerySettings;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Expressions;
+import org.ruvale.query.expression.Input;
+import org.ruvale.query.expression.Interval;
 import org.ruvale.query.schema.CodePatterns;
 import org.ruvale.query.schema.CodeRange;
 import org.ruvale.query.schema.DataDictionary.Column;
@@ -19,7 +23,10 @@ import org.ruvale.query.syntax.DocumentNode;
 import org.ruvale.query.syntax.Suggestions;
 import org.ruvale.query.syntax.Syntax;
 
-/** The names and functions of record expressions. */
+/**
+ * The names and functions of record expressions. The scope's rows are records, or episodes, each of
+ * which is its first record with another {@code end_date}.
+ */
 final class RecordScope extends Scope {
   private static final Set<String> IDENTIFIER_COLUMNS =
       Set.of(
@@ -31,13 +38,48 @@ final class RecordScope extends Scope {
           "street",
           "city",
           "postal_code");
+  private static final Set<String> EPISODE_DATES = Set.of("start_date", "end_date");
 
   private final QuerySettings settings;
   private final CodeLists codeLists;
+  private final @Nullable Integer episodesIndex;
+  private final @Nullable IndexDefinition index;
 
   RecordScope(QuerySettings settings, CodeLists codeLists) {
+    this(settings, codeLists, null, null);
+  }
+
+  private RecordScope(
+      QuerySettings settings,
+      CodeLists codeLists,
+      @Nullable Integer episodesIndex,
+      @Nullable IndexDefinition index) {
     this.settings = settings;
     this.codeLists = codeLists;
+    this.episodesIndex = episodesIndex;
+    this.index = index;
+  }
+
+  /** Returns the scope whose rows are the episodes of one of {@link EpisodeDefinitions}. */
+  RecordScope withEpisodes(int definitionIndex) {
+    return new RecordScope(settings, codeLists, definitionIndex, index);
+  }
+
+  /** Returns the scope in which {@code index.column} refers to {@code definition}. */
+  RecordScope withIndex(IndexDefinition definition) {
+    return new RecordScope(settings, codeLists, episodesIndex, definition);
+  }
+
+  /** Returns the condition for a record to be one of this scope's rows. */
+  Expression getRowFilter() {
+    return episodesIndex == null
+        ? TRUE
+        : Expressions.input(new Input.StartsEpisode(episodesIndex), Interval.BOOLEAN);
+  }
+
+  /** Reads the field {@code where} of {@code node}, which is true if it is absent. */
+  Expression readWhere(DocumentNode node) {
+    return node.findField("where").map(where -> bindCondition(where).value()).orElse(TRUE);
   }
 
   @Override
@@ -45,8 +87,8 @@ final class RecordScope extends Scope {
     Column column = getColumn(name);
     checkArgument(
         column.kind() != Kind.CODES, "%s holds codes; write has_code(%s, 'I50')", name, name);
-    Expression value = ColumnEncoding.createValueInput(column);
-    Expression present = ColumnEncoding.createPresentInput(column);
+    Expression value = bindInput(name, scope -> scope.createValueInput(column));
+    Expression present = bindInput(name, scope -> scope.createPresentInput(column));
     if (column.equals(ColumnEncoding.SITE)) {
       Expression lastPosition = Expressions.constant(settings.sites().size() - 1);
       return SqlValue.ofText(Expressions.min(value, lastPosition), present, settings.sites());
@@ -61,7 +103,7 @@ final class RecordScope extends Scope {
   @Override
   Expression bindPresence(DocumentNode source, Syntax operand) {
     return operand.kind() == Syntax.Kind.NAME
-        ? ColumnEncoding.createPresentInput(getColumn(operand.text()))
+        ? bindInput(operand.text(), scope -> scope.createPresentInput(getColumn(operand.text())))
         : super.bindPresence(source, operand);
   }
 
@@ -93,7 +135,32 @@ final class RecordScope extends Scope {
           "has_code has more than %s patterns",
           CodeLists.MAX_PATTERN_COUNT);
     }
-    return SqlValue.ofBoolean(ColumnEncoding.createHasCodeInput(column, ranges), TRUE);
+    Expression hasCode = ColumnEncoding.createHasCodeInput(column, ranges);
+    return SqlValue.ofBoolean(bindInput(arguments.getFirst().text(), _ -> hasCode), TRUE);
+  }
+
+  /** Returns an input of this scope's row, or of the index record if {@code name} says so. */
+  private Expression bindInput(String name, Function<RecordScope, Expression> createInput) {
+    if (!name.startsWith(Syntax.INDEX_PREFIX)) {
+      return createInput.apply(this);
+    }
+    if (index == null) {
+      throw new IllegalArgumentException(
+          name + " can appear only in the variables of a query with an index");
+    }
+    return RecordParts.toIndexReference(index.simplify(createInput.apply(index.scope())));
+  }
+
+  private Expression createValueInput(Column column) {
+    return episodesIndex != null && column.name().equals("end_date")
+        ? Expressions.input(new Input.EpisodeEnd(episodesIndex), ColumnEncoding.DATE_RANGE)
+        : ColumnEncoding.createValueInput(column);
+  }
+
+  private Expression createPresentInput(Column column) {
+    return episodesIndex != null && EPISODE_DATES.contains(column.name())
+        ? TRUE
+        : ColumnEncoding.createPresentInput(column);
   }
 
   private List<CodeRange> bindPattern(Syntax pattern, String column) {
@@ -109,7 +176,8 @@ final class RecordScope extends Scope {
         .anyMatch(column -> column.levels() != null && column.levels().contains(name));
   }
 
-  private Column getColumn(String name) {
+  private Column getColumn(String qualifiedName) {
+    String name = qualifiedName.replace(Syntax.INDEX_PREFIX, "");
     checkArgument(
         !IDENTIFIER_COLUMNS.contains(name),
         "%s is an identifier, which no query can name; use a clinical column or age",

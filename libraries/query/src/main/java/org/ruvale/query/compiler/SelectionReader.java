@@ -15,7 +15,8 @@ import org.ruvale.query.plan.Plan.Aggregate;
  * Finds conditions that every counted person meets and that are cheap to test on all records. Each
  * is a list of site expressions, of which one must hold for one of the person's records.
  */
-record SelectionReader(Optional<IndexDefinition> index, Variables variables) {
+record SelectionReader(
+    EpisodeDefinitions episodes, Optional<IndexDefinition> index, Variables variables) {
   /** Each condition costs a gate for every record of the network. */
   private static final int MAX_CONDITION_COUNT = 3;
 
@@ -24,15 +25,19 @@ record SelectionReader(Optional<IndexDefinition> index, Variables variables) {
 
   /** Returns no conditions if {@code filter} implies none, or if the query is cheap without. */
   List<List<Expression>> listConditions(Expression filter, int groupCount) {
-    if ((groupCount <= MAX_CHEAP_GROUP_COUNT && variables.areOnlyFlags())
-        || index.filter(x -> x.filter().isConstant()).isPresent()) {
+    boolean isCheap =
+        groupCount <= MAX_CHEAP_GROUP_COUNT
+            && variables.areOnlyFlags()
+            && index.stream().allMatch(x -> RecordParts.isSiteExpression(x.filter()));
+    if (isCheap || index.filter(x -> x.filter().isConstant()).isPresent()) {
       return List.of();
     }
     // Beside an index, only a code is likely to exclude many more persons.
     Stream<List<Expression>> implied =
         listImpliedConditions(filter).stream()
             .filter(condition -> index.isEmpty() || condition.stream().allMatch(x -> hasCode(x)));
-    return Stream.concat(index.stream().map(x -> List.of(x.filter())), implied)
+    return Stream.concat(
+            index.stream().map(x -> List.of(episodes.findSiteCondition(x.filter()))), implied)
         .filter(condition -> condition.stream().noneMatch(Expression::isConstant))
         .distinct()
         .limit(MAX_CONDITION_COUNT)
@@ -42,7 +47,7 @@ record SelectionReader(Optional<IndexDefinition> index, Variables variables) {
   private List<List<Expression>> listImpliedConditions(Expression root) {
     List<List<Expression>> conditions = new ArrayList<>();
     for (Expression conjunct : Expressions.splitOperands(Operator.AND, root)) {
-      List<Expression> alternatives = Expressions.splitOperands(Operator.OR, conjunct);
+      List<Expression> alternatives = listAlternatives(conjunct);
       List<Expression> filters =
           alternatives.stream().flatMap(x -> findRequiredFilter(x).stream()).toList();
       if (filters.size() == alternatives.size()) {
@@ -52,7 +57,14 @@ record SelectionReader(Optional<IndexDefinition> index, Variables variables) {
     return conditions;
   }
 
-  /** Returns the filter of a variable without whose records {@code condition} is false. */
+  /** SQL's {@code OR} is lowered to the negation of a conjunction. */
+  private static List<Expression> listAlternatives(Expression condition) {
+    return Expressions.splitOperands(Operator.AND, Expressions.not(condition)).stream()
+        .flatMap(x -> Expressions.splitOperands(Operator.OR, Expressions.not(x)).stream())
+        .toList();
+  }
+
+  /** Returns the site condition of a variable without whose records {@code condition} is false. */
   private Optional<Expression> findRequiredFilter(Expression condition) {
     for (Expression input : Expression.listInputs(List.of(condition))) {
       if (input.getInput() instanceof Input.VariableValue(int reductionIndex)) {
@@ -60,7 +72,7 @@ record SelectionReader(Optional<IndexDefinition> index, Variables variables) {
         boolean isZeroWithoutRecords =
             reduction.aggregate() == Aggregate.EXISTS || reduction.aggregate() == Aggregate.COUNT;
         if (isZeroWithoutRecords && replaceByZero(condition, input).equals(Expressions.FALSE)) {
-          return Optional.of(reduction.filter());
+          return Optional.of(episodes.findSiteCondition(reduction.filter()));
         }
       }
     }

@@ -19,12 +19,12 @@ import org.ruvale.query.plan.Plan.Aggregate;
 import org.ruvale.query.syntax.DocumentNode;
 
 /**
- * Reads the query's {@code variables}. An {@code index} variable becomes its site expression, which
- * in a person expression refers to the index record. Every other one becomes inputs {@code
+ * Reads the query's {@code variables}. An {@code index} variable becomes its record expression,
+ * which in a person expression refers to the index record. Every other one becomes inputs {@code
  * VariableValue(i)} that refer to {@link #getReduction}.
  */
 final class Variables {
-  /** A reduction over a unit's records; its expressions are site expressions. */
+  /** A reduction over a unit's records; its expressions are record expressions. */
   record Reduction(
       Aggregate aggregate,
       Expression filter,
@@ -33,16 +33,16 @@ final class Variables {
       Expression value,
       Interval range) {}
 
-  private final RecordScope scope;
+  private final EpisodeDefinitions episodes;
   private final Optional<IndexDefinition> index;
   private final SqlValue startDate;
   private final List<Reduction> reductions = new ArrayList<>();
   private boolean hasIndexVariable;
 
-  Variables(RecordScope scope, Optional<IndexDefinition> index) {
-    this.scope = scope;
+  Variables(EpisodeDefinitions episodes, Optional<IndexDefinition> index, SqlValue startDate) {
+    this.episodes = episodes;
     this.index = index;
-    this.startDate = scope.resolveName("start_date");
+    this.startDate = startDate;
   }
 
   PersonScope readScope(Optional<DocumentNode> definitions) {
@@ -65,8 +65,11 @@ final class Variables {
   boolean areOnlyFlags() {
     return !hasIndexVariable
         && reductions.stream()
-            .allMatch(
-                x -> x.aggregate == Aggregate.EXISTS && x.window.isEmpty() && !x.excludeIndex);
+            .allMatch(x ->
+                x.aggregate == Aggregate.EXISTS
+                    && x.window.isEmpty()
+                    && !x.excludeIndex
+                    && RecordParts.isSiteExpression(x.filter));
   }
 
   /** Returns the number of the person's records that qualify as index records. */
@@ -86,7 +89,9 @@ final class Variables {
       return readIndexVariable(node);
     }
     var aggregate = Aggregate.valueOf(Ascii.toUpperCase(keyword));
-    node.checkFields("aggregate", "where", "value", "window", "exclude_index");
+    node.checkFields("aggregate", "from", "where", "value", "window", "exclude_index");
+    RecordScope rows = episodes.readScope(node);
+    RecordScope scope = index.map(rows::withIndex).orElse(rows);
     boolean counts = aggregate == Aggregate.EXISTS || aggregate == Aggregate.COUNT;
     if (aggregate == Aggregate.EXISTS && node.findField("value").isPresent()) {
       throw node.getField("value").createError("exists takes no value; put the condition in where");
@@ -95,15 +100,16 @@ final class Variables {
         counts && node.findField("value").isEmpty()
             ? SqlValue.ofBoolean(TRUE, TRUE)
             : scope.bindExpression(node.getField("value"));
-    Optional<Window> window = node.findField("window").map(x -> Window.read(x, scope));
+    Optional<Window> window =
+        node.findField("window").map(x -> Window.read(x, requireIndex(node, "window").scope()));
     boolean excludeIndex =
         node.findField("exclude_index").map(DocumentNode::readFlag).orElse(false);
-    if (window.isPresent() || excludeIndex) {
-      requireIndex(node, window.isPresent() ? "window" : "exclude_index");
+    if (excludeIndex) {
+      checkSameRows(node, scope, "exclude_index");
     }
-    Expression filter = and(readWhere(node), value.present());
+    Expression filter = and(and(scope.readWhere(node), value.present()), scope.getRowFilter());
     if (window.isPresent() || aggregate == Aggregate.FIRST || aggregate == Aggregate.LAST) {
-      filter = and(filter, startDate.present());
+      filter = and(filter, scope.resolveName("start_date").present());
     }
     return reduceRecords(
         aggregate,
@@ -112,13 +118,18 @@ final class Variables {
   }
 
   private SqlValue readIndexVariable(DocumentNode node) {
-    node.checkFields("aggregate", "where", "value");
+    node.checkFields("aggregate", "from", "where", "value");
     IndexDefinition definition = requireIndex(node, "aggregate: index");
+    if (node.findField("from").isPresent()) {
+      checkSameRows(node, episodes.readScope(node), "aggregate: index");
+    }
+    RecordScope scope = definition.scope().withIndex(definition);
     hasIndexVariable = true;
     SqlValue value = scope.bindExpression(node.getField("value"));
     return value.withExpressions(
-        definition.simplify(value.value()),
-        definition.simplify(and(value.present(), readWhere(node))));
+        RecordParts.removeIndexReferences(definition.simplify(value.value())),
+        RecordParts.removeIndexReferences(
+            definition.simplify(and(value.present(), scope.readWhere(node)))));
   }
 
   /** {@code exists} describes the qualifying records and is the null flag of their aggregate. */
@@ -173,8 +184,10 @@ final class Variables {
         new Input.VariableValue(SharedColumns.findOrAdd(reductions, reduction)), range);
   }
 
-  private Expression readWhere(DocumentNode node) {
-    return node.findField("where").map(where -> scope.bindCondition(where).value()).orElse(TRUE);
+  private void checkSameRows(DocumentNode node, RecordScope scope, String feature) {
+    if (!requireIndex(node, feature).scope().getRowFilter().equals(scope.getRowFilter())) {
+      throw node.createError(feature + " needs the same from in the variable and in the index");
+    }
   }
 
   private IndexDefinition requireIndex(DocumentNode node, String feature) {

@@ -21,6 +21,15 @@ public sealed interface Input {
   /** At an aggregator: the record's value of {@code Plan.columns().get(index)}. */
   record SharedColumn(int index) implements Input {}
 
+  /** At an aggregator: 1 for the first record of each of {@code Plan.episodes().get(index)}. */
+  record StartsEpisode(int index) implements Input {}
+
+  /** At an aggregator: the episode's end where {@link StartsEpisode} is 1, else any date. */
+  record EpisodeEnd(int index) implements Input {}
+
+  /** In the compiler, before it becomes an {@link IndexValue}: an input of the index record. */
+  record OfIndex(Input input) implements Input {}
+
   /** At an aggregator: the unit's value of {@code Plan.index().values().get(index)}. */
   record IndexValue(int index) implements Input {}
 

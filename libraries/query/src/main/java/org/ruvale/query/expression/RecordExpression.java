@@ -101,6 +101,9 @@ public record RecordExpression(Expression expression, String text) {
       case Input.HasCode(String column, List<CodeRange> ranges) ->
           "has_code " + column + ranges.stream().map(range -> " " + range).collect(joining());
       case Input.SharedColumn(int index) -> "shared_column " + index;
+      case Input.StartsEpisode(int index) -> "starts_episode " + index;
+      case Input.EpisodeEnd(int index) -> "episode_end " + index;
+      case Input.OfIndex(Input inner) -> "of_index " + formatInput(inner);
       case Input.IndexValue(int index) -> "index_value " + index;
       case Input.VariableValue(int index) -> "variable_value " + index;
     };

@@ -9,6 +9,9 @@ import org.ruvale.query.expression.RecordExpression;
 public final class CostModel {
   private static final int CALENDAR_GATE_COUNT = 600;
 
+  /** Sorting and merging one record of a person with four. */
+  private static final int EPISODE_GATE_COUNT = 150;
+
   /** A site evaluates about this many plaintext gates for the price of one gate on shares. */
   private static final int PLAINTEXT_GATES_PER_SHARED_GATE = 50;
 
@@ -24,6 +27,7 @@ public final class CostModel {
     var expressions = new ArrayList<>(plan.tabulation().listExpressions());
     long unitGates = 0;
     if (index != null) {
+      expressions.add(index.filter());
       unitGates += 2L * getWidth(index.orderKey());
       unitGates += index.values().stream().mapToInt(CostModel::getWidth).sum();
     }
@@ -36,6 +40,7 @@ public final class CostModel {
     long siteGates =
         plan.columns().stream().mapToLong(x -> countGates(List.of(x.expression()))).sum();
     return unitGates * unitCount
+        + (long) EPISODE_GATE_COUNT * plan.episodes().size()
         + countSharedPlanes(plan)
         + siteGates / PLAINTEXT_GATES_PER_SHARED_GATE;
   }

@@ -14,9 +14,9 @@ import org.ruvale.query.expression.RecordExpression;
  * filter. A <i>unit</i> is an index record, or, without an index, a person with at least one
  * record. Records of equal order key are ordered by (site, row).
  *
- * <p>Evaluation order: sites share {@code columns}; {@code index} selects units; {@code variables}
- * reduce each unit's records; {@code tabulation} sums over units; {@code releases} add noise and
- * apply gates.
+ * <p>Evaluation order: sites share {@code columns}; {@code episodes} merge records; {@code index}
+ * selects units; {@code variables} reduce each unit's records; {@code tabulation} sums over units;
+ * {@code releases} add noise and apply gates.
  *
  * <p>The output is a {@code long[]}: for each group, for each release, 1 and its noisy statistics
  * if it passed, else zeros.
@@ -25,6 +25,7 @@ import org.ruvale.query.expression.RecordExpression;
  * @param sites the required sites, in configuration order
  * @param columns the inputs {@code SharedColumn(i)}; none is constant
  * @param selection null if every circuit runs on all persons
+ * @param episodes the inputs {@code StartsEpisode(i)} and {@code EpisodeEnd(i)}
  * @param variables the inputs {@code VariableValue(i)}
  * @param releases the same list applies to each group
  * @param maxPersonCount a population for which no statistic overflows 64 bits; a larger epoch must
@@ -35,6 +36,7 @@ public record Plan(
     List<String> sites,
     List<RecordExpression> columns,
     @Nullable Selection selection,
+    List<Episodes> episodes,
     @Nullable Index index,
     List<Variable> variables,
     Tabulation tabulation,
@@ -53,17 +55,27 @@ public record Plan(
    * The persons on whom the rest of the plan runs. It changes the cost, and never the output.
    *
    * @param conditions over {@code SharedColumn} inputs. A person is selected if each holds for one
-   *     of their records. Every selected person has a unit, and no other person has one that
-   *     counts.
+   *     of their records. No other person has a unit that counts.
    */
   public record Selection(List<Expression> conditions, CapacityNoise capacityNoise) {}
 
   /**
+   * Merges the records that pass {@code filter}. In the order of {@code start}, a record joins the
+   * current episode if it starts at most {@code maxGap} after that episode's greatest {@code end}.
+   * The first record represents the episode. All expressions are over {@code SharedColumn} inputs.
+   *
+   * @param end at least {@code start} where {@code filter} is 1
+   */
+  public record Episodes(Expression filter, Expression start, Expression end, long maxGap) {}
+
+  /**
    * Selects up to {@code limit} units for each person: the first records, or the last one, among
-   * those that pass {@code filter}. All expressions are over {@code SharedColumn} inputs.
+   * those that pass {@code filter}. All expressions are over {@code SharedColumn} and episode
+   * inputs.
    *
    * @param orderKey the record order; arbitrary where {@code filter} is 0
-   * @param values the inputs {@code IndexValue(i)}: the index record's values
+   * @param values the inputs {@code IndexValue(i)}: the index record's values. {@code EpisodeEnd}
+   *     is one only if {@code filter} implies its {@code StartsEpisode}.
    */
   public record Index(
       Expression filter, Expression orderKey, boolean last, int limit, List<Expression> values) {}
@@ -80,9 +92,10 @@ public record Plan(
   }
 
   /**
-   * One value for each unit. Expressions are over {@code SharedColumn} and {@code IndexValue}
-   * inputs. Without a passing record, {@code EXISTS}, {@code COUNT} and {@code SUM} give 0, and the
-   * others give any value in {@code range}: a separate {@code EXISTS} variable is their null flag.
+   * One value for each unit. Expressions are over {@code SharedColumn}, episode and {@code
+   * IndexValue} inputs. Without a passing record, {@code EXISTS}, {@code COUNT} and {@code SUM}
+   * give 0, and the others give any value in {@code range}: a separate {@code EXISTS} variable is
+   * their null flag.
    *
    * @param filter includes the window
    * @param excludeIndex whether the unit's own index record is left out

@@ -22,10 +22,12 @@ public final class PlaintextTally {
   }
 
   private final Plan plan;
+  private final PlaintextEpisodes episodes;
   private final int totalCount;
 
   public PlaintextTally(Plan plan) {
     this.plan = plan;
+    this.episodes = new PlaintextEpisodes(plan);
     this.totalCount = plan.tabulation().getTotalCount();
   }
 
@@ -37,7 +39,8 @@ public final class PlaintextTally {
   }
 
   /** Each record has the values of the plan's columns; they are in (site, row) order. */
-  public void addPerson(List<long[]> records, Sink sink) {
+  public void addPerson(List<long[]> columnValues, Sink sink) {
+    List<long[]> records = episodes.appendInputs(columnValues);
     Plan.Index index = plan.index();
     Set<Integer> countedTotals = new HashSet<>();
     if (index == null) {
@@ -110,11 +113,10 @@ public final class PlaintextTally {
 
   private long readInput(Input input, long @Nullable [] record, long @Nullable [] indexRecord) {
     return switch (input) {
-      case Input.SharedColumn(int index) -> requireNonNull(record)[index];
       case Input.IndexValue(int index) ->
           evaluateOnRecord(
               requireNonNull(plan.index()).values().get(index), requireNonNull(indexRecord), null);
-      default -> throw new IllegalArgumentException(input + " is not an input of a record");
+      default -> requireNonNull(record)[episodes.getValueIndex(input)];
     };
   }
 

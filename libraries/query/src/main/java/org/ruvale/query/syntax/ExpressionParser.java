@@ -178,7 +178,21 @@ final class ExpressionParser {
     if (token.getKeyword().equals("DATE") && peekToken().isString()) {
       return createNode(Kind.DATE, tokens.get(tokenIndex++).unquote(), List.of(), token.offset);
     }
-    return createNode(Kind.NAME, token.text, List.of(), token.offset);
+    return createNode(Kind.NAME, parseName(token), List.of(), token.offset);
+  }
+
+  /** Returns the identifier {@code first}, or the qualified name that starts with it. */
+  private String parseName(Token first) {
+    if (!acceptToken(".")) {
+      return first.text;
+    }
+    if (!first.getKeyword().equals("INDEX")) {
+      throw source.createError(first.offset, "only index can qualify a column, as in index.site");
+    }
+    if (!DocumentNode.isIdentifier(peekToken().text)) {
+      throw createError("a column");
+    }
+    return Syntax.INDEX_PREFIX + tokens.get(tokenIndex++).text;
   }
 
   private Syntax parseCase(int offset) {

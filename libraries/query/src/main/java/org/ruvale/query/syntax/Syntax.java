@@ -12,6 +12,9 @@ import java.util.List;
  * @param depth the height of this subtree
  */
 public record Syntax(Kind kind, String text, List<Syntax> children, int offset, int depth) {
+  /** Starts the text of a {@code NAME} that is a column of the index record. */
+  public static final String INDEX_PREFIX = "index.";
+
   /** The forms of an expression, with the precedence at which each binds. */
   public enum Kind {
     OR(1),

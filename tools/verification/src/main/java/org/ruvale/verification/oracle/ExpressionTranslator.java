@@ -34,7 +34,8 @@ final class ExpressionTranslator {
   private static final int MAX_PREFILTER_COUNT = 4;
 
   private static final Pattern TOKEN =
-      Pattern.compile("'(?:[^']|'')*'|\\d*\\.?\\d+(?:[eE][+-]?\\d)?|\\w+|<=|>=|<>|!=|\\S");
+      Pattern.compile(
+          "'(?:[^']|'')*'|\\d*\\.?\\d+(?:[eE][+-]?\\d)?|(?i:index\\s*\\.\\s*)?\\w+|<=|>=|<>|!=|\\S");
   private static final Set<String> KEYWORDS =
       Set.of(
           "and",
@@ -57,6 +58,7 @@ final class ExpressionTranslator {
 
   private final Map<String, List<String>> codeLists;
   private final NavigableSet<String> codes;
+  private final Set<String> indexColumns = new TreeSet<>();
 
   /** Creates a translator; {@code codes} are all normalized codes that occur in the records. */
   ExpressionTranslator(
@@ -71,12 +73,22 @@ final class ExpressionTranslator {
 
   /** Translates an expression over a record's columns; an absent one is true. */
   String translateRecordExpression(JsonNode expression) {
-    return translateExpression(expression, "c_");
+    return translateExpression(expression, "c_", "i_");
+  }
+
+  /** Translates an expression over the index record, in which {@code index.x} is {@code x}. */
+  String translateIndexExpression(JsonNode expression) {
+    return translateExpression(expression, "c_", "c_");
+  }
+
+  /** Returns the columns that the translated expressions name as {@code index.x}. */
+  Set<String> getIndexColumns() {
+    return indexColumns;
   }
 
   /** Translates an expression over a unit's variables; an absent one is true. */
   String translatePersonExpression(JsonNode expression) {
-    return translateExpression(expression, "v_");
+    return translateExpression(expression, "v_", "i_");
   }
 
   /** Translates a person expression, or {value, bins}, to the text of its label. */
@@ -115,7 +127,7 @@ final class ExpressionTranslator {
     return node.path("bins").valueStream().map(Documents::readNumber).toList();
   }
 
-  private String translateExpression(JsonNode expression, String prefix) {
+  private String translateExpression(JsonNode expression, String prefix, String indexPrefix) {
     if (expression.isMissingNode()) {
       return "true";
     }
@@ -129,7 +141,10 @@ final class ExpressionTranslator {
       String next = index < tokens.size() ? tokens.get(index) : "";
       if (word.equals("has_code") && next.equals("(")) {
         int end = index + tokens.subList(index, tokens.size()).indexOf(")");
-        sql.add(translateHasCode(tokens.subList(index + 1, end)));
+        sql.add(
+            translateHasCode(
+                translateName(tokens.get(index + 1), prefix, indexPrefix),
+                tokens.subList(index + 2, end)));
         index = end + 1;
       } else if ((word.equals("year") || word.equals("month")) && next.equals("(")) {
         sql.add(word + "_of_day");
@@ -139,19 +154,28 @@ final class ExpressionTranslator {
             Documents.DATE.matcher(text).matches()
                 ? "(" + LocalDate.parse(text).toEpochDay() + ")"
                 : token);
-      } else if (KEYWORDS.contains(word) || !word.matches("[a-z_]\\w*")) {
+      } else if (KEYWORDS.contains(word) || !word.matches("(?s)[a-z_].*")) {
         sql.add(token);
       } else if (!(word.equals("date") && next.startsWith("'"))) {
-        sql.add(prefix + token);
+        sql.add(translateName(token, prefix, indexPrefix));
       }
     }
     return "(" + String.join(" ", sql) + ")";
   }
 
-  private String translateHasCode(List<String> arguments) {
+  private String translateName(String name, String prefix, String indexPrefix) {
+    if (!name.contains(".")) {
+      return prefix + name;
+    }
+    String column = name.substring(name.indexOf('.') + 1).strip();
+    indexColumns.add(column);
+    return indexPrefix + column;
+  }
+
+  private String translateHasCode(String column, List<String> arguments) {
     Set<String> alternatives = new TreeSet<>();
-    boolean isDiagnosis = arguments.getFirst().contains("diagnos");
-    for (String argument : arguments.subList(1, arguments.size())) {
+    boolean isDiagnosis = column.contains("diagnos");
+    for (String argument : arguments) {
       if (argument.startsWith("'")) {
         addMatchingPrefixes(unquoteText(argument), isDiagnosis, alternatives);
       } else if (!argument.equals(",")) {
@@ -163,7 +187,6 @@ final class ExpressionTranslator {
     if (alternatives.isEmpty()) {
       return "false";
     }
-    String column = "c_" + arguments.getFirst();
     return "(CASE WHEN %s THEN coalesce(regexp_matches(%s, %s), false) ELSE false END)"
         .formatted(
             formatPrefilter(column, alternatives),

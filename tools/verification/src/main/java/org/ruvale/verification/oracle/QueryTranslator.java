@@ -7,6 +7,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -74,16 +75,14 @@ final class QueryTranslator {
     measure.listRequiredValues().forEach(value -> filters.add("(" + value + ") IS NOT NULL"));
     return """
     WITH r AS NOT MATERIALIZED (FROM (%s) WHERE %s),
-    units AS MATERIALIZED (%s),
-    unit_records AS MATERIALIZED (%s),
+    %s,
     unit_values AS (SELECT %s FROM units%s)
     SELECT %s FROM unit_values WHERE %s GROUP BY ALL
     """
         .formatted(
             records,
             siteFilter,
-            translateUnits(),
-            query.has("index") ? "FROM r JOIN units USING (person)" : "SELECT 1",
+            translateTables(),
             String.join(", ", values),
             joins,
             String.join(", ", outputs),
@@ -110,6 +109,59 @@ final class QueryTranslator {
         persons == null ? Set.of() : Set.copyOf(Arrays.asList((Object[]) persons.getArray())));
   }
 
+  /** Defines the episodes, the units, and the join of the units with each source of rows. */
+  private String translateTables() {
+    Map<String, String> tables = new LinkedHashMap<>();
+    query
+        .path("episodes")
+        .forEachEntry(
+            (name, episodes) -> tables.put(getTableName(name), translateEpisodes(episodes)));
+    tables.put("units", translateUnits());
+    if (query.has("index")) {
+      for (JsonNode variable : query.path("variables")) {
+        String source = getSourceTable(variable);
+        tables.put("unit_" + source, "FROM %s JOIN units USING (person)".formatted(source));
+      }
+    }
+    return tables.entrySet().stream()
+        .map(table -> "%s AS MATERIALIZED (%s)".formatted(table.getKey(), table.getValue()))
+        .collect(joining(",\n"));
+  }
+
+  private String getSourceTable(JsonNode definition) {
+    return definition.has("from") ? getTableName(definition.get("from").asString()) : "r";
+  }
+
+  /** SQL ignores the letter case of names, so the table is named by its position. */
+  private String getTableName(String episodesName) {
+    return "e" + List.copyOf(query.path("episodes").propertyNames()).indexOf(episodesName);
+  }
+
+  /**
+   * Uses no running maximum, unlike the engine. An episode is a maximal run of covered days, where
+   * a record covers the days from its start to {@code max_gap} after its end. The runs are
+   * delimited by the events at which the number of covering records leaves and reaches zero.
+   */
+  private String translateEpisodes(JsonNode episodes) {
+    return """
+    WITH members AS NOT MATERIALIZED (FROM r WHERE c_start_date IS NOT NULL AND %s),
+    events AS (
+      SELECT person, row_key, c_start_date AS event_day, 1 AS change FROM members
+      UNION ALL SELECT person, row_key, c_end_date + %d, -1 FROM members),
+    boundaries AS (
+      FROM events QUALIFY greatest(change, 0) =
+        sum(change) OVER (PARTITION BY person ORDER BY event_day, change DESC, row_key)),
+    runs AS (
+      SELECT row_key, lead(event_day) OVER (PARTITION BY person ORDER BY event_day, change DESC)
+                        - %2$d AS last_day
+      FROM boundaries QUALIFY change = 1)
+    SELECT members.* REPLACE (last_day AS c_end_date) FROM members JOIN runs USING (row_key)
+    """
+        .formatted(
+            expressions.translateRecordExpression(episodes.path("where")),
+            episodes.path("max_gap").asLong(0));
+  }
+
   /** A unit is a person without an index, and else an index record. */
   private String translateUnits() {
     JsonNode index = query.path("index");
@@ -120,22 +172,27 @@ final class QueryTranslator {
     for (Map.Entry<String, JsonNode> variable : query.path("variables").properties()) {
       if (variable.getValue().path("aggregate").asString().equals("index")) {
         values.append(
-            ", %s AS v_%s"
+            ", CASE WHEN %s THEN %s END AS v_%s"
                 .formatted(
-                    expressions.translateRecordExpression(variable.getValue().path("value")),
+                    expressions.translateIndexExpression(variable.getValue().path("where")),
+                    expressions.translateIndexExpression(variable.getValue().path("value")),
                     variable.getKey()));
       }
     }
+    expressions
+        .getIndexColumns()
+        .forEach(name -> values.append(", c_%s AS i_%1$s".formatted(name)));
     return """
     SELECT * EXCLUDE (order_key) FROM (
       SELECT row_key AS unit, person, c_start_date AS anchor_start_date,
              c_end_date AS anchor_end_date, %s AS order_key%s
-      FROM r WHERE c_start_date IS NOT NULL AND %s)
+      FROM %s WHERE c_start_date IS NOT NULL AND %s)
     QUALIFY row_number() OVER (PARTITION BY person ORDER BY order_key %s) <= %d
     """
         .formatted(
             ORDER_KEY,
             values,
+            getSourceTable(index),
             expressions.translateRecordExpression(index.path("where")),
             index.path("select").asString("first").equals("last") ? "DESC" : "ASC",
             index.path("limit").asInt(1));
@@ -176,7 +233,7 @@ final class QueryTranslator {
         .formatted(
             query.has("index") ? "unit" : "person AS unit",
             reduction,
-            query.has("index") ? "unit_records" : "r",
+            (query.has("index") ? "unit_" : "") + getSourceTable(variable),
             String.join(" AND ", filters));
   }
 }

@@ -1,8 +1,11 @@
 package org.ruvale.verification.bench;
 
 import com.google.common.collect.Lists;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -36,10 +39,10 @@ import org.ruvale.synthetic.Population;
  * standard population. Wide columns are random, and each one-bit column is set in a given share of
  * the records, which determines the cohort.
  *
- * <p>It measures one query of every class, or of those that the arguments name. Properties: {@code
- * persons}, {@code recordShares} (a list), {@code epsilon}, {@code seed}, {@code runs}, {@code
- * matrices} (true: with cached derivations), and {@code routes} (a list of {@code planned}, {@code
- * dense}, {@code first_member}, {@code record_shuffle} and {@code unit_shuffle}).
+ * <p>It measures one query of every class, or the classes and YAML files that the arguments name.
+ * Properties: {@code persons}, {@code recordShares} (a list), {@code epsilon}, {@code seed}, {@code
+ * runs}, {@code matrices} (true: with cached derivations), and {@code routes} (a list of {@code
+ * planned}, {@code dense}, {@code first_member}, {@code record_shuffle} and {@code unit_shuffle}).
  */
 public final class CircuitBenchmark {
   private static final int PERSON_COUNT = Integer.getInteger("persons", 18_000_000);
@@ -55,9 +58,9 @@ public final class CircuitBenchmark {
 
   private CircuitBenchmark() {}
 
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws IOException {
     System.out.println("query record_share route MB_per_party rounds core_seconds chunks");
-    listPlans()
+    listPlans(arguments)
         .forEach((label, plan) -> {
           if (arguments.length == 0 || List.of(arguments).contains(label)) {
             for (String share : getList("recordShares", "0.002")) {
@@ -68,7 +71,7 @@ public final class CircuitBenchmark {
         });
   }
 
-  private static Map<String, Plan> listPlans() {
+  private static Map<String, Plan> listPlans(String[] arguments) throws IOException {
     List<String> sites = Population.createSiteNames(17);
     QueryCompiler compiler =
         new QueryCompiler(
@@ -83,6 +86,11 @@ public final class CircuitBenchmark {
     }
     for (CohortQueryClass kind : CohortQueryClass.values()) {
       texts.put(kind.name().toLowerCase(Locale.ROOT), varied.createQuery(kind, epsilon));
+    }
+    for (String argument : arguments) {
+      if (argument.endsWith(".yaml")) {
+        texts.put(argument, Files.readString(Path.of(argument)));
+      }
     }
     Map<String, Plan> plans = new TreeMap<>();
     texts.forEach((label, text) -> plans.put(label, compiler.compile(text).plan()));

@@ -91,6 +91,24 @@ class OracleTest {
   }
 
   @Test
+  void episodesMergeAcrossSitesUpToTheirGap() {
+    String query =
+        """
+        episodes: {stay: {where: "record_type = 'inpatient'", max_gap: %d}}
+        index: {select: first, from: stay}
+        variables:
+          days: {aggregate: index, value: end_date - start_date}
+          bmi: {aggregate: index, value: bmi, where: index.age < 50}
+          elsewhere: {aggregate: count, from: stay, where: site <> index.site}
+        group_by: {days: days, bmi: bmi, elsewhere: elsewhere}
+        measure: {type: count}
+        """;
+    assertThat(listLabels(query.formatted(29))).containsExactlyInAnyOrder("5 20.5 1", "0 null 1");
+    assertThat(listLabels(query.formatted(30))).containsExactlyInAnyOrder("35 20.5 0", "0 null 1");
+    assertThat(listLabels(query.formatted(31))).containsExactlyInAnyOrder("35 20.5 0", "31 null 0");
+  }
+
+  @Test
   void eachEpochSeesItsOwnRowsAndLinks() throws IOException {
     addBatch("b", "1,true,,,,,,,\n2,,,,inpatient,2025-01-31,,,\n");
     assertThatIllegalStateException()
@@ -138,8 +156,12 @@ class OracleTest {
   private List<String> listValues(String variable) {
     String query =
         "{variables: {x: %s}, group_by: {x: x}, measure: {type: count}}".formatted(variable);
+    return listLabels(query);
+  }
+
+  private List<String> listLabels(String query) {
     return oracle.evaluateQuery(query, 1).listGroups().stream()
-        .map(group -> group.labels().getFirst())
+        .map(group -> String.join(" ", group.labels()))
         .toList();
   }
 
