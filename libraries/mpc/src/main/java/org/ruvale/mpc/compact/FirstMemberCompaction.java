@@ -92,9 +92,9 @@ public final class FirstMemberCompaction {
     List<Execution> executions = new ArrayList<>();
     for (FirstMemberCompaction run : runs) {
       Grouping grouping = run.groupings.get(run.selectors.size());
-      Bit candidates = Bit.input(grouping.rowCount);
+      
       executions.add(
-          new SharedCircuit(party.getIndex(), List.of(candidates), buildSelection(candidates))
+          MemberSelection.getCircuit(party.getIndex(), grouping.rowCount)
               .prepareExecution(
                   List.of(inputs.get(executions.size())), grouping.groupWordCount, run.pool));
     }
@@ -104,25 +104,6 @@ public final class FirstMemberCompaction {
       executions.get(index).releaseOutputs();
       runs.get(index).pool.release(inputs.get(index));
     }
-  }
-
-  /** Returns a wire with one of the set rows of {@code candidates}, and whether any is set. */
-  private static List<Bit> buildSelection(Bit candidates) {
-    int rowCount = candidates.getRowCount();
-    if (rowCount == 1) {
-      return List.of(candidates, candidates);
-    }
-    int half = (rowCount + 1) / 2;
-    Bit lower = candidates.sliceRows(0, half);
-    List<Bit> pairs =
-        buildSelection(lower.or(Rows.sliceWithZeros(candidates, half, rowCount - half, half)));
-    Bit selectsLower = pairs.getFirst().and(lower);
-    RowTerms toUpperRows =
-        new RowTerms.Builder(rowCount).addRun(half, 0, 0, rowCount - half).build();
-    return List.of(
-        Rows.sliceWithZeros(selectsLower, 0, half, rowCount)
-            .xor(pairs.getFirst().xor(selectsLower).sumRows(toUpperRows)),
-        pairs.getLast());
   }
 
   private SharedPlane groupRemaining() {
