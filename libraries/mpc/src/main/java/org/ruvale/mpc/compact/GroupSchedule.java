@@ -25,7 +25,10 @@ public record GroupSchedule(List<Integer> wordCounts) {
   private static final double OVERFLOW_FACTOR_PER_EXTRA_ROUND = 1e-3;
   private static final int MIN_CAPACITY = 500;
 
-  /** Returns the schedules that leave none of {@code capacity} members, with that probability. */
+  /**
+   * Returns schedules for {@code capacity} members. Reruns may choose different ones, so {@code
+   * overflowProbability} bounds the probability that any of them leaves a member.
+   */
   public static List<GroupSchedule> listSchedules(int capacity, double overflowProbability) {
     List<GroupSchedule> schedules = new ArrayList<>();
     for (double[] ratios : GROUP_RATIOS) {
@@ -33,7 +36,7 @@ public record GroupSchedule(List<Integer> wordCounts) {
       for (double ratio : ratios) {
         addRound(wordCounts, ratio, capacity);
       }
-      for (double bound = BASE_OVERFLOW_PROBABILITY;
+      for (double bound = GROUP_RATIOS.length * BASE_OVERFLOW_PROBABILITY;
           bound > overflowProbability;
           bound *= OVERFLOW_FACTOR_PER_EXTRA_ROUND) {
         addRound(wordCounts, ratios[ratios.length - 1], capacity);

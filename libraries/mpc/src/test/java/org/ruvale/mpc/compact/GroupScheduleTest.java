@@ -18,13 +18,14 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class GroupScheduleTest {
   @ParameterizedTest
-  @ValueSource(doubles = {1e-11, 1e-14, 1e-17})
+  @ValueSource(doubles = {4e-11, 1e-11, 4e-14, 1e-17})
   void overflowIsRarerThanTheProbabilityAskedFor(double probability) {
     for (double capacity = 500; capacity < 2e6; capacity *= 1.3) {
-      for (GroupSchedule schedule : GroupSchedule.listSchedules((int) capacity, probability)) {
+      List<GroupSchedule> schedules = GroupSchedule.listSchedules((int) capacity, probability);
+for (GroupSchedule schedule : schedules) {
         assertThat(boundOverflowProbability((int) capacity, schedule.wordCounts()))
             .as("%s for a capacity of %s", schedule, capacity)
-            .isLessThan(probability);
+            .isLessThan(probability / schedules.size());
       }
     }
   }

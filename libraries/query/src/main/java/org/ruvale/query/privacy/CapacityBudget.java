@@ -20,7 +20,9 @@ public record CapacityBudget(double epsilon, double delta) {
   private static final double DELTA_SHARE = 0.1;
 
   /** Of {@link #delta}, for the padding's ends and for overflows. The sampler needs the rest. */
-  private static final double EVENT_DELTA_SHARE = 0.49;
+  private static final double END_DELTA_SHARE = 0.25;
+
+  private static final double OVERFLOW_DELTA_SHARE = 0.73;
 
   /** Returns the part of a query's whole budget. */
   public static CapacityBudget allocate(double queryEpsilon, double queryDelta) {
@@ -38,12 +40,12 @@ public record CapacityBudget(double epsilon, double delta) {
    * times 2.
    */
   public CapacityNoise createNoise() {
-    double eventDelta = EVENT_DELTA_SHARE * delta;
-    long offset = (long) Math.ceil(StrictMath.log1p(2 * epsilon / eventDelta) / epsilon);
+    double endDelta = END_DELTA_SHARE * delta;
+    long offset = (long) Math.ceil(StrictMath.log1p(2 * epsilon / endDelta) / epsilon);
     return new CapacityNoise(
         (1 + 1e-12) / epsilon,
         offset,
         Long.SIZE - Long.numberOfLeadingZeros(2 * offset),
-        eventDelta / (1 + StrictMath.exp(epsilon)));
+        OVERFLOW_DELTA_SHARE * delta / (1 + StrictMath.exp(epsilon)));
   }
 }
