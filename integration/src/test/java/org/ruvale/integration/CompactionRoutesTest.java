@@ -19,7 +19,8 @@ import org.ruvale.verification.bench.CohortQueryFactory;
 /** Compacted cohorts give the oracle's exact answers on a running cluster. */
 class CompactionRoutesTest {
   private static final Population POPULATION = new Population(60_000, 18, TestCluster.SITES);
-  private static final Pattern ROUTE_METRIC = Pattern.compile("ruvale_aggregator_chunks_total\\{.*route=\"(\\w+)\"");
+  private static final Pattern ROUTE_METRIC =
+      Pattern.compile("ruvale_aggregator_chunks_total\\{.*route=\"(\\w+)\"");
   private static final String ALL_ADMISSIONS =
       """
       index: {select: all, limit: 3, where: "has_code(diagnoses, 'I50')"}
@@ -38,7 +39,9 @@ class CompactionRoutesTest {
 
   @Test
   void everyRouteGivesTheAnswersOfTheOracle() throws Exception {
-    try (var checked = new CheckedCluster("routes", TestCluster.createOptions().setNodeCount(Role.AGGREGATOR, 1))) {
+    try (var checked =
+        new CheckedCluster(
+            "routes", TestCluster.createOptions().setNodeCount(Role.AGGREGATOR, 1))) {
       var writer = new PopulationWriter(checked.cluster.directory.resolve("files"), false, false);
       writer.writePopulation(POPULATION);
       long epoch = 0;
@@ -59,9 +62,14 @@ class CompactionRoutesTest {
 
       Set<String> routes = new TreeSet<>();
       for (NodeProcess worker : checked.cluster.local.getNodes(Role.AGGREGATOR)) {
-        ROUTE_METRIC.matcher(NodeMonitor.fetchMetrics(worker.getDescriptor())).results().forEach(match -> routes.add(match.group(1)));
+        ROUTE_METRIC
+            .matcher(NodeMonitor.fetchMetrics(worker.getDescriptor()))
+            .results()
+            .forEach(match -> routes.add(match.group(1)));
       }
-      assertThat(routes).contains("dense", "record_shuffle").anyMatch(route -> route.startsWith("first_member"));
+      assertThat(routes)
+          .contains("dense", "record_shuffle")
+          .anyMatch(route -> route.startsWith("first_member"));
     }
   }
 }

@@ -8,12 +8,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.Execution;
 import org.ruvale.mpc.circuit.PlanePool;
-import org.ruvale.mpc.circuit.RowTerms;
-import org.ruvale.mpc.circuit.Rows;
-import org.ruvale.mpc.circuit.SharedCircuit;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.ShareChecksum;
@@ -92,7 +88,7 @@ public final class FirstMemberCompaction {
     List<Execution> executions = new ArrayList<>();
     for (FirstMemberCompaction run : runs) {
       Grouping grouping = run.groupings.get(run.selectors.size());
-      
+
       executions.add(
           MemberSelection.getCircuit(party.getIndex(), grouping.rowCount)
               .prepareExecution(

@@ -22,7 +22,10 @@ final class MemberSelection {
   private record Key(int partyIndex, int rowCount) {}
 
   private static final LoadingCache<Key, SharedCircuit> CIRCUITS =
-      CacheBuilder.newBuilder().maximumSize(4096).softValues().build(CacheLoader.from(MemberSelection::compileCircuit));
+      CacheBuilder.newBuilder()
+          .maximumSize(4096)
+          .softValues()
+          .build(CacheLoader.from(MemberSelection::compileCircuit));
 
   private MemberSelection() {}
 
@@ -32,7 +35,8 @@ final class MemberSelection {
 
   private static SharedCircuit compileCircuit(Key key) {
     Bit candidates = Bit.input(key.rowCount());
-    return new SharedCircuit(key.partyIndex(), List.of(candidates), selectByHalving(candidates, HALVING_LEVEL_COUNT));
+    return new SharedCircuit(
+        key.partyIndex(), List.of(candidates), selectByHalving(candidates, HALVING_LEVEL_COUNT));
   }
 
   private static List<Bit> selectByHalving(Bit candidates, int levelCount) {
@@ -43,7 +47,8 @@ final class MemberSelection {
     int half = (rowCount + 1) / 2;
     Bit lower = candidates.sliceRows(0, half);
     List<Bit> pairs =
-        selectByHalving(lower.or(Rows.sliceWithZeros(candidates, half, rowCount - half, half)), levelCount - 1);
+        selectByHalving(
+            lower.or(Rows.sliceWithZeros(candidates, half, rowCount - half, half)), levelCount - 1);
     Bit selectsLower = pairs.getFirst().and(lower);
     RowTerms toUpperRows =
         new RowTerms.Builder(rowCount).addRun(half, 0, 0, rowCount - half).build();
@@ -64,7 +69,8 @@ final class MemberSelection {
     for (int stride = Integer.highestOneBit(rowCount - 1); stride > 0; stride /= 2) {
       RowTerms.Builder lowerClasses = new RowTerms.Builder(stride);
       RowTerms.Builder scatter = new RowTerms.Builder(rowCount);
-      int upperRowCount = rowCount / (2 * stride) * stride + Math.max(0, rowCount % (2 * stride) - stride);
+      int upperRowCount =
+          rowCount / (2 * stride) * stride + Math.max(0, rowCount % (2 * stride) - stride);
       RowTerms.Builder products = new RowTerms.Builder(upperRowCount);
       for (int first = 0; first < rowCount; first += 2 * stride) {
         lowerClasses.addRun(0, first, 0, Math.min(stride, rowCount - first));

@@ -22,7 +22,7 @@ class GroupScheduleTest {
   void overflowIsRarerThanTheProbabilityAskedFor(double probability) {
     for (double capacity = 500; capacity < 2e6; capacity *= 1.3) {
       List<GroupSchedule> schedules = GroupSchedule.listSchedules((int) capacity, probability);
-for (GroupSchedule schedule : schedules) {
+      for (GroupSchedule schedule : schedules) {
         assertThat(boundOverflowProbability((int) capacity, schedule.wordCounts()))
             .as("%s for a capacity of %s", schedule, capacity)
             .isLessThan(probability / schedules.size());

@@ -78,8 +78,9 @@ final class IngestedRows {
       FROM %s)
     SELECT * EXCLUDE (birth_date, years), %s AS c_site,
            regexp_extract(c_diagnoses, '^\\|[^|]+\\|') AS c_principal_diagnosis,
-           (CASE WHEN birth_date IN ('1899-12-30', '1899-12-31', '1900-01-01', '1901-01-01',
-                                     '1970-01-01', '2000-01-01') THEN NULL
+           (CASE WHEN birth_date IN ('1899-12-30', '1899-12-31', '1970-01-01', '2000-01-01') THEN NULL
+                 WHEN year(birth_date) < 1915
+                   AND strftime(birth_date, '%%m%%d') IN ('0101', strftime(birth_date, '%%y%%y')) THEN NULL
                  WHEN years BETWEEN 0 AND 115 THEN least(years, 90) END)::BIGINT AS c_age
     FROM (SELECT *, %s AS years FROM parsed)
     """
