@@ -3,6 +3,7 @@ package org.ruvale.verification.history;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -137,9 +138,15 @@ final class ResultCheck {
     }
   }
 
+  /** Returns the cells of all measures, and the rows of the attrition table. */
+  private static Iterable<JsonNode> listCells(Event.Answer answer) {
+    JsonNode result = answer.parseBody();
+    return Iterables.concat(Iterables.concat(result.findValues("cells")), result.path("attrition"));
+  }
+
   private void checkResult(Oracle oracle, Event.Answer answer) {
-    for (JsonNode cell : answer.parseBody().path("cells")) {
-      if (cell.path("count").asLong(MIN_CELL_SIZE) < MIN_CELL_SIZE) {
+    for (JsonNode cell : listCells(answer)) {
+      if (Stream.of("count", "excluded", "missing").map(cell::path).anyMatch(count -> count.isNumber() && count.asLong() < MIN_CELL_SIZE)) {
         violations.add(
             Violation.Promise.DISCLOSURE.createViolation(
                 "query %s released the cell %s", answer.parseQueryId(), cell));
