@@ -1,19 +1,22 @@
 package org.ruvale.verification.history;
 
-import java.util.stream.Collectors;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.ruvale.synthetic.Population;
 import org.ruvale.verification.bench.CohortQueryClass;
 import org.ruvale.verification.bench.CohortQueryFactory;
 import org.ruvale.verification.bench.QueryClass;
 import org.ruvale.verification.bench.QueryFactory;
 
-/** Creates distinct queries: the benchmark's, studies, and two kinds that expose particular violations. */
+/**
+ * Creates distinct queries: the benchmark's, studies, and two kinds that expose particular
+ * violations.
+ */
 final class QueryGenerator {
   private static final List<String> STUDY_MEASURES =
       List.of(

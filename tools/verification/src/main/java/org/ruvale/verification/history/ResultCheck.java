@@ -3,7 +3,6 @@ package org.ruvale.verification.history;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.Stream;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.verification.evaluation.LinkReader;
 import org.ruvale.verification.evaluation.Oracles;
@@ -146,7 +146,9 @@ final class ResultCheck {
 
   private void checkResult(Oracle oracle, Event.Answer answer) {
     for (JsonNode cell : listCells(answer)) {
-      if (Stream.of("count", "excluded", "missing").map(cell::path).anyMatch(count -> count.isNumber() && count.asLong() < MIN_CELL_SIZE)) {
+      if (Stream.of("count", "excluded", "missing")
+          .map(cell::path)
+          .anyMatch(count -> count.isNumber() && count.asLong() < MIN_CELL_SIZE)) {
         violations.add(
             Violation.Promise.DISCLOSURE.createViolation(
                 "query %s released the cell %s", answer.parseQueryId(), cell));
