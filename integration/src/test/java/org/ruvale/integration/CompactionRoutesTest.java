@@ -41,7 +41,10 @@ class CompactionRoutesTest {
   void everyRouteGivesTheAnswersOfTheOracle() throws Exception {
     try (var checked =
         new CheckedCluster(
-            "routes", TestCluster.createOptions().setNodeCount(Role.AGGREGATOR, 1))) {
+            "routes",
+            TestCluster.createOptions()
+                .setNodeCount(Role.AGGREGATOR, 1)
+                .setNetworkSetting(Role.AGGREGATOR, "batch_slot_count", 65_536))) {
       var writer = new PopulationWriter(checked.cluster.directory.resolve("files"), false, false);
       writer.writePopulation(POPULATION);
       long epoch = 0;

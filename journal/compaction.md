@@ -1,0 +1,70 @@
+# Compaction
+
+## The problem
+
+Every circuit ran on all 18M persons, and the first benchmark hid that: it repeated a few windows, whose
+matrices were cached. Under the varied load (median cohort 0.39% of persons, mean 2.3%), commit f122a1f at 42M
+records took 10.7 core-s a query and sent 359 MB in the median, 737 MB in the mean and 6.4 GB at most. At
+5 queries/s it refused 62 and then 102 of 200 queries. Its cold first minute had a p99 of 28 s. That is one run.
+
+## The routes, each by itself
+
+`CircuitBenchmark` with `-Droutes`, 18M persons, epsilon 1, no matrices. Cells are MB for a party / core-s of
+all three; the CPU times are from a shared machine. A forced first-member route is dense where it would
+enlarge a chunk.
+
+| query | records that match the index | dense | first member | record shuffle | unit shuffle | planner |
+|---|---|---|---|---|---|---|
+| rate | 0.05% | 636 / 2.0 | 98 / 1.0 | 164 / 3.7 | 596 / 3.0 | 78 / 1.0 |
+| | 0.5% | | 169 / 1.1 | 185 / 2.8 | 597 / 3.3 | 119 / 1.1 |
+| | 5% | | 517 / 1.9 | 338 / 3.9 | 604 / 3.3 | 324 / 2.6 |
+| mean of a sum | 0.05% | 971 / 2.7 | 107 / 1.0 | 186 / 3.5 | 843 / 4.1 | 81 / 1.0 |
+| | 0.5% | | 190 / 1.3 | 210 / 3.8 | 845 / 4.2 | 127 / 1.2 |
+| | 5% | | 639 / 2.3 | 397 / 3.9 | 862 / 4.1 | 377 / 2.6 |
+
+No route wins a whole query, so the planner chooses for each chunk, and chains the two: first member brings a
+sparse chunk to 3 times its capacity, and a shuffle of that is cheap. A shuffle of everything costs more CPU than
+the dense circuit, because it is random access where the circuit is bit-sliced. The unit shuffle only pays for
+large tables over large cohorts.
+
+## Choices
+
+- **Schedules.** The design guessed 2.3 to 2.8 outputs for each member. That holds only if overflows may be
+  frequent. They are visible, so they are charged to delta, and a search at 1.5e-11 gave 17.8 times the capacity
+  for 4 passes, 5.7 for 5, 3.1 for 6 and 2.2 for 7. Each pass costs two bits for every person, so the planner
+  has three schedules.
+- **Random groups without a shuffle.** A bucket is ordered by site and row, so a cohort is clustered in it. The
+  permutation into layout order is public and paid for anyway, so it now also assigns pseudorandom lanes.
+- **One capacity for each chunk.** One for each query would need far less padding, but the cohort's share
+  differs greatly between persons with 1 and with 30 records, and shards would wait for each other. Slices
+  grew to 1M persons to keep the number of paddings down.
+- **1% of epsilon is too little at epsilon 0.1**: about 18,000 dummies for each chunk, against a median of about
+  2,000 members. Small queries give up to 5%.
+- **Rounds.** Selecting a group's member by halving took two rounds for each level. A parallel prefix above the
+  third level cut a query from 235-282 rounds to 197-249, and left the bytes within 2% for seven of eight
+  classes. The eighth, survival, had changed its statistics in between.
+- **The debit moved before the evaluation**, since a capacity depends on data. The selection opens nothing, so it
+  overlaps the debit's log entry.
+- **Matrices stayed**, because the dense load needs them (a readmission query sends 124 MB with them and 387
+  without). Building them at the second use would be a loss for compacted cohorts, so a slice gets them only
+  once queries have spent half of their cost on it.
+
+An independent reading of the privacy argument found that reruns with other cache states could try all three
+schedules while one overflow was charged. All three are charged now.
+
+## The floor, and what is left
+
+A median query needs about 12 MB to replicate two new planes, 5 MB to select and count, and some 10 MB for
+its cohort's records. The circuits of a count send 65 MB. The gap is the first-member passes (about 27 MB) and
+the small chunks of persons with many records (15 to 30 MB), whose padding is as large as they are.
+
+A worker's profile under the standard load at 10M records is flat: TLS and sockets 25%, the first-member
+extraction 9%, the permutation into layout order 10%, shuffles 11%, gates 10%, compiling circuits 5%, building
+matrices 4%, and the share checksums 3%.
+
+Not built:
+
+- Descending a group by subtree parities, which are free, would halve a pass's bytes. It selects nobody in a group
+  with an even number of members, so the schedules would need a new analysis.
+- One capacity for all chunks with more than 16 slots.
+- Sampling the release's noise during the evaluation, for about 10 rounds.
