@@ -30,6 +30,7 @@
         <artifactId>protobuf-maven-plugin</artifactId>
         <version>3.10.3</version>
         <configuration>
+          <outputDirectory>${project.build.directory}/generated-sources/messages</outputDirectory>
           <protocVersion>${protobuf.version}</protocVersion>
           <binaryMavenPlugins>
             <binaryMavenPlugin>
@@ -41,6 +42,7 @@
         </configuration>
         <executions>
           <execution>
+            <id>generate-messages</id>
             <goals>
               <goal>generate</goal>
             </goals>

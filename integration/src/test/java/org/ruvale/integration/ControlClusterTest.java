@@ -42,7 +42,7 @@ import org.ruvale.protocol.wire.ControlPeerServiceGrpc;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ControlRequest;
 import org.ruvale.protocol.wire.ControlServiceGrpc;
-import org.ruvale.protocol.wire.ControlSurveyRequest;
+import org.ruvale.protocol.wire.ControlPeerPollRequest;
 import org.ruvale.protocol.wire.ControlWatchRequest;
 import tools.jackson.databind.JsonNode;
 
@@ -119,7 +119,7 @@ class ControlClusterTest {
   }
 
   @Test
-  void linkerCannotWatchAndSiteCannotSurvey() {
+  void linkerCannotWatchAndSiteCannotPeerPoll() {
     NodeDescriptor member = cluster.local.getNetwork().getNode("control-1");
     var watch =
         ControlServiceGrpc.newBlockingStub(cluster.openChannels("linker-1").getChannel(member));
@@ -128,7 +128,7 @@ class ControlClusterTest {
     var peer =
         ControlPeerServiceGrpc.newBlockingStub(
             cluster.openChannels(SITE + "-1").getChannel(member));
-    assertThatThrownBy(() -> peer.survey(ControlSurveyRequest.getDefaultInstance()))
+    assertThatThrownBy(() -> peer.pollPeer(ControlPeerPollRequest.getDefaultInstance()))
         .hasMessageContaining("PERMISSION_DENIED");
   }
 
@@ -184,7 +184,7 @@ class ControlClusterTest {
     NodeProcess member = cluster.findLeader();
     member.kill();
     deleteDisk(member);
-    member.start(List.of(), List.of("-D" + Failpoints.PROPERTY + "=control.surveyed"));
+    member.start(List.of(), List.of("-D" + Failpoints.PROPERTY + "=control.peers-polled"));
     TestCluster.waitUntil("the member halts", TIMEOUT, () -> member.findProcess().isEmpty());
     cluster.startControl();
 

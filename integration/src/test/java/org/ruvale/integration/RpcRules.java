@@ -39,7 +39,7 @@ final class RpcRules {
               Role.SITE,
               List.of(
                   SiteServiceGrpc.getPullEncodingsMethod(),
-                  SiteServiceGrpc.getCountStrangersMethod()),
+                  SiteServiceGrpc.getCountCollisionsMethod()),
               Role.SHUFFLER),
           new Rule(
               Role.SITE, List.of(SiteServiceGrpc.getPullColumnSharesMethod()), Role.AGGREGATOR),

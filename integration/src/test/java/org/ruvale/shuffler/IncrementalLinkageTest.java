@@ -32,13 +32,13 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.ruvale.linkage.ComponentLinker;
 import org.ruvale.linkage.LinkageModel;
 import org.ruvale.protocol.layout.RowIds;
-import org.ruvale.protocol.mix.StrangerEstimate;
+import org.ruvale.protocol.mix.CollisionEstimate;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.RecordLedger;
 import org.ruvale.shuffler.linkers.ClusterSet;
 import org.ruvale.shuffler.linkers.LinkJob;
-import org.ruvale.shuffler.linkers.LinkerFleet;
+import org.ruvale.shuffler.linkers.LinkerClient;
 import org.ruvale.shuffler.linkers.View;
 import org.ruvale.shuffler.mix.Mixer;
 import org.ruvale.shuffler.mix.RowRange;
@@ -153,8 +153,8 @@ class IncrementalLinkageTest {
       appendRows(random, 1000, 600, 0);
       linkage.publishDraft(linkage.linkNewRows());
       Map<List<Long>, Long> earlierPersons = linkage.readPersons();
-      assertThat(linkage.generation.hasOutgrownEncodings(1000)).isFalse();
-      assertThat(linkage.generation.hasOutgrownEncodings(1_000_000)).isTrue();
+      assertThat(linkage.generation.hasObsoleteEncodings(1000)).isFalse();
+      assertThat(linkage.generation.hasObsoleteEncodings(1_000_000)).isTrue();
 
       appendRows(random, 200, 600, 0);
       linkage.generation =
@@ -168,7 +168,7 @@ class IncrementalLinkageTest {
   }
 
   @Test
-  void pullsNoCoarseBlocksOnceTheSurveyHasRuledThemOut() throws Exception {
+  void pullsNoCoarseBlocksOnceTheCollisionCounterHasRuledThemOut() throws Exception {
     Random random = new Random(15);
     try (TestLinkage linkage = new TestLinkage(directory, sites, 3, 200)) {
       appendRows(random, 500, 600, 0);
@@ -176,18 +176,18 @@ class IncrementalLinkageTest {
       Draft coarseRelink = linkage.prepareRelink(2).call();
       assertThat(sites.getCoarseRowCount()).isEqualTo(1000);
 
-      linkage.generation = linkage.generation.withBlocksFor(new StrangerEstimate(500, 1, 1));
+      linkage.generation = linkage.generation.withBlocksFor(new CollisionEstimate(500, 1, 1));
       // The site with the households is unavailable for this estimate.
-      linkage.generation = linkage.generation.withBlocksFor(new StrangerEstimate(500, 0, 0));
+      linkage.generation = linkage.generation.withBlocksFor(new CollisionEstimate(500, 0, 0));
       assertThat(linkage.generation.state().getBlocks().getHiddenRelativeShare()).isEqualTo(1);
       appendRows(random, 200, 600, 0);
       linkage.publishDraft(linkage.linkNewRows());
       linkage.publishDraft(linkage.catchUp(coarseRelink));
-      assertThat(linkage.generation.hasOutgrownEncodings(700)).isTrue();
+      assertThat(linkage.generation.hasObsoleteEncodings(700)).isTrue();
 
       linkage.publishDraft(linkage.prepareRelink(2).call());
-      assertThat(linkage.generation.hasOutgrownEncodings(700)).isFalse();
-      assertThat(linkage.generation.hasOutgrownEncodings(1_000_000)).isTrue();
+      assertThat(linkage.generation.hasObsoleteEncodings(700)).isFalse();
+      assertThat(linkage.generation.hasObsoleteEncodings(1_000_000)).isTrue();
       assertThat(sites.getCoarseRowCount()).isEqualTo(1000);
     }
   }
@@ -239,7 +239,7 @@ class IncrementalLinkageTest {
       damageShards(linkage.getShardDirectory("linker-1"), random, false);
       assertThatThrownBy(linkage.builder.prepareRefit(linkage.generation, 1)::call)
           .isInstanceOf(IOException.class);
-      assertThat(linkage.fleet.locateShards(linkage.generation.getPosition()).get("linker-1"))
+      assertThat(linkage.linkerClient.locateShards(linkage.generation.getPosition()).get("linker-1"))
           .isNotEqualTo(-1L);
     }
   }
@@ -262,8 +262,8 @@ class IncrementalLinkageTest {
       assertThat(sameSiteCount / (double) order.size()).isBetween(0.22, 0.45);
 
       var position = linkage.generation.getPosition();
-      new LinkerFleet(() -> linkage.linkerNames, linkage.fleet.health(), 2).locateShards(position);
-      assertThatThrownBy(() -> linkage.fleet.commitMix("linker-1", position))
+      new LinkerClient(() -> linkage.linkerNames, linkage.linkerClient.health(), 2).locateShards(position);
+      assertThatThrownBy(() -> linkage.linkerClient.commitMix("linker-1", position))
           .isInstanceOf(StatusRuntimeException.class)
           .hasMessageContaining("lease_token 1 precedes 2");
     }
@@ -387,7 +387,7 @@ class IncrementalLinkageTest {
             .mixer()
             .mixRows(sites.getRange(Generation.createEmpty(2, 1)), Mixer.createNonce())
             .withModelOf(linkage.generation.state());
-    ClusterSet clusters = LinkJob.computeClusters(linkage.fleet, View.createComplete(generation));
+    ClusterSet clusters = LinkJob.computeClusters(linkage.linkerClient, View.createComplete(generation));
     Set<List<Long>> persons = new HashSet<>();
     for (int index = 0; index < clusters.getClusterCount(); index++) {
       persons.add(

@@ -33,7 +33,7 @@ import org.ruvale.shuffler.layout.MergePolicy;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.LedgerFiles;
 import org.ruvale.shuffler.ledger.RecordLedger;
-import org.ruvale.shuffler.linkers.LinkerFleet;
+import org.ruvale.shuffler.linkers.LinkerClient;
 import org.ruvale.shuffler.linkers.ShardRepairer;
 import org.ruvale.shuffler.linkers.Shards;
 import org.ruvale.shuffler.mix.Mixer;
@@ -48,7 +48,7 @@ final class TestLinkage implements AutoCloseable {
   private static final MergePolicy SMALL_SEGMENTS = new MergePolicy(600, 0);
 
   final EpochBuilder builder;
-  final LinkerFleet fleet;
+  final LinkerClient linkerClient;
   final List<String> linkerNames;
   final Map<String, InProcessLinker> linkers = new HashMap<>();
   Generation generation = Generation.createEmpty(1, 1);
@@ -77,19 +77,19 @@ final class TestLinkage implements AutoCloseable {
     for (String name : linkerNames) {
       startLinker(name);
     }
-    fleet = new LinkerFleet(() -> linkerNames, health, 1);
+    linkerClient = new LinkerClient(() -> linkerNames, health, 1);
     LinkageStatus status = new LinkageStatus(new SimpleMeterRegistry());
     builder =
         new EpochBuilder(
             new Mixer(
                 sites,
-                fleet,
+                linkerClient,
                 ByteString.copyFrom(new byte[32]),
                 maxMixRows,
                 directory.resolve("scratch"),
                 () -> {}),
-            fleet,
-            new ModelSelector(fleet),
+            linkerClient,
+            new ModelSelector(linkerClient),
             status);
     files =
         new ShufflerFiles(
@@ -117,7 +117,7 @@ final class TestLinkage implements AutoCloseable {
   /** Repairs until each shard has its assigned copies on the running linkers, and no others. */
   void repairShards() throws Exception {
     Map<String, Long> expectedMasks = Shards.assignShards(List.copyOf(linkers.keySet()));
-    try (ShardRepairer repairer = new ShardRepairer(fleet, Duration.ofNanos(1))) {
+    try (ShardRepairer repairer = new ShardRepairer(linkerClient, Duration.ofNanos(1))) {
       waitUntil(
           () -> repairer.repairShards(generation.getPosition(), Set.of()).equals(expectedMasks));
     }

@@ -12,10 +12,10 @@ import java.util.stream.Stream;
 import org.ruvale.linker.InProcessLinker;
 import org.ruvale.protocol.layout.RowIds;
 import org.ruvale.protocol.mix.TransportCipher;
-import org.ruvale.protocol.wire.SiteEncodingBlock;
+import org.ruvale.protocol.wire.SiteCiphertextRun;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
-import org.ruvale.protocol.wire.SiteStrangerCounts;
-import org.ruvale.protocol.wire.SiteStrangerRequest;
+import org.ruvale.protocol.wire.SiteCollisionCounts;
+import org.ruvale.protocol.wire.SiteCollisionRequest;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.mix.EncodingSource;
 import org.ruvale.shuffler.mix.RowRange;
@@ -69,7 +69,7 @@ final class TestSites implements EncodingSource {
   }
 
   @Override
-  public synchronized List<SiteEncodingBlock> pullRows(int siteIndex, SiteEncodingRequest request) {
+  public synchronized List<SiteCiphertextRun> pullRows(int siteIndex, SiteEncodingRequest request) {
     int firstRow = (int) request.getFirstRow();
     int endRow = (int) request.getEndRow();
     coarseRowCount += request.getCoarseBlocks() ? endRow - firstRow : 0;
@@ -88,7 +88,7 @@ final class TestSites implements EncodingSource {
       }
     }
     return List.of(
-        SiteEncodingBlock.newBuilder()
+        SiteCiphertextRun.newBuilder()
             .setFirstRow(firstRow)
             .setRowCount(endRow - firstRow)
             .setRecordTokens(tokens.toByteString())
@@ -99,8 +99,8 @@ final class TestSites implements EncodingSource {
   }
 
   @Override
-  public SiteStrangerCounts countStrangers(int siteIndex, SiteStrangerRequest request) {
-    return SiteStrangerCounts.getDefaultInstance();
+  public SiteCollisionCounts countCollisions(int siteIndex, SiteCollisionRequest request) {
+    return SiteCollisionCounts.getDefaultInstance();
   }
 
   @Override

@@ -15,12 +15,12 @@ import java.util.stream.IntStream;
 import org.ruvale.protocol.config.ConfigException;
 
 /**
- * Finds free loopback ports below the kernel's ephemeral range, in blocks. The process keeps one
- * guard port open for each of its blocks, so that no other one takes them before they are bound.
+ * Finds free loopback ports below the kernel's ephemeral range, in port groups. The process keeps one
+ * guard port open for each of its port groups, so that no other one takes them before they are bound.
  */
 public final class PortAllocator {
   private static final int MIN_PORT = 10_000;
-  private static final int BLOCK_SIZE = 128;
+  private static final int PORT_GROUP_SIZE = 128;
   private static final int MAX_ATTEMPTS = 200;
   private static final Path EPHEMERAL_RANGE_FILE =
       Path.of("/proc/sys/net/ipv4/ip_local_port_range");
@@ -30,15 +30,15 @@ public final class PortAllocator {
 
   /** Returns the first of {@code portCount} consecutive free ports. */
   public static synchronized int allocateRange(int portCount) {
-    int blockCount = Math.ceilDiv(portCount, BLOCK_SIZE);
+    int portGroupCount = Math.ceilDiv(portCount, PORT_GROUP_SIZE);
     try {
-      int lastFirstBlock = (readPortLimit() - MIN_PORT) / BLOCK_SIZE - blockCount;
-      for (int attempt = 0; attempt < MAX_ATTEMPTS && lastFirstBlock >= 0; attempt++) {
-        int firstBlock = ThreadLocalRandom.current().nextInt(lastFirstBlock + 1);
-        int firstPort = MIN_PORT + firstBlock * BLOCK_SIZE;
-        List<ServerSocket> guards = bindPorts(MIN_PORT - firstBlock - blockCount, blockCount);
+      int lastFirstPortGroup = (readPortLimit() - MIN_PORT) / PORT_GROUP_SIZE - portGroupCount;
+      for (int attempt = 0; attempt < MAX_ATTEMPTS && lastFirstPortGroup >= 0; attempt++) {
+        int firstPortGroup = ThreadLocalRandom.current().nextInt(lastFirstPortGroup + 1);
+        int firstPort = MIN_PORT + firstPortGroup * PORT_GROUP_SIZE;
+        List<ServerSocket> guards = bindPorts(MIN_PORT - firstPortGroup - portGroupCount, portGroupCount);
         List<ServerSocket> probes =
-            guards.size() == blockCount ? bindPorts(firstPort, portCount) : List.of();
+            guards.size() == portGroupCount ? bindPorts(firstPort, portCount) : List.of();
         closeSockets(probes);
         if (probes.size() == portCount) {
           GUARDS.addAll(guards);

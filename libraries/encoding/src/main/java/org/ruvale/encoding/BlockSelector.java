@@ -8,7 +8,7 @@ record BlockSelector(EncodingSettings settings, NameCounts nameCounts) {
 
   /**
    * Fixed, so that early and late rows take the same passes, and so that a low {@code
-   * expectedPeople} does not add the strangers that would rule out the coarse blocks.
+   * expectedPeople} does not add the collisions that would rule out the coarse blocks.
    */
   private static final long SMALL_NETWORK_PEOPLE = 50_000;
 

@@ -5,9 +5,9 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 /**
  * Chooses the demographic blocks of a record from a list of {@link Pass}es. Immutable.
  *
- * <p>A block should hold one person. Which strangers share a block does not depend on the key, so a
+ * <p>A block should hold one person. Which persons share a block does not depend on the key, so a
  * linker can match them with a population register. A record therefore takes a pass only if it
- * rarely expects a stranger in that block. It also skips a pass whose block is a subset of one that
+ * rarely expects a collision in that block. It also skips a pass whose block is a subset of one that
  * it has taken, which leaves the slots to other passes.
  */
 final class BlockingPasses {

@@ -11,7 +11,7 @@ import org.ruvale.linkage.EncodingLayout;
  * The settings on which all sites of a network must agree for their encodings to match.
  *
  * @param smallNetwork whether encodings also have the blocks that only a small network can afford
- * @param coarseBlocks whether those are coarse, which only a {@link StrangerSurvey} can allow
+ * @param coarseBlocks whether those are coarse, which only a {@link CollisionCounter} can allow
  */
 public record EncodingSettings(
     long expectedPeople,

@@ -12,31 +12,31 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The value of one further part may divide each block into buckets. A record without that value
  * joins every bucket, so it meets all that it would meet in the whole block, while two complete
- * records of strangers meet less often.
+ * records of different persons meet less often.
  */
 final class Pass {
   private final Part[] parts;
   private final int partMask;
   private final @Nullable Part bucketPart;
   private final int bucketCount;
-  private final double maxStrangers;
+  private final double maxCollisions;
 
-  private Pass(Part[] parts, @Nullable Part bucketPart, int bucketCount, double maxStrangers) {
+  private Pass(Part[] parts, @Nullable Part bucketPart, int bucketCount, double maxCollisions) {
     this.parts = parts;
     this.partMask = Arrays.stream(parts).mapToInt(Part::getMask).reduce(0, (a, b) -> a | b);
     this.bucketPart = bucketPart;
     this.bucketCount = bucketCount;
-    this.maxStrangers = maxStrangers;
+    this.maxCollisions = maxCollisions;
   }
 
   /** Parses the words of a line of {@code general-passes.txt}. */
   static Pass parse(List<String> words) {
     Part[] parts =
         Splitter.on('+').splitToStream(words.getFirst()).map(Part::valueOf).toArray(Part[]::new);
-    double maxStrangers = Double.parseDouble(words.get(1));
+    double maxCollisions = Double.parseDouble(words.get(1));
     return words.size() == 2
-        ? new Pass(parts, null, 1, maxStrangers)
-        : new Pass(parts, Part.valueOf(words.get(2)), Integer.parseInt(words.get(3)), maxStrangers);
+        ? new Pass(parts, null, 1, maxCollisions)
+        : new Pass(parts, Part.valueOf(words.get(2)), Integer.parseInt(words.get(3)), maxCollisions);
   }
 
   /** Returns whether two records that share a block of {@code other} also share one of this. */
@@ -60,14 +60,14 @@ final class Pass {
   }
 
   boolean isSelective(PartValues values, long expectedPeople) {
-    if (Double.isInfinite(maxStrangers)) {
+    if (Double.isInfinite(maxCollisions)) {
       return true;
     }
-    double strangers = (double) expectedPeople / bucketCount;
+    double nonMatches = (double) expectedPeople / bucketCount;
     for (Part part : parts) {
-      strangers *= values.getFrequency(part);
+      nonMatches *= values.getFrequency(part);
     }
-    return strangers < maxStrangers;
+    return nonMatches < maxCollisions;
   }
 
   /**

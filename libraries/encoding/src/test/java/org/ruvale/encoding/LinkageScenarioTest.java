@@ -192,7 +192,7 @@ class LinkageScenarioTest {
   }
 
   @Test
-  void distrustsAPatientNumberThatStrangersShare() {
+  void distrustsAPatientNumberThatNonMatchesShare() {
     int[] labels =
         clusterLines(
             LARGE_NETWORK,

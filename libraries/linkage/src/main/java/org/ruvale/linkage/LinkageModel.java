@@ -9,14 +9,14 @@ import java.nio.ByteBuffer;
 
 /**
  * A Fellegi-Sunter model in integers. A score is the log odds, in sixteenths of a bit, that two
- * clusters are one person rather than strangers, co-residents, relatives, a parent and a child of
+ * clusters are one person rather than unrelated persons, co-residents, relatives, a parent and a child of
  * the same name, or twins. Clusters merge when it is positive. Immutable.
  */
 public final class LinkageModel {
   private static final int FORMAT_VERSION = 2;
 
-  // Probabilities of each level for two strangers; index 0 is "missing". A name level also has the
-  // probability that the stranger has the same name.
+  // Probabilities of each level for a non-match; index 0 is "missing". A name level also has the
+  // probability that an unrelated person has the same name.
   private static final double[] GIVEN_U = {1, .95, .03, .004, .002, .013, .0003, 0};
   private static final double[] FAMILY_U = {1, .97, .06, .0014, .00035, .0002, .00015, 0};
   private static final double[] DATE_U = {1, .98, .011, .004, .002, .012, .002, 2e-5, 4e-5};
@@ -41,7 +41,7 @@ public final class LinkageModel {
   private final int sexConflict;
 
   // The expected number of people of each kind, against the person's own further records.
-  private final int strangers;
+  private final int nonMatches;
   private final int coResidents;
   private final int institutionResidents;
   private final int relatives;
@@ -76,7 +76,7 @@ public final class LinkageModel {
     sizeWeights = new ClusterSizeWeights(networkSize, parameters.largeClusterShare());
     double scale = 1 / parameters.matchPrior();
     double households = scale * parameters.householdDensity();
-    strangers = toWeight(scale * parameters.personCount());
+    nonMatches = toWeight(scale * parameters.personCount());
     coResidents = toWeight(0.1 * scale + 1.5 * households);
     institutionResidents = toWeight(300 * scale);
     relatives = toWeight(2 * households);
@@ -169,10 +169,10 @@ public final class LinkageModel {
     int largerSize = Math.min(Math.max(leftSize, rightSize), ClusterSizeWeights.MAX_SIZE);
     int address = weighAddress(Evidence.ADDRESS.getLevel(evidence), smallerSize, largerSize);
     if (Evidence.HOUSEHOLD_IDENTIFIER_BLOCK.getValue(evidence) == 1) {
-      address = Math.max(address, strangers);
+      address = Math.max(address, nonMatches);
     }
     int ordinal = Evidence.ORDINAL_CONFLICT.getValue(evidence) * ORDINAL_CONFLICT_WEIGHT;
-    int patientId = Evidence.PATIENT_ID_BLOCK.getValue(evidence) * (strangers + 10 * BIT);
+    int patientId = Evidence.PATIENT_ID_BLOCK.getValue(evidence) * (nonMatches + 10 * BIT);
     int samePerson =
         given + family + date + sex + address + ordinal + weighIdentifiers(evidence, patientId);
 
@@ -181,7 +181,7 @@ public final class LinkageModel {
     int distinctGiven = givenLevel == Evidence.NAME_EQUAL ? -4 * BIT : 0;
     int distinctDate = dateLevel >= Evidence.DATE_TYPO ? -3 * BIT : 0;
     int confirmation = BLOCK_WEIGHTS[Evidence.FURTHER_BLOCKS.getValue(evidence)];
-    int others = addRatios(strangers - confirmation, residents + address);
+    int others = addRatios(nonMatches - confirmation, residents + address);
     others =
         addRatios(
             others,
@@ -232,7 +232,7 @@ public final class LinkageModel {
 
   private int weighIdentifiers(int evidence, int patientId) {
     if (Evidence.PERSONAL_IDENTIFIER_BLOCK.getValue(evidence) == 1) {
-      return strangers + 12 * BIT;
+      return nonMatches + 12 * BIT;
     }
     boolean conflict = Evidence.PERSONAL_IDENTIFIER.getLevel(evidence) == Evidence.DIFFERENT;
     return patientId - (conflict ? 10 * BIT : 0);

@@ -13,17 +13,17 @@ import org.ruvale.protocol.wire.ControlEmpty;
 import org.ruvale.protocol.wire.ControlPeerServiceGrpc;
 import org.ruvale.protocol.wire.ControlSnapshot;
 import org.ruvale.protocol.wire.ControlSnapshotRead;
-import org.ruvale.protocol.wire.ControlSurveyReport;
-import org.ruvale.protocol.wire.ControlSurveyRequest;
+import org.ruvale.protocol.wire.ControlPeerPollReport;
+import org.ruvale.protocol.wire.ControlPeerPollRequest;
 
 /** Calls another control node. */
 record PeerClient(NodeContext context, String peer) implements SnapshotSource {
-  private static final Duration SURVEY_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration PEER_POLL_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);
 
-  Optional<ControlSurveyReport> requestReport(ControlSurveyRequest request) {
+  Optional<ControlPeerPollReport> requestReport(ControlPeerPollRequest request) {
     try {
-      return Optional.of(callPeer(SURVEY_TIMEOUT, stub -> stub.survey(request)));
+      return Optional.of(callPeer(PEER_POLL_TIMEOUT, stub -> stub.pollPeer(request)));
     } catch (IOException e) {
       return Optional.empty();
     }

@@ -12,8 +12,8 @@ import org.ruvale.protocol.wire.ControlPeerServiceGrpc;
 import org.ruvale.protocol.wire.ControlSnapshot;
 import org.ruvale.protocol.wire.ControlSnapshotChunk;
 import org.ruvale.protocol.wire.ControlSnapshotRead;
-import org.ruvale.protocol.wire.ControlSurveyReport;
-import org.ruvale.protocol.wire.ControlSurveyRequest;
+import org.ruvale.protocol.wire.ControlPeerPollReport;
+import org.ruvale.protocol.wire.ControlPeerPollRequest;
 
 /** Answers the other control nodes. */
 final class PeerService extends ControlPeerServiceGrpc.ControlPeerServiceImplBase {
@@ -29,14 +29,14 @@ final class PeerService extends ControlPeerServiceGrpc.ControlPeerServiceImplBas
 
   static AccessPolicy createAccessPolicy() {
     return new AccessPolicy()
-        .allow(ControlPeerServiceGrpc.getSurveyMethod(), Role.CONTROL)
+        .allow(ControlPeerServiceGrpc.getPollPeerMethod(), Role.CONTROL)
         .allow(ControlPeerServiceGrpc.getListSnapshotMethod(), Role.CONTROL)
         .allow(ControlPeerServiceGrpc.getReadSnapshotMethod(), Role.CONTROL);
   }
 
   @Override
-  public void survey(ControlSurveyRequest request, StreamObserver<ControlSurveyReport> observer) {
-    sendResponse(observer, () -> member.answerSurvey(Caller.get().name(), request));
+  public void pollPeer(ControlPeerPollRequest request, StreamObserver<ControlPeerPollReport> observer) {
+    sendResponse(observer, () -> member.answerPeerPoll(Caller.get().name(), request));
   }
 
   @Override

@@ -20,7 +20,7 @@ import org.ruvale.protocol.rpc.AccessPolicy;
 import org.ruvale.protocol.wire.ControlRestoreReport;
 import org.ruvale.protocol.wire.LayoutServiceGrpc;
 import org.ruvale.protocol.wire.StorageServiceGrpc;
-import org.ruvale.shuffler.epoch.FileKeeper;
+import org.ruvale.shuffler.epoch.FileReconciler;
 import org.ruvale.shuffler.epoch.LinkageStatus;
 import org.ruvale.shuffler.epoch.ShufflerContext;
 import org.ruvale.shuffler.epoch.UnpublishedBatches;
@@ -43,8 +43,8 @@ public final class ShufflerNode implements RoleServer {
 
   private final ShufflerContext context;
   private final ReplicatedStore store;
-  private final FileKeeper fileKeeper;
-  private final LeaseKeeper leaseKeeper;
+  private final FileReconciler fileReconciler;
+  private final LeaseManager leaseManager;
   private final List<Thread> threads = new ArrayList<>();
 
   public ShufflerNode(NodeContext node) {
@@ -69,8 +69,8 @@ public final class ShufflerNode implements RoleServer {
             new SiteClient(node::network, control::getState, health),
             new UnpublishedBatches(control::listBatches),
             new LinkageStatus(node.metrics()));
-    fileKeeper = new FileKeeper(context);
-    leaseKeeper = new LeaseKeeper(context);
+    fileReconciler = new FileReconciler(context);
+    leaseManager = new LeaseManager(context);
   }
 
   @Override
@@ -96,29 +96,29 @@ public final class ShufflerNode implements RoleServer {
             new AccessPolicy()
                 .allow(StorageServiceGrpc.getReadFileMethod(), Role.SHUFFLER)
                 .allow(StorageServiceGrpc.getCopyFileMethod(), Role.SHUFFLER));
-    node.metrics().gauge("ruvale.shuffler.leading", leaseKeeper, k -> k.isLeading() ? 1 : 0);
+    node.metrics().gauge("ruvale.shuffler.leading", leaseManager, k -> k.isLeading() ? 1 : 0);
     node.metrics()
-        .gauge("ruvale.shuffler.missing_files", fileKeeper, FileKeeper::getMissingFileCount);
+        .gauge("ruvale.shuffler.missing_files", fileReconciler, FileReconciler::getMissingFileCount);
     // The first query of a node's health starts its pings.
     context.health().filterLiveNodes(context.listNodes(Role.SHUFFLER));
     context.health().filterLiveNodes(context.listNodes(Role.LINKER));
     context.health().filterLiveNodes(context.listNodes(Role.SITE));
-    threads.add(startLoop("file-keeper", fileKeeper::keepFiles));
-    threads.add(startLoop("lease-keeper", leaseKeeper::keepLease));
+    threads.add(startLoop("file-keeper", fileReconciler::keepFiles));
+    threads.add(startLoop("lease-keeper", leaseManager::keepLease));
   }
 
   /** A shuffler is ready once it has verified its files, and fetched those that peers have. */
   @Override
   public boolean isReady() {
-    return fileKeeper.getMissingFileCount() >= 0;
+    return fileReconciler.getMissingFileCount() >= 0;
   }
 
   @Override
   public Map<String, Object> getStatusDetails() {
     Map<String, Object> details = context.status().getDetails();
-    details.put("leading", leaseKeeper.isLeading());
-    details.put("checked_epoch", fileKeeper.getCheckedEpoch());
-    details.put("missing_files", fileKeeper.getMissingFileCount());
+    details.put("leading", leaseManager.isLeading());
+    details.put("checked_epoch", fileReconciler.getCheckedEpoch());
+    details.put("missing_files", fileReconciler.getMissingFileCount());
     return details;
   }
 

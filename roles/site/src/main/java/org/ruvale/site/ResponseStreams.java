@@ -18,7 +18,7 @@ final class ResponseStreams {
 
   /**
    * Runs {@code producer} on {@code executor}, because gRPC reports readiness only after the
-   * handler has returned. Its sink blocks while the client is slow, and throws once it has gone.
+   * handler has returned. Its sink waits while the client is slow, and throws once it has gone.
    */
   static <T> void sendResponses(
       StreamObserver<T> observer, Executor executor, Consumer<Consumer<T>> producer) {

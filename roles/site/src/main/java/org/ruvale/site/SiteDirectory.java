@@ -76,8 +76,8 @@ public record SiteDirectory(Path root) {
   public static void readRecordIds(Path dataDirectory, long watermark, Consumer<String> consumer)
       throws IOException {
     for (Segment segment : new SiteDirectory(dataDirectory).openSegments(watermark)) {
-      for (Segment.Frame frame : segment.getBlocks()) {
-        Arrays.stream(segment.readBlock(frame).readTexts(Header.RECORD_ID)).forEach(consumer);
+      for (Segment.Frame frame : segment.getRowGroups()) {
+        Arrays.stream(segment.readRowGroup(frame).readTexts(Header.RECORD_ID)).forEach(consumer);
       }
     }
   }

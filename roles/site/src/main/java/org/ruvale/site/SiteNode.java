@@ -203,7 +203,7 @@ public final class SiteNode implements RoleServer {
             context, authorizer, log, follower, createEncodingSource(), shares, streamExecutor),
         new AccessPolicy()
             .allow(SiteServiceGrpc.getPullEncodingsMethod(), Role.SHUFFLER)
-            .allow(SiteServiceGrpc.getCountStrangersMethod(), Role.SHUFFLER)
+            .allow(SiteServiceGrpc.getCountCollisionsMethod(), Role.SHUFFLER)
             .allow(SiteServiceGrpc.getPullColumnSharesMethod(), Role.AGGREGATOR));
     var standbyShares = new StandbyShareSource(secrets.standbyMasks());
     server.register(

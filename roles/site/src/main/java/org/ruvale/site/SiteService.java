@@ -14,13 +14,13 @@ import org.ruvale.protocol.rpc.Caller;
 import org.ruvale.protocol.security.Principal;
 import org.ruvale.protocol.wire.SiteColumnChunk;
 import org.ruvale.protocol.wire.SiteColumnRequest;
-import org.ruvale.protocol.wire.SiteEncodingBlock;
+import org.ruvale.protocol.wire.SiteCiphertextRun;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.protocol.wire.SiteServiceGrpc;
 import org.ruvale.protocol.wire.SiteShareRequest;
 import org.ruvale.protocol.wire.SiteShareResponse;
-import org.ruvale.protocol.wire.SiteStrangerCounts;
-import org.ruvale.protocol.wire.SiteStrangerRequest;
+import org.ruvale.protocol.wire.SiteCollisionCounts;
+import org.ruvale.protocol.wire.SiteCollisionRequest;
 import org.ruvale.query.expression.RecordExpression;
 import org.ruvale.site.audit.ShareAuthorizer;
 import org.ruvale.site.columns.ColumnStore;
@@ -30,7 +30,7 @@ import org.ruvale.site.log.LogFollower;
 import org.ruvale.site.log.StoredBatch;
 import org.ruvale.site.share.ColumnShareSource;
 
-/** What leaves a site: encrypted encodings, a survey for their blocks, and shares of columns. */
+/** What leaves a site: encrypted encodings, collision counts, and shares of columns. */
 final class SiteService extends SiteServiceGrpc.SiteServiceImplBase {
   // The shuffler learns of a batch at the same moment as this replica.
   private static final Duration ENCODING_CATCH_UP_TIMEOUT = Duration.ofSeconds(2);
@@ -66,7 +66,7 @@ final class SiteService extends SiteServiceGrpc.SiteServiceImplBase {
 
   @Override
   public void pullEncodings(
-      SiteEncodingRequest request, StreamObserver<SiteEncodingBlock> observer) {
+      SiteEncodingRequest request, StreamObserver<SiteCiphertextRun> observer) {
     ResponseStreams.sendResponses(
         observer,
         executor,
@@ -81,15 +81,15 @@ final class SiteService extends SiteServiceGrpc.SiteServiceImplBase {
   }
 
   @Override
-  public void countStrangers(
-      SiteStrangerRequest request, StreamObserver<SiteStrangerCounts> observer) {
+  public void countCollisions(
+      SiteCollisionRequest request, StreamObserver<SiteCollisionCounts> observer) {
     ResponseStreams.sendResponses(
         observer,
         executor,
         sink -> {
           checkRequest(request.getEndRow() > 0, "end_row must be positive");
           awaitRows(request.getEndRow());
-          sink.accept(encodings.countStrangers(request));
+          sink.accept(encodings.countCollisions(request));
         });
   }
 

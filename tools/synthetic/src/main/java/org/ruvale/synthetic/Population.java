@@ -24,7 +24,7 @@ public record Population(long personCount, long seed, List<String> sites) {
   public static final List<String> DEFAULT_SITES = createSiteNames(17);
 
   private static final long MAX_PERSON_COUNT = 1_000_000_000;
-  private static final int CHUNK_PERSON_COUNT = 256 * HouseholdBlock.SIZE;
+  private static final int CHUNK_PERSON_COUNT = 256 * HouseholdGroup.SIZE;
 
   public Population {
     checkArgument(
@@ -73,10 +73,10 @@ public record Population(long personCount, long seed, List<String> sites) {
     SiteNetwork network = new SiteNetwork(sites);
     List<SyntheticRecord> records = new ArrayList<>();
     long end = Math.min(personCount, (chunkIndex + 1L) * CHUNK_PERSON_COUNT);
-    for (long id = (long) chunkIndex * CHUNK_PERSON_COUNT; id < end; id += HouseholdBlock.SIZE) {
-      int blockSize = (int) Math.min(HouseholdBlock.SIZE, end - id);
+    for (long id = (long) chunkIndex * CHUNK_PERSON_COUNT; id < end; id += HouseholdGroup.SIZE) {
+      int groupSize = (int) Math.min(HouseholdGroup.SIZE, end - id);
       for (Person person :
-          HouseholdBlock.generatePersons(seed, id / HouseholdBlock.SIZE, blockSize)) {
+          HouseholdGroup.generatePersons(seed, id / HouseholdGroup.SIZE, groupSize)) {
         records.addAll(PersonHistory.simulateHistory(person, network, seed).getRecords());
       }
     }
@@ -103,8 +103,8 @@ public record Population(long personCount, long seed, List<String> sites) {
   }
 
   Person generatePerson(long personId) {
-    int position = (int) (personId % HouseholdBlock.SIZE);
-    return HouseholdBlock.generatePersons(seed, personId / HouseholdBlock.SIZE, position + 1)
+    int position = (int) (personId % HouseholdGroup.SIZE);
+    return HouseholdGroup.generatePersons(seed, personId / HouseholdGroup.SIZE, position + 1)
         .getLast();
   }
 }

@@ -11,7 +11,7 @@ final class Randomness {
 
   /** Separates the streams that share a seed and an index. */
   enum Purpose {
-    HOUSEHOLD_BLOCK,
+    HOUSEHOLD_GROUP,
     HISTORY,
     ROW_ORDER,
     DAILY_BATCH,

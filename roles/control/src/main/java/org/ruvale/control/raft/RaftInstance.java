@@ -33,10 +33,10 @@ import org.apache.ratis.util.ProtoUtils;
 import org.ruvale.control.state.ControlState;
 import org.ruvale.protocol.wire.ControlLogEntry;
 import org.ruvale.protocol.wire.ControlResponse;
-import org.ruvale.protocol.wire.ControlSurveyReport;
-import org.ruvale.protocol.wire.ControlSurveyRequest;
+import org.ruvale.protocol.wire.ControlPeerPollReport;
+import org.ruvale.protocol.wire.ControlPeerPollRequest;
 
-/** One start of the Ratis server, behind a gate that is closed until {@link #openGate}. */
+/** One start of the Ratis server, behind a message filter that is closed until {@link #joinGroup}. */
 final class RaftInstance implements AutoCloseable {
   /**
    * The log ends before the snapshot, as after a crash right after a download. Ratis would keep its
@@ -47,7 +47,7 @@ final class RaftInstance implements AutoCloseable {
   }
 
   private final RaftDirectory directory;
-  private final RaftGate gate;
+  private final RaftMessageFilter messageFilter;
   private final ControlStateMachine stateMachine;
   private final SnapshotDownloader downloader;
   private final SnapshotFiles snapshotFiles;
@@ -62,12 +62,12 @@ final class RaftInstance implements AutoCloseable {
       RaftOptions options,
       RaftDirectory directory,
       ControlState state,
-      SurveyTransport transport,
+      PeerPollTransport transport,
       Function<String, SnapshotSource> snapshotSources)
       throws IOException {
     this.directory = directory;
     directory.prepareStorage();
-    gate = new RaftGate(directory);
+    messageFilter = new RaftMessageFilter(directory);
     downloader = new SnapshotDownloader(directory.getDownloadPath(), snapshotSources);
     stateMachine = new ControlStateMachine(state, downloader);
     snapshotFiles = new SnapshotFiles(stateMachine::getLatestSnapshot);
@@ -77,7 +77,7 @@ final class RaftInstance implements AutoCloseable {
             .setGroup(RaftGroup.valueOf(RaftOptions.GROUP_ID, options.members().get()))
             .setOption(RaftStorage.StartupOption.RECOVER)
             .setProperties(options.createProperties(directory.getStoragePath()))
-            .setParameters(options.createParameters(gate))
+            .setParameters(options.createParameters(messageFilter))
             .setStateMachine(stateMachine)
             .build();
     try {
@@ -111,12 +111,12 @@ final class RaftInstance implements AutoCloseable {
   }
 
   Optional<RecoveryFloor> findFloor() {
-    return gate.findFloor();
+    return messageFilter.findFloor();
   }
 
-  void openGate(RecoveryFloor floor) throws IOException {
+  void joinGroup(RecoveryFloor floor) throws IOException {
     raiseTerm(floor.term());
-    gate.setFloor(floor);
+    messageFilter.setFloor(floor);
   }
 
   /** Returns whether the durable log holds all that this member may have acknowledged before. */
@@ -132,10 +132,10 @@ final class RaftInstance implements AutoCloseable {
             == getInfo().getCurrentTerm();
   }
 
-  ControlSurveyReport answerSurvey(String caller, ControlSurveyRequest request) throws IOException {
+  ControlPeerPollReport answerPeerPoll(String caller, ControlPeerPollRequest request) throws IOException {
     if (request.getTermOnly()) {
       long trustedTerm = findFloor().isPresent() ? getInfo().getCurrentTerm() : 0;
-      return ControlSurveyReport.newBuilder().setTerm(trustedTerm).build();
+      return ControlPeerPollReport.newBuilder().setTerm(trustedTerm).build();
     }
     raiseTerm(request.getFenceTerm());
     long term = getInfo().getCurrentTerm();
@@ -143,10 +143,10 @@ final class RaftInstance implements AutoCloseable {
     RaftPeerId follower = RaftPeerId.valueOf(caller);
     // Ratis would not recreate the appender of a member that it is still adding.
     if (leader && request.getResetFollower() && division.getRaftConf().getPeer(follower) != null) {
-      gate.resetFollower(follower);
+      messageFilter.resetFollower(follower);
     }
     TermIndex lastEntry = getLastEntry();
-    return ControlSurveyReport.newBuilder()
+    return ControlPeerPollReport.newBuilder()
         .setLeader(leader && term == getInfo().getCurrentTerm())
         .setTerm(getInfo().getCurrentTerm())
         .setLastTerm(lastEntry.getTerm())
@@ -234,7 +234,7 @@ final class RaftInstance implements AutoCloseable {
 
   /** Moves to {@code term} through a local vote request that names a member with an empty log. */
   private void raiseTerm(long term) throws IOException {
-    gate.raiseFence(term);
+    messageFilter.raiseFence(term);
     // A server that is not in its stored configuration handles no vote until a leader adds it.
     if (term > getInfo().getCurrentTerm()
         && getInfo().getLifeCycleState() == LifeCycle.State.RUNNING) {

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.control.state.ControlState;
 import org.ruvale.protocol.wire.ControlLogEntry;
 import org.ruvale.protocol.wire.ControlResponse;
-import org.ruvale.protocol.wire.ControlSurveyReport;
-import org.ruvale.protocol.wire.ControlSurveyRequest;
+import org.ruvale.protocol.wire.ControlPeerPollReport;
+import org.ruvale.protocol.wire.ControlPeerPollRequest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +45,7 @@ public final class RaftMember implements AutoCloseable {
 
   private final RaftOptions options;
   private final ControlState state;
-  private final SurveyTransport transport;
+  private final PeerPollTransport transport;
   private final Function<String, SnapshotSource> snapshotSources;
   private final RaftDirectory directory;
   private final Thread supervisor;
@@ -59,7 +59,7 @@ public final class RaftMember implements AutoCloseable {
   public RaftMember(
       RaftOptions options,
       ControlState state,
-      SurveyTransport transport,
+      PeerPollTransport transport,
       Function<String, SnapshotSource> snapshotSources) {
     this.snapshotSources = snapshotSources;
     this.options = options;
@@ -129,9 +129,9 @@ public final class RaftMember implements AutoCloseable {
     }
   }
 
-  public ControlSurveyReport answerSurvey(String caller, ControlSurveyRequest request)
+  public ControlPeerPollReport answerPeerPoll(String caller, ControlPeerPollRequest request)
       throws IOException {
-    return getInstance().answerSurvey(caller, request);
+    return getInstance().answerPeerPoll(caller, request);
   }
 
   public SnapshotSource getSnapshotSource() throws IOException {
@@ -250,7 +250,7 @@ public final class RaftMember implements AutoCloseable {
 
   private boolean isReachable(RaftPeer peer) {
     return transport
-        .requestReport(peer.getId().toString(), ControlSurveyRequest.getDefaultInstance())
+        .requestReport(peer.getId().toString(), ControlPeerPollRequest.getDefaultInstance())
         .isPresent();
   }
 

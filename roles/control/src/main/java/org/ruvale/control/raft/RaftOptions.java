@@ -67,9 +67,9 @@ public record RaftOptions(
         settings);
   }
 
-  Parameters createParameters(RaftGate gate) {
+  Parameters createParameters(RaftMessageFilter messageFilter) {
     Parameters parameters = new Parameters();
-    parameters.put(GatedRpcType.GATE_PARAMETER, gate, RaftGate.class);
+    parameters.put(FilteredRpcType.MESSAGE_FILTER_PARAMETER, messageFilter, RaftMessageFilter.class);
     if (tls != null) {
       GrpcConfigKeys.TLS.setConf(parameters, tls);
     }
@@ -78,7 +78,7 @@ public record RaftOptions(
 
   RaftProperties createProperties(Path storage) {
     RaftProperties properties = new RaftProperties();
-    RaftConfigKeys.Rpc.setType(properties, new GatedRpcType());
+    RaftConfigKeys.Rpc.setType(properties, new FilteredRpcType());
     GrpcConfigKeys.Server.setHost(properties, listenAddress.getHostString());
     GrpcConfigKeys.Server.setPort(properties, listenAddress.getPort());
     RaftServerConfigKeys.setStorageDir(properties, List.of(storage.toFile()));

@@ -12,7 +12,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.wire.ControlSurveyRequest;
+import org.ruvale.protocol.wire.ControlPeerPollRequest;
 
 /**
  * Confirms that a leader still leads, by asking a majority for their term. Ratis's own linearizable
@@ -23,15 +23,15 @@ import org.ruvale.protocol.wire.ControlSurveyRequest;
  * applies each entry before any client learns of it.
  */
 final class ReadBarrier {
-  private static final ControlSurveyRequest TERM_REQUEST =
-      ControlSurveyRequest.newBuilder().setTermOnly(true).build();
+  private static final ControlPeerPollRequest TERM_REQUEST =
+      ControlPeerPollRequest.newBuilder().setTermOnly(true).build();
 
   private final RaftServer.Division division;
-  private final SurveyTransport transport;
+  private final PeerPollTransport transport;
   private @Nullable CompletableFuture<Boolean> nextRound;
   private boolean running;
 
-  ReadBarrier(RaftServer.Division division, SurveyTransport transport) {
+  ReadBarrier(RaftServer.Division division, PeerPollTransport transport) {
     this.division = division;
     this.transport = transport;
   }

@@ -7,8 +7,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.protocol.RaftPeer;
 import org.ruvale.protocol.node.Failpoints;
-import org.ruvale.protocol.wire.ControlSurveyReport;
-import org.ruvale.protocol.wire.ControlSurveyRequest;
+import org.ruvale.protocol.wire.ControlPeerPollReport;
+import org.ruvale.protocol.wire.ControlPeerPollRequest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +26,7 @@ final class Recovery {
   private final RaftOptions options;
   private final RaftDirectory directory;
   private final RaftInstance instance;
-  private final SurveyTransport transport;
+  private final PeerPollTransport transport;
   private long waitStartNanos = System.nanoTime();
   private long lastWarningNanos = System.nanoTime();
 
@@ -34,7 +34,7 @@ final class Recovery {
       RaftOptions options,
       RaftDirectory directory,
       RaftInstance instance,
-      SurveyTransport transport) {
+      PeerPollTransport transport) {
     this.options = options;
     this.directory = directory;
     this.instance = instance;
@@ -60,43 +60,43 @@ final class Recovery {
 
   /** Returns whether enough members answer for a new start to find its floor. */
   boolean canRejoin() throws IOException {
-    return runSurvey(0).isSufficient();
+    return runPeerPoll(0).isSufficient();
   }
 
   private void establishFloor() throws IOException {
-    Survey survey = runSurvey(0);
-    if (survey.isSufficient()
+    PeerPoll peerPoll = runPeerPoll(0);
+    if (peerPoll.isSufficient()
         && instance.findFloor().isEmpty()
-        && !survey.hasAllReports()
-        && !survey.hasLeaderReport()) {
+        && !peerPoll.hasAllReports()
+        && !peerPoll.hasLeaderReport()) {
       // A leader or candidate that did not answer may still count a message of the previous start.
       // Raising the term of f + 1 others leaves it without a majority.
       if (!hasGracePeriodPassed()) {
         return;
       }
-      survey = runSurvey(survey.computeFloor().term() + FENCE_TERM_STEP);
+      peerPoll = runPeerPoll(peerPoll.computeFloor().term() + FENCE_TERM_STEP);
     }
-    if (!survey.isSufficient()) {
-      warnPeriodically(survey);
+    if (!peerPoll.isSufficient()) {
+      warnPeriodically(peerPoll);
       return;
     }
-    Failpoints.hit("control.surveyed");
-    if (survey.isNewNetwork()) {
+    Failpoints.hit("control.peers-polled");
+    if (peerPoll.isNewNetwork()) {
       directory.markComplete();
     }
-    instance.openGate(survey.computeFloor());
+    instance.joinGroup(peerPoll.computeFloor());
     waitStartNanos = System.nanoTime();
-    LOG.info("Joining with {} from {} reports", survey.computeFloor(), survey.reports().size());
+    LOG.info("Joining with {} from {} reports", peerPoll.computeFloor(), peerPoll.reports().size());
   }
 
-  private Survey runSurvey(long fenceTerm) throws IOException {
-    ControlSurveyRequest request =
-        ControlSurveyRequest.newBuilder()
+  private PeerPoll runPeerPoll(long fenceTerm) throws IOException {
+    ControlPeerPollRequest request =
+        ControlPeerPollRequest.newBuilder()
             .setResetFollower(instance.findFloor().isEmpty())
             .setFenceTerm(fenceTerm)
             .build();
     List<RaftPeer> members = options.members().get();
-    List<CompletableFuture<Optional<ControlSurveyReport>>> replies =
+    List<CompletableFuture<Optional<ControlPeerPollReport>>> replies =
         members.stream()
             .map(member -> member.getId().toString())
             .filter(member -> !member.equals(options.name()))
@@ -104,9 +104,9 @@ final class Recovery {
                 CompletableFuture.supplyAsync(
                     () -> transport.requestReport(member, request), Thread::startVirtualThread))
             .toList();
-    return new Survey(
+    return new PeerPoll(
         members.size(),
-        instance.answerSurvey(options.name(), ControlSurveyRequest.getDefaultInstance()),
+        instance.answerPeerPoll(options.name(), ControlPeerPollRequest.getDefaultInstance()),
         replies.stream().flatMap(reply -> reply.join().stream()).toList());
   }
 
@@ -116,15 +116,15 @@ final class Recovery {
         >= options.settings().recoveryGraceMillis();
   }
 
-  private void warnPeriodically(Survey survey) {
+  private void warnPeriodically(PeerPoll peerPoll) {
     if (System.nanoTime() - lastWarningNanos >= WARNING_INTERVAL.toNanos()) {
       lastWarningNanos = System.nanoTime();
       LOG.warn(
           "Not voting: {} of {} other members answered, {} of them with a complete log."
               + " See docs/control.md.",
-          survey.reports().size(),
-          survey.memberCount() - 1,
-          survey.reports().stream().filter(report -> !report.getIncomplete()).count());
+          peerPoll.reports().size(),
+          peerPoll.memberCount() - 1,
+          peerPoll.reports().stream().filter(report -> !report.getIncomplete()).count());
     }
   }
 }

@@ -4,7 +4,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.ruvale.protocol.wire.ControlSurveyReport;
+import org.ruvale.protocol.wire.ControlPeerPollReport;
 
 /**
  * An upper bound on what a member may have promised before it started: votes in terms up to {@code
@@ -13,9 +13,9 @@ import org.ruvale.protocol.wire.ControlSurveyReport;
 record RecoveryFloor(long term, TermIndex lastEntry) {
   static final TermIndex EMPTY_LOG = TermIndex.valueOf(0, 0);
 
-  static RecoveryFloor fromReports(Collection<ControlSurveyReport> reports) {
+  static RecoveryFloor fromReports(Collection<ControlPeerPollReport> reports) {
     return new RecoveryFloor(
-        reports.stream().mapToLong(ControlSurveyReport::getTerm).max().orElse(0),
+        reports.stream().mapToLong(ControlPeerPollReport::getTerm).max().orElse(0),
         reports.stream()
             .map(report -> TermIndex.valueOf(report.getLastTerm(), report.getLastIndex()))
             .max(Comparator.naturalOrder())

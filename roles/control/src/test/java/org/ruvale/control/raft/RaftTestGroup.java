@@ -34,8 +34,8 @@ import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ControlRequest;
 import org.ruvale.protocol.wire.ControlSnapshot;
 import org.ruvale.protocol.wire.ControlSnapshotRead;
-import org.ruvale.protocol.wire.ControlSurveyReport;
-import org.ruvale.protocol.wire.ControlSurveyRequest;
+import org.ruvale.protocol.wire.ControlPeerPollReport;
+import org.ruvale.protocol.wire.ControlPeerPollRequest;
 import org.ruvale.protocol.wire.ControlWriteRegisters;
 
 /** Members in this process, on loopback ports and real directories. */
@@ -56,7 +56,7 @@ final class RaftTestGroup implements AutoCloseable {
   /** Makes every member trust its own disk, which is how Ratis behaves by itself. */
   boolean trustsDisks;
 
-  volatile boolean dropsSurveys;
+  volatile boolean dropsPeerPolls;
 
   private final Path directory;
   private final Map<String, Running> running = new ConcurrentHashMap<>();
@@ -196,16 +196,16 @@ final class RaftTestGroup implements AutoCloseable {
     stopMembers(running.keySet().toArray(String[]::new));
   }
 
-  private Optional<ControlSurveyReport> requestReport(
-      String caller, String peer, ControlSurveyRequest request) {
+  private Optional<ControlPeerPollReport> requestReport(
+      String caller, String peer, ControlPeerPollRequest request) {
     if (trustsDisks) {
-      return Optional.of(ControlSurveyReport.getDefaultInstance());
+      return Optional.of(ControlPeerPollReport.getDefaultInstance());
     }
     Running target = running.get(peer);
     try {
-      return target == null || dropsSurveys
+      return target == null || dropsPeerPolls
           ? Optional.empty()
-          : Optional.of(target.member().answerSurvey(caller, request));
+          : Optional.of(target.member().answerPeerPoll(caller, request));
     } catch (IOException e) {
       return Optional.empty();
     }

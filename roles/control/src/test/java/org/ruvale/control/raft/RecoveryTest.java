@@ -216,7 +216,7 @@ class RecoveryTest {
     startWithFirstKey();
     RaftMember leader = group.getMember(group.findLeader().orElseThrow());
     assertThat(leader.awaitReadBarrier()).succeedsWithin(Duration.ofSeconds(10));
-    group.dropsSurveys = true;
+    group.dropsPeerPolls = true;
     assertThat(leader.awaitReadBarrier())
         .failsWithin(Duration.ofSeconds(10))
         .withThrowableOfType(ExecutionException.class);

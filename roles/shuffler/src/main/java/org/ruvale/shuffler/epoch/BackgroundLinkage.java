@@ -190,7 +190,7 @@ final class BackgroundLinkage implements AutoCloseable {
         return Optional.of("a postponed mix needs to be hidden");
       }
     }
-    if (generation.hasOutgrownEncodings(generation.getNetworkSize())) {
+    if (generation.hasObsoleteEncodings(generation.getNetworkSize())) {
       return Optional.of("the network now uses other blocks");
     }
     if (generation.state().getRemovalCount()

@@ -11,7 +11,7 @@ import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.linkers.ClusterSet;
 import org.ruvale.shuffler.linkers.LinkJob;
-import org.ruvale.shuffler.linkers.LinkerFleet;
+import org.ruvale.shuffler.linkers.LinkerClient;
 import org.ruvale.shuffler.linkers.View;
 import org.ruvale.shuffler.mix.EncodingSource;
 import org.ruvale.shuffler.mix.Mixer;
@@ -19,7 +19,7 @@ import org.ruvale.shuffler.mix.RowRange;
 
 /** Computes the clusters of the next epoch: incrementally, or from scratch in the background. */
 public record EpochBuilder(
-    Mixer mixer, LinkerFleet linkers, ModelSelector models, LinkageStatus status) {
+    Mixer mixer, LinkerClient linkers, ModelSelector models, LinkageStatus status) {
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /**
@@ -38,7 +38,7 @@ public record EpochBuilder(
 
   /** Returns a builder whose jobs use only a fraction of the linkers' workers. */
   EpochBuilder withWorkerFraction(double fraction) {
-    LinkerFleet limited = linkers.withWorkerFraction(fraction);
+    LinkerClient limited = linkers.withWorkerFraction(fraction);
     return new EpochBuilder(mixer, limited, new ModelSelector(limited), status);
   }
 
@@ -61,8 +61,8 @@ public record EpochBuilder(
   static Generation selectBlocks(RowRange range, EncodingSource source)
       throws IOException, InterruptedException {
     Generation base = range.base();
-    return base.usesCoarseBlocks() || ModelSelector.isModelOutgrown(base, range.networkRowCount())
-        ? range.estimateStrangers(source).map(base::withBlocksFor).orElse(base)
+    return base.usesCoarseBlocks() || ModelSelector.isRefitDue(base, range.networkRowCount())
+        ? range.estimateCollisions(source).map(base::withBlocksFor).orElse(base)
         : base;
   }
 
@@ -72,7 +72,7 @@ public record EpochBuilder(
     long startNanos = System.nanoTime();
     Generation next = mixed;
     View view = View.createIncremental(next, base.state(), baseViewId);
-    if (ModelSelector.isModelOutgrown(next, next.getNetworkSize())) {
+    if (ModelSelector.isRefitDue(next, next.getNetworkSize())) {
       View completeView = View.createComplete(next);
       next =
           next.withModelOf(models.selectModel(next, completeView, next.state().getModelRevision()));
@@ -90,7 +90,7 @@ public record EpochBuilder(
 
   /**
    * Links the rows of {@code range} from scratch, in its empty generation. That keeps its model
-   * unless the rows outgrow it, so recovering lost state changes no person.
+   * unless a refit is due, so recovering lost state changes no person.
    *
    * @param isIncluded can leave out the rows that are known to be replaced or withdrawn
    */
@@ -98,7 +98,7 @@ public record EpochBuilder(
       throws IOException, InterruptedException {
     Generation generation = mixer.remixRows(range, isIncluded);
     Failpoints.hit("shuffler.relink-mixed");
-    if (ModelSelector.isModelOutgrown(generation, generation.getNetworkSize())) {
+    if (ModelSelector.isRefitDue(generation, generation.getNetworkSize())) {
       generation =
           generation.withModelOf(
               models.selectModel(

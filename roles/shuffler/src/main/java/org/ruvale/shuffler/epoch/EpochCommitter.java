@@ -83,11 +83,11 @@ final class EpochCommitter {
 
     startNanos = System.nanoTime();
     ShufflerGeneration before = previous.generation().state();
-    Set<ByteString> digests = FileKeeper.listDigests(manifest, generation.build());
+    Set<ByteString> digests = FileReconciler.listDigests(manifest, generation.build());
     LayoutManifest previousManifest = LayoutManifest.parseFrom(previous.epoch().getLayout());
     uncopiedDigests.retainAll(digests);
     uncopiedDigests.addAll(
-        Sets.difference(digests, FileKeeper.listDigests(previousManifest, before)));
+        Sets.difference(digests, FileReconciler.listDigests(previousManifest, before)));
     replicateFiles();
     Failpoints.hit("shuffler.layout-replicated");
     boolean relinked =

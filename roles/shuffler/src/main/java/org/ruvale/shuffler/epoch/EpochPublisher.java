@@ -17,7 +17,7 @@ import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.protocol.wire.ShufflerPlan;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
 import org.ruvale.shuffler.ledger.Generation;
-import org.ruvale.shuffler.linkers.LinkerFleet;
+import org.ruvale.shuffler.linkers.LinkerClient;
 import org.ruvale.shuffler.linkers.ShardRepairer;
 import org.ruvale.shuffler.linkers.Shards;
 import org.ruvale.shuffler.mix.Mixer;
@@ -62,8 +62,8 @@ public final class EpochPublisher {
     control = context.control();
     sites = context.sites();
     acknowledger = new Acknowledger(context, leaseToken);
-    LinkerFleet linkers =
-        new LinkerFleet(() -> context.listNodes(Role.LINKER), context.health(), leaseToken);
+    LinkerClient linkers =
+        new LinkerClient(() -> context.listNodes(Role.LINKER), context.health(), leaseToken);
     ByteString mixKey = ByteString.copyFrom(context.node().keys().deriveKey("mix permutation"));
     builder =
         new EpochBuilder(
@@ -210,9 +210,10 @@ public final class EpochPublisher {
         cut.plan().hasBlocks()
             ? planner.base().withBlocks(cut.plan().getBlocks())
             : EpochBuilder.selectBlocks(range, cut.source());
-    // While the old rows are few. Without all sites, a background relink does this later.
-    if (base.hasOutgrownEncodings(range.networkRowCount())
-        && !planner.base().hasOutgrownEncodings(base.getNetworkSize())
+    // Encodings become obsolete only in a small network, so this epoch can replace them all.
+    // If a site is unavailable, a background relink replaces them later.
+    if (base.hasObsoleteEncodings(range.networkRowCount())
+        && !planner.base().hasObsoleteEncodings(base.getNetworkSize())
         && current.epoch().getWatermarksList().stream()
             .allMatch(end -> end.getRowCount() == 0 || sites.isAvailable(end.getSite()))) {
       return builder.replaceEncodings(

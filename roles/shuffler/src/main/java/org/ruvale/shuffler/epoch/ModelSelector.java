@@ -9,7 +9,7 @@ import org.ruvale.protocol.wire.LinkerFitResponse;
 import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.linkers.LinkJob;
-import org.ruvale.shuffler.linkers.LinkerFleet;
+import org.ruvale.shuffler.linkers.LinkerClient;
 import org.ruvale.shuffler.linkers.View;
 
 /**
@@ -17,11 +17,11 @@ import org.ruvale.shuffler.linkers.View;
  * gets a model fitted to its data. A large one gets the default model until an operator asks for a
  * refit, since each new model means clustering all records again.
  */
-public record ModelSelector(LinkerFleet linkers) {
+public record ModelSelector(LinkerClient linkers) {
   private static final int MAX_SAMPLED_RECORD_COUNT = 300_000;
 
   /** Returns whether an epoch must select the model anew. That is cheap: few records are old. */
-  static boolean isModelOutgrown(Generation generation, long rowCount) {
+  static boolean isRefitDue(Generation generation, long rowCount) {
     long maxRowCount = generation.state().getModelMaxRowCount();
     return generation.state().getModel().isEmpty() || (maxRowCount > 0 && rowCount > maxRowCount);
   }

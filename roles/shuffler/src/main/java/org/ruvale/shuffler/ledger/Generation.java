@@ -2,7 +2,7 @@ package org.ruvale.shuffler.ledger;
 
 import com.google.protobuf.ByteString;
 import java.util.List;
-import org.ruvale.protocol.mix.StrangerEstimate;
+import org.ruvale.protocol.mix.CollisionEstimate;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.LinkerPosition;
 import org.ruvale.protocol.wire.ShufflerBlocks;
@@ -77,7 +77,7 @@ public record Generation(ShufflerGeneration state, RecordLedger ledger) {
   }
 
   /** Returns whether some encodings have blocks that a network of {@code rowCount} rows lacks. */
-  public boolean hasOutgrownEncodings(long rowCount) {
+  public boolean hasObsoleteEncodings(long rowCount) {
     return state.getHasStaleBlocks()
         || (state.getMaxSmallRowCount() > 0 && rowCount > state.getMaxSmallRowCount());
   }
@@ -107,7 +107,7 @@ public record Generation(ShufflerGeneration state, RecordLedger ledger) {
    * Returns this generation with the blocks that {@code estimate} selects for its new rows. Narrow
    * blocks stay, since an estimate can lack the site that has the households.
    */
-  public Generation withBlocksFor(StrangerEstimate estimate) {
+  public Generation withBlocksFor(CollisionEstimate estimate) {
     ShufflerBlocks blocks = state.getBlocks();
     if (!blocks.getNarrow() && !estimate.requiresNarrowBlocks()) {
       return this;

@@ -35,7 +35,7 @@ public final class LinkJob {
   private static final int MAX_FAILURE_COUNT = 5;
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
 
-  private final LinkerFleet linkers;
+  private final LinkerClient linkers;
   private final View view;
   private final int samplingInterval;
   private final ClusterSet clusters = new ClusterSet();
@@ -44,7 +44,7 @@ public final class LinkJob {
   private int lowestPendingSeed;
   private @Nullable StatusRuntimeException failure;
 
-  private LinkJob(LinkerFleet linkers, View view, int samplingInterval) {
+  private LinkJob(LinkerClient linkers, View view, int samplingInterval) {
     this.linkers = linkers;
     this.view = view;
     this.samplingInterval = samplingInterval;
@@ -56,7 +56,7 @@ public final class LinkJob {
   }
 
   /** Returns the clusters of all components of the match graph that the view's changes touch. */
-  public static ClusterSet computeClusters(LinkerFleet linkers, View view)
+  public static ClusterSet computeClusters(LinkerClient linkers, View view)
       throws IOException, InterruptedException {
     LinkJob job = new LinkJob(linkers, view, 0);
     job.runToCompletion();
@@ -64,7 +64,7 @@ public final class LinkJob {
   }
 
   /** Estimates the statistics of a view from one in {@code samplingInterval} components. */
-  public static List<Long> collectStatistics(LinkerFleet linkers, View view, int samplingInterval)
+  public static List<Long> collectStatistics(LinkerClient linkers, View view, int samplingInterval)
       throws IOException, InterruptedException {
     LinkJob job = new LinkJob(linkers, view, samplingInterval);
     job.runToCompletion();
@@ -92,7 +92,7 @@ public final class LinkJob {
   private void runWorkers() throws IOException, InterruptedException {
     Map<String, LinkerShards> responses =
         linkers.callLiveLinkers(stub -> view.openOnLinker(stub, linkers.leaseToken()));
-    Map<String, Long> shardMasks = LinkerFleet.getShardMasks(responses);
+    Map<String, Long> shardMasks = LinkerClient.getShardMasks(responses);
     Shards.requireAllShards(shardMasks.values());
     LinkerLinkRequest template =
         LinkerLinkRequest.newBuilder()

@@ -22,13 +22,13 @@ import org.slf4j.LoggerFactory;
 public final class ShardRepairer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ShardRepairer.class);
 
-  private final LinkerFleet linkers;
+  private final LinkerClient linkers;
   private final Duration gracePeriod;
   private final TaskGroup tasks = new TaskGroup();
   private final Map<String, Future<?>> copyTasks = new ConcurrentHashMap<>();
 
   /** Creates a repairer; a linker keeps its shards while it is down for {@code gracePeriod}. */
-  public ShardRepairer(LinkerFleet linkers, Duration gracePeriod) {
+  public ShardRepairer(LinkerClient linkers, Duration gracePeriod) {
     this.linkers = linkers;
     this.gracePeriod = gracePeriod;
   }

@@ -10,7 +10,7 @@ import java.util.concurrent.Future;
 import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.wire.LinkerMix;
 import org.ruvale.protocol.wire.LinkerPosition;
-import org.ruvale.shuffler.linkers.LinkerFleet;
+import org.ruvale.shuffler.linkers.LinkerClient;
 import org.ruvale.shuffler.linkers.Shards;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +23,7 @@ final class MixPipeline {
   private static final Logger LOGGER = LoggerFactory.getLogger(MixPipeline.class);
   private static final int MAX_IN_FLIGHT_MIX_COUNT = 4;
 
-  private final LinkerFleet linkers;
+  private final LinkerClient linkers;
   private final TaskGroup tasks;
 
   /** For each mix in flight and each linker, the shards that have the mix once it is committed. */
@@ -32,7 +32,7 @@ final class MixPipeline {
   private final Map<String, Long> initialMasks;
   private Map<String, Future<Long>> lastCommits = Map.of();
 
-  MixPipeline(LinkerFleet linkers, LinkerPosition position, TaskGroup tasks)
+  MixPipeline(LinkerClient linkers, LinkerPosition position, TaskGroup tasks)
       throws IOException, InterruptedException {
     this.linkers = linkers;
     this.tasks = tasks;

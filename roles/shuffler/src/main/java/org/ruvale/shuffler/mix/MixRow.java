@@ -6,7 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.ruvale.protocol.layout.RowIds;
-import org.ruvale.protocol.wire.SiteEncodingBlock;
+import org.ruvale.protocol.wire.SiteCiphertextRun;
 import org.ruvale.shuffler.ledger.RecordToken;
 
 /**
@@ -15,15 +15,15 @@ import org.ruvale.shuffler.ledger.RecordToken;
  * @param ciphertext empty for a withdrawal
  */
 record MixRow(long rowId, RecordToken token, ByteString ciphertext) {
-  /** Appends those rows of a site's {@code blocks} that {@code isIncluded} selects by row id. */
-  static void unpackBlocks(
-      int siteIndex, List<SiteEncodingBlock> blocks, LongPredicate isIncluded, List<MixRow> rows) {
-    for (SiteEncodingBlock block : blocks) {
-      BitSet withdrawals = BitSet.valueOf(block.getWithdrawals().asReadOnlyByteBuffer());
-      ByteBuffer tokens = block.getRecordTokens().asReadOnlyByteBuffer();
-      int size = block.getCiphertextSize();
-      for (int index = 0; index < block.getRowCount(); index++) {
-        long rowId = RowIds.packRowId(siteIndex, (int) block.getFirstRow() + index);
+  /** Appends those rows of a site's {@code runs} that {@code isIncluded} selects by row id. */
+  static void unpackRuns(
+      int siteIndex, List<SiteCiphertextRun> runs, LongPredicate isIncluded, List<MixRow> rows) {
+    for (SiteCiphertextRun run : runs) {
+      BitSet withdrawals = BitSet.valueOf(run.getWithdrawals().asReadOnlyByteBuffer());
+      ByteBuffer tokens = run.getRecordTokens().asReadOnlyByteBuffer();
+      int size = run.getCiphertextSize();
+      for (int index = 0; index < run.getRowCount(); index++) {
+        long rowId = RowIds.packRowId(siteIndex, (int) run.getFirstRow() + index);
         RecordToken token = RecordToken.readToken(tokens);
         if (isIncluded.test(rowId)) {
           rows.add(
@@ -32,7 +32,7 @@ record MixRow(long rowId, RecordToken token, ByteString ciphertext) {
                   token,
                   withdrawals.get(index)
                       ? ByteString.EMPTY
-                      : block.getCiphertexts().substring(index * size, (index + 1) * size)));
+                      : run.getCiphertexts().substring(index * size, (index + 1) * size)));
         }
       }
     }

@@ -18,7 +18,7 @@ import org.ruvale.protocol.wire.LinkerPosition;
 import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.RecordLedger;
-import org.ruvale.shuffler.linkers.LinkerFleet;
+import org.ruvale.shuffler.linkers.LinkerClient;
 
 /**
  * Moves rows from the sites to the linkers in a pipeline of bounded mixes. Linkers see each
@@ -30,7 +30,7 @@ import org.ruvale.shuffler.linkers.LinkerFleet;
  */
 public record Mixer(
     EncodingSource source,
-    LinkerFleet linkers,
+    LinkerClient linkers,
     ByteString mixKey,
     int maxMixRows,
     Path scratchDirectory,

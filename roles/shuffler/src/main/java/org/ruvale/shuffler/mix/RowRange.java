@@ -13,13 +13,13 @@ import java.util.concurrent.Future;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.ruvale.protocol.mix.StrangerEstimate;
+import org.ruvale.protocol.mix.CollisionEstimate;
 import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.wire.ControlWatermark;
-import org.ruvale.protocol.wire.SiteEncodingBlock;
+import org.ruvale.protocol.wire.SiteCiphertextRun;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
-import org.ruvale.protocol.wire.SiteStrangerCounts;
-import org.ruvale.protocol.wire.SiteStrangerRequest;
+import org.ruvale.protocol.wire.SiteCollisionCounts;
+import org.ruvale.protocol.wire.SiteCollisionRequest;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.RecordToken;
 
@@ -66,8 +66,8 @@ public record RowRange(Generation base, List<Integer> endRows, long networkRowCo
     int partCount = countParts(MAX_COUNTED_PART_ROWS);
     for (int index = 0; index < partCount; index++) {
       for (int site = 0; site < endRows.size(); site++) {
-        for (SiteEncodingBlock block :
-            pullBlocks(source, site, createRequest(site, index, partCount).setTokensOnly(true))) {
+        for (SiteCiphertextRun block :
+            pullRuns(source, site, createRequest(site, index, partCount).setTokensOnly(true))) {
           BitSet withdrawals = BitSet.valueOf(block.getWithdrawals().asReadOnlyByteBuffer());
           ByteBuffer tokens = block.getRecordTokens().asReadOnlyByteBuffer();
           for (int row = 0; row < block.getRowCount(); row++) {
@@ -93,20 +93,20 @@ public record RowRange(Generation base, List<Integer> endRows, long networkRowCo
   }
 
   /**
-   * Surveys the sites up to the end of this range. It needs each site with rows in the range, and
+   * Counts the collisions of the sites up to the end of this range. It needs each site with rows in the range, and
    * leaves out any other that fails.
    *
    * @return nothing unless the network is small
    */
-  public Optional<StrangerEstimate> estimateStrangers(EncodingSource source)
+  public Optional<CollisionEstimate> estimateCollisions(EncodingSource source)
       throws IOException, InterruptedException {
     try (TaskGroup tasks = new TaskGroup()) {
-      List<Future<SiteStrangerCounts>> calls =
+      List<Future<SiteCollisionCounts>> calls =
           IntStream.range(0, endRows.size())
               .filter(site -> endRows.get(site) > 0)
-              .mapToObj(site -> tasks.startTask(() -> countStrangers(source, site)))
+              .mapToObj(site -> tasks.startTask(() -> countCollisions(source, site)))
               .toList();
-      return StrangerEstimate.extrapolateCounts(TaskGroup.awaitResults(calls), networkRowCount);
+      return CollisionEstimate.extrapolateCounts(TaskGroup.awaitResults(calls), networkRowCount);
     }
   }
 
@@ -118,26 +118,26 @@ public record RowRange(Generation base, List<Integer> endRows, long networkRowCo
   List<MixRow> pullPart(EncodingSource source, int index, int partCount, LongPredicate isIncluded)
       throws IOException, InterruptedException {
     try (TaskGroup tasks = new TaskGroup()) {
-      List<Future<List<SiteEncodingBlock>>> pulls =
+      List<Future<List<SiteCiphertextRun>>> pulls =
           IntStream.range(0, endRows.size())
               .mapToObj(site ->
                   tasks.startTask(
-                      () -> pullBlocks(source, site, createRequest(site, index, partCount))))
+                      () -> pullRuns(source, site, createRequest(site, index, partCount))))
               .toList();
       List<MixRow> rows = new ArrayList<>();
       for (int site = 0; site < pulls.size(); site++) {
-        MixRow.unpackBlocks(site, TaskGroup.awaitResult(pulls.get(site)), isIncluded, rows);
+        MixRow.unpackRuns(site, TaskGroup.awaitResult(pulls.get(site)), isIncluded, rows);
       }
       return rows;
     }
   }
 
-  private SiteStrangerCounts countStrangers(EncodingSource source, int site)
+  private SiteCollisionCounts countCollisions(EncodingSource source, int site)
       throws IOException, InterruptedException {
     try {
-      return source.countStrangers(
+      return source.countCollisions(
           site,
-          SiteStrangerRequest.newBuilder()
+          SiteCollisionRequest.newBuilder()
               .setEndRow(endRows.get(site))
               .setNetworkRowCount(networkRowCount)
               .build());
@@ -145,7 +145,7 @@ public record RowRange(Generation base, List<Integer> endRows, long networkRowCo
       if (endRows.get(site) > base.getRowCount(site)) {
         throw e;
       }
-      return SiteStrangerCounts.getDefaultInstance();
+      return SiteCollisionCounts.getDefaultInstance();
     }
   }
 
@@ -161,7 +161,7 @@ public record RowRange(Generation base, List<Integer> endRows, long networkRowCo
         .setCoarseBlocks(!base.state().getBlocks().getNarrow());
   }
 
-  private static List<SiteEncodingBlock> pullBlocks(
+  private static List<SiteCiphertextRun> pullRuns(
       EncodingSource source, int site, SiteEncodingRequest.Builder request)
       throws IOException, InterruptedException {
     return request.getFirstRow() == request.getEndRow()

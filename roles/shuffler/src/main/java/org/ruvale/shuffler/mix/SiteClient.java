@@ -19,13 +19,13 @@ import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.mix.TransportCipher;
 import org.ruvale.protocol.wire.ControlRegister;
-import org.ruvale.protocol.wire.SiteEncodingBlock;
+import org.ruvale.protocol.wire.SiteCiphertextRun;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.protocol.wire.SiteKeyRing;
 import org.ruvale.protocol.wire.SiteServiceGrpc;
 import org.ruvale.protocol.wire.SiteServiceGrpc.SiteServiceBlockingStub;
-import org.ruvale.protocol.wire.SiteStrangerCounts;
-import org.ruvale.protocol.wire.SiteStrangerRequest;
+import org.ruvale.protocol.wire.SiteCollisionCounts;
+import org.ruvale.protocol.wire.SiteCollisionRequest;
 import org.ruvale.shuffler.runtime.HealthMonitor;
 
 /** Pulls encodings from any live replica of a site, and tracks which sites are available. */
@@ -74,19 +74,19 @@ public final class SiteClient implements EncodingSource {
   }
 
   @Override
-  public List<SiteEncodingBlock> pullRows(int siteIndex, SiteEncodingRequest request)
+  public List<SiteCiphertextRun> pullRows(int siteIndex, SiteEncodingRequest request)
       throws SiteUnavailableException, InterruptedException {
-    return callSite(siteIndex, stub -> pullBlocks(stub, request));
+    return callSite(siteIndex, stub -> pullRuns(stub, request));
   }
 
   @Override
-  public SiteStrangerCounts countStrangers(int siteIndex, SiteStrangerRequest request)
+  public SiteCollisionCounts countCollisions(int siteIndex, SiteCollisionRequest request)
       throws SiteUnavailableException, InterruptedException {
     String site = network.get().sites().get(siteIndex);
     if (!isAvailable(site)) {
       throw new SiteUnavailableException(site, "it is down, or has just failed a call");
     }
-    return callSite(siteIndex, stub -> stub.countStrangers(request));
+    return callSite(siteIndex, stub -> stub.countCollisions(request));
   }
 
   private <T> T callSite(int siteIndex, Function<SiteServiceBlockingStub, T> call)
@@ -114,23 +114,23 @@ public final class SiteClient implements EncodingSource {
     throw new SiteUnavailableException(site, failure);
   }
 
-  private static List<SiteEncodingBlock> pullBlocks(
+  private static List<SiteCiphertextRun> pullRuns(
       SiteServiceBlockingStub stub, SiteEncodingRequest request) {
-    List<SiteEncodingBlock> blocks = ImmutableList.copyOf(stub.pullEncodings(request));
+    List<SiteCiphertextRun> runs = ImmutableList.copyOf(stub.pullEncodings(request));
     long nextRow = request.getFirstRow();
     boolean wellFormed = true;
-    for (SiteEncodingBlock block : blocks) {
-      int rowCount = block.getRowCount();
+    for (SiteCiphertextRun run : runs) {
+      int rowCount = run.getRowCount();
       wellFormed &=
-          block.getFirstRow() == nextRow
-              && block.getRecordTokens().size() == rowCount * TransportCipher.RECORD_TOKEN_BYTES
-              && block.getCiphertexts().size() == rowCount * block.getCiphertextSize();
+          run.getFirstRow() == nextRow
+              && run.getRecordTokens().size() == rowCount * TransportCipher.RECORD_TOKEN_BYTES
+              && run.getCiphertexts().size() == rowCount * run.getCiphertextSize();
       nextRow += rowCount;
     }
     if (!wellFormed || nextRow != request.getEndRow()) {
       throw Status.DATA_LOSS.withDescription("malformed encoding blocks").asRuntimeException();
     }
-    return blocks;
+    return runs;
   }
 
   private List<String> listLiveReplicas(String site) {

@@ -24,10 +24,10 @@ import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.ShufflerCiphertexts;
 import org.ruvale.protocol.wire.ShufflerGeneration;
-import org.ruvale.protocol.wire.SiteEncodingBlock;
+import org.ruvale.protocol.wire.SiteCiphertextRun;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
-import org.ruvale.protocol.wire.SiteStrangerCounts;
-import org.ruvale.protocol.wire.SiteStrangerRequest;
+import org.ruvale.protocol.wire.SiteCollisionCounts;
+import org.ruvale.protocol.wire.SiteCollisionRequest;
 import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.RecordLedger;
@@ -140,39 +140,39 @@ public final class StoredCiphertexts implements EncodingSource {
   }
 
   @Override
-  public List<SiteEncodingBlock> pullRows(int siteIndex, SiteEncodingRequest request)
+  public List<SiteCiphertextRun> pullRows(int siteIndex, SiteEncodingRequest request)
       throws IOException, InterruptedException {
-    List<SiteEncodingBlock> blocks = new ArrayList<>();
+    List<SiteCiphertextRun> runs = new ArrayList<>();
     for (Chunk chunk : listChunks(siteIndex, request.getFirstRow(), request.getEndRow())) {
-      for (SiteEncodingBlock block : selectEncoding(loadFile(chunk), request)) {
-        long start = Math.max(0, request.getFirstRow() - block.getFirstRow());
-        long end = Math.min(block.getRowCount(), request.getEndRow() - block.getFirstRow());
+      for (SiteCiphertextRun run : selectEncoding(loadFile(chunk), request)) {
+        long start = Math.max(0, request.getFirstRow() - run.getFirstRow());
+        long end = Math.min(run.getRowCount(), request.getEndRow() - run.getFirstRow());
         if (start < end) {
-          blocks.add(sliceBlock(block, (int) start, (int) end));
+          runs.add(sliceRun(run, (int) start, (int) end));
         }
       }
     }
     checkState(
-        blocks.stream().mapToLong(SiteEncodingBlock::getRowCount).sum()
+        runs.stream().mapToLong(SiteCiphertextRun::getRowCount).sum()
             == request.getEndRow() - request.getFirstRow(),
         "The stored batches of site %s lack rows %s to %s",
         siteIndex,
         request.getFirstRow(),
         request.getEndRow());
-    return blocks;
+    return runs;
   }
 
   @Override
-  public SiteStrangerCounts countStrangers(int siteIndex, SiteStrangerRequest request)
+  public SiteCollisionCounts countCollisions(int siteIndex, SiteCollisionRequest request)
       throws IOException, InterruptedException {
     List<Chunk> chunks = listChunks(siteIndex, request.getEndRow() - 1, request.getEndRow());
     if (chunks.isEmpty()) {
-      return sites.countStrangers(siteIndex, request);
+      return sites.countCollisions(siteIndex, request);
     }
     ShufflerCiphertexts file = loadFile(chunks.getFirst());
     return isSmallNetwork(file, request.getNetworkRowCount())
-        ? file.getStrangerCounts()
-        : SiteStrangerCounts.getDefaultInstance();
+        ? file.getCollisionCounts()
+        : SiteCollisionCounts.getDefaultInstance();
   }
 
   @Override
@@ -255,23 +255,23 @@ public final class StoredCiphertexts implements EncodingSource {
             .setKeyVersion(generation.getKeyVersion())
             .setSalt(generation.getSalt())
             .setNetworkRowCount(minNetworkRowCount);
-    List<SiteEncodingBlock> blocks = sites.pullRows(site, request.build());
+    List<SiteCiphertextRun> runs = sites.pullRows(site, request.build());
     ShufflerCiphertexts.Builder file = ShufflerCiphertexts.newBuilder();
-    long maxSmallRowCount = blocks.getFirst().getMaxNetworkRowCount();
+    long maxSmallRowCount = runs.getFirst().getMaxNetworkRowCount();
     if (maxSmallRowCount == 0) {
-      return file.addAllLargeBlocks(blocks).build();
+      return file.addAllLargeBlocks(runs).build();
     }
-    file.addAllNarrowBlocks(blocks);
+    file.addAllNarrowBlocks(runs);
     if (!generation.getBlocks().getNarrow()) {
       file.addAllCoarseBlocks(sites.pullRows(site, request.setCoarseBlocks(true).build()));
     }
     file.addAllLargeBlocks(
         sites.pullRows(site, request.setNetworkRowCount(maxSmallRowCount + 1).build()));
     if (chunk.getEndRow() == batchEnd) {
-      file.setStrangerCounts(
-          sites.countStrangers(
+      file.setCollisionCounts(
+          sites.countCollisions(
               site,
-              SiteStrangerRequest.newBuilder()
+              SiteCollisionRequest.newBuilder()
                   .setEndRow(batchEnd)
                   .setNetworkRowCount(minNetworkRowCount)
                   .build()));
@@ -284,7 +284,7 @@ public final class StoredCiphertexts implements EncodingSource {
         && networkRowCount <= file.getNarrowBlocks(0).getMaxNetworkRowCount();
   }
 
-  private static List<SiteEncodingBlock> selectEncoding(
+  private static List<SiteCiphertextRun> selectEncoding(
       ShufflerCiphertexts file, SiteEncodingRequest request) {
     if (!isSmallNetwork(file, request.getNetworkRowCount())) {
       return file.getLargeBlocksList();
@@ -292,15 +292,15 @@ public final class StoredCiphertexts implements EncodingSource {
     return request.getCoarseBlocks() ? file.getCoarseBlocksList() : file.getNarrowBlocksList();
   }
 
-  private static SiteEncodingBlock sliceBlock(SiteEncodingBlock block, int start, int end) {
+  private static SiteCiphertextRun sliceRun(SiteCiphertextRun run, int start, int end) {
     int tokenBytes = TransportCipher.RECORD_TOKEN_BYTES;
-    int size = block.getCiphertextSize();
-    BitSet withdrawals = BitSet.valueOf(block.getWithdrawals().asReadOnlyByteBuffer());
-    return block.toBuilder()
-        .setFirstRow(block.getFirstRow() + start)
+    int size = run.getCiphertextSize();
+    BitSet withdrawals = BitSet.valueOf(run.getWithdrawals().asReadOnlyByteBuffer());
+    return run.toBuilder()
+        .setFirstRow(run.getFirstRow() + start)
         .setRowCount(end - start)
-        .setRecordTokens(block.getRecordTokens().substring(start * tokenBytes, end * tokenBytes))
-        .setCiphertexts(block.getCiphertexts().substring(start * size, end * size))
+        .setRecordTokens(run.getRecordTokens().substring(start * tokenBytes, end * tokenBytes))
+        .setCiphertexts(run.getCiphertexts().substring(start * size, end * size))
         .setWithdrawals(ByteString.copyFrom(withdrawals.get(start, end).toByteArray()))
         .build();
   }

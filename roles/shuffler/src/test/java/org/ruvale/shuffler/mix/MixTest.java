@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.ruvale.protocol.mix.TransportCipher;
-import org.ruvale.protocol.wire.SiteEncodingBlock;
+import org.ruvale.protocol.wire.SiteCiphertextRun;
 import org.ruvale.shuffler.ledger.RecordToken;
 
 class MixTest {
@@ -18,13 +18,13 @@ class MixTest {
 
   @Test
   void keepsTheLastRowOfEachRecordWithItsCiphertext() {
-    SiteEncodingBlock withdrawsRecord2 =
-        createBlock(3, 2, 1).toBuilder()
+    SiteCiphertextRun withdrawsRecord2 =
+        createRun(3, 2, 1).toBuilder()
             .setWithdrawals(ByteString.copyFrom(new byte[] {1}))
             .build();
     List<MixRow> rows = new ArrayList<>();
-    MixRow.unpackBlocks(0, List.of(createBlock(0, 1, 2, 3), withdrawsRecord2), _ -> true, rows);
-    MixRow.unpackBlocks(1, List.of(createBlock(7, 4, 5)), rowId -> rowId != packRowId(1, 8), rows);
+    MixRow.unpackRuns(0, List.of(createRun(0, 1, 2, 3), withdrawsRecord2), _ -> true, rows);
+    MixRow.unpackRuns(1, List.of(createRun(7, 4, 5)), rowId -> rowId != packRowId(1, 8), rows);
     Mix mix = Mix.shuffleRows(rows, KEY);
 
     assertThat(mix.rowIds())
@@ -38,8 +38,8 @@ class MixTest {
   @Test
   void ordersRowsByTheKeyAlone() {
     List<MixRow> rows = new ArrayList<>();
-    MixRow.unpackBlocks(
-        0, List.of(createBlock(0, IntStream.range(0, 100).toArray())), _ -> true, rows);
+    MixRow.unpackRuns(
+        0, List.of(createRun(0, IntStream.range(0, 100).toArray())), _ -> true, rows);
     long[] order = Mix.shuffleRows(rows, KEY).rowIds();
 
     assertThat(Mix.shuffleRows(rows, KEY).rowIds()).isEqualTo(order);
@@ -49,14 +49,14 @@ class MixTest {
   }
 
   /** Each row's ciphertext is one byte: its row index. */
-  private static SiteEncodingBlock createBlock(int firstRow, int... records) {
+  private static SiteCiphertextRun createRun(int firstRow, int... records) {
     ByteBuffer tokens = ByteBuffer.allocate(records.length * TransportCipher.RECORD_TOKEN_BYTES);
     byte[] ciphertexts = new byte[records.length];
     for (int index = 0; index < records.length; index++) {
       new RecordToken(0, records[index]).writeTo(tokens);
       ciphertexts[index] = (byte) (firstRow + index);
     }
-    return SiteEncodingBlock.newBuilder()
+    return SiteCiphertextRun.newBuilder()
         .setFirstRow(firstRow)
         .setRowCount(records.length)
         .setRecordTokens(ByteString.copyFrom(tokens.array()))

@@ -18,10 +18,10 @@ import org.ruvale.protocol.mix.TransportCipher;
 import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.ShufflerGeneration;
-import org.ruvale.protocol.wire.SiteEncodingBlock;
+import org.ruvale.protocol.wire.SiteCiphertextRun;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
-import org.ruvale.protocol.wire.SiteStrangerCounts;
-import org.ruvale.protocol.wire.SiteStrangerRequest;
+import org.ruvale.protocol.wire.SiteCollisionCounts;
+import org.ruvale.protocol.wire.SiteCollisionRequest;
 import org.ruvale.shuffler.ledger.RecordToken;
 import org.ruvale.storage.FileStore;
 import org.ruvale.storage.ReplicatedStore;
@@ -42,7 +42,7 @@ class StoredCiphertextsTest {
     volatile boolean isDown;
 
     @Override
-    public List<SiteEncodingBlock> pullRows(int siteIndex, SiteEncodingRequest request)
+    public List<SiteCiphertextRun> pullRows(int siteIndex, SiteEncodingRequest request)
         throws SiteUnavailableException {
       if (isDown) {
         throw new SiteUnavailableException("a", "down");
@@ -60,7 +60,7 @@ class StoredCiphertextsTest {
         withdrawals.set(index, row % 7 == 0);
       }
       return List.of(
-          SiteEncodingBlock.newBuilder()
+          SiteCiphertextRun.newBuilder()
               .setFirstRow(request.getFirstRow())
               .setRowCount(rowCount)
               .setRecordTokens(ByteString.copyFrom(tokens.array()))
@@ -72,8 +72,8 @@ class StoredCiphertextsTest {
     }
 
     @Override
-    public SiteStrangerCounts countStrangers(int siteIndex, SiteStrangerRequest request) {
-      return SiteStrangerCounts.newBuilder().setRowCount(isDown ? -1 : request.getEndRow()).build();
+    public SiteCollisionCounts countCollisions(int siteIndex, SiteCollisionRequest request) {
+      return SiteCollisionCounts.newBuilder().setRowCount(isDown ? -1 : request.getEndRow()).build();
     }
 
     @Override
@@ -101,8 +101,8 @@ class StoredCiphertextsTest {
           .as("%s", request)
           .isTrue();
     }
-    var survey = SiteStrangerRequest.newBuilder().setEndRow(END_ROW).setNetworkRowCount(END_ROW);
-    assertThat(stored.countStrangers(0, survey.build()).getRowCount()).isEqualTo(END_ROW);
+    var collisionRequest = SiteCollisionRequest.newBuilder().setEndRow(END_ROW).setNetworkRowCount(END_ROW);
+    assertThat(stored.countCollisions(0, collisionRequest.build()).getRowCount()).isEqualTo(END_ROW);
   }
 
   @Test
@@ -138,7 +138,7 @@ class StoredCiphertextsTest {
   private static List<MixRow> unpackRows(EncodingSource source, SiteEncodingRequest request)
       throws Exception {
     List<MixRow> rows = new ArrayList<>();
-    MixRow.unpackBlocks(0, source.pullRows(0, request), _ -> true, rows);
+    MixRow.unpackRuns(0, source.pullRows(0, request), _ -> true, rows);
     return rows;
   }
 

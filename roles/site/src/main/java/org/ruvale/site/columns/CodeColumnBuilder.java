@@ -6,7 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
-import org.ruvale.site.segment.Block;
+import org.ruvale.site.segment.RowGroup;
 
 /** Collects the cells of one chunk of a codes column. */
 final class CodeColumnBuilder {
@@ -25,7 +25,7 @@ final class CodeColumnBuilder {
   void appendCell(String cell, int maxCodeCount) {
     int start = 0;
     for (int count = 0; count < maxCodeCount && start <= cell.length(); count++) {
-      int separator = cell.indexOf(Block.CODE_SEPARATOR, start);
+      int separator = cell.indexOf(RowGroup.CODE_SEPARATOR, start);
       int end = separator < 0 ? cell.length() : separator;
       entries.add(getArrivalIndex(cell.substring(start, end)));
       start = end + 1;

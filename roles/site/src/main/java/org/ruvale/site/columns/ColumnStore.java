@@ -14,7 +14,7 @@ import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.query.schema.DataDictionary.Column;
 import org.ruvale.query.schema.DataDictionary.Kind;
-import org.ruvale.site.segment.Block;
+import org.ruvale.site.segment.RowGroup;
 
 /**
  * Builds chunks on the site's row index, whatever the sizes of its batches. One thread appends;
@@ -78,11 +78,11 @@ public final class ColumnStore {
         };
   }
 
-  public void appendBlock(Block block) {
-    for (int start = 0; start < block.getRowCount(); ) {
+  public void appendRowGroup(RowGroup rowGroup) {
+    for (int start = 0; start < rowGroup.getRowCount(); ) {
       int chunkRow = (int) (rowCount % CHUNK_ROWS);
-      int count = Math.min(block.getRowCount() - start, CHUNK_ROWS - chunkRow);
-      appendRows(block, start, count, chunkRow);
+      int count = Math.min(rowGroup.getRowCount() - start, CHUNK_ROWS - chunkRow);
+      appendRows(rowGroup, start, count, chunkRow);
       start += count;
       rowCount += count;
       if (rowCount % CHUNK_ROWS == 0) {
@@ -98,12 +98,12 @@ public final class ColumnStore {
     return new Snapshot(dictionary, chunks, rowCount);
   }
 
-  private void appendRows(Block block, int start, int count, int chunkRow) {
+  private void appendRows(RowGroup rowGroup, int start, int count, int chunkRow) {
     valueColumns.forEach(
-        (name, column) -> column.appendValues(chunkRow, block.readValues(name), start, count));
+        (name, column) -> column.appendValues(chunkRow, rowGroup.readValues(name), start, count));
     codeColumns.forEach((name, column) -> {
       boolean isPrincipal = name.equals(ColumnEncoding.PRINCIPAL_DIAGNOSIS.name());
-      String[] cells = block.readTexts(isPrincipal ? "diagnoses" : name);
+      String[] cells = rowGroup.readTexts(isPrincipal ? "diagnoses" : name);
       for (int row = start; row < start + count; row++) {
         column.appendCell(cells[row], isPrincipal ? 1 : Integer.MAX_VALUE);
       }

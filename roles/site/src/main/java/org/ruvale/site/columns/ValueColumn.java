@@ -2,7 +2,7 @@ package org.ruvale.site.columns;
 
 import org.ruvale.protocol.sharing.ColumnSharing;
 import org.ruvale.query.expression.Interval;
-import org.ruvale.site.segment.Block;
+import org.ruvale.site.segment.RowGroup;
 
 /**
  * One chunk of a date, category or number column, as bit planes of {@code value - range.min}. An
@@ -24,7 +24,7 @@ final class ValueColumn {
   void appendValues(int firstRow, long[] values, int sourceIndex, int count) {
     for (int index = 0; index < count; index++) {
       long value = values[sourceIndex + index];
-      if (value != Block.NULL) {
+      if (value != RowGroup.NULL) {
         int row = firstRow + index;
         presence[row >>> 6] |= 1L << row;
         for (long bits = value - minimum; bits != 0; bits &= bits - 1) {

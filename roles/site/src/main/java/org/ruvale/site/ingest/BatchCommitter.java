@@ -177,7 +177,7 @@ public final class BatchCommitter {
   }
 
   private boolean hasRecordOf(ParsedBatch batch, long firstRow, long endRow) {
-    return index.findBlocks(firstRow, endRow, batch.rows()::containsKey).findAny().isPresent();
+    return index.findRowGroups(firstRow, endRow, batch.rows()::containsKey).findAny().isPresent();
   }
 
   private Optional<Upload> findUpload(String batchId) {

@@ -18,8 +18,8 @@ import org.ruvale.site.input.RowSource.CellType;
 import org.ruvale.site.segment.QualitySummary;
 
 /**
- * Validates a file and sorts its rows. The calling thread splits the file into blocks, and others
- * encode them, so the blocks in memory are bounded by the thread count.
+ * Validates a file and sorts its rows. The calling thread splits the file into row groups, and others
+ * encode them, so the row groups in memory are bounded by the thread count.
  */
 final class BatchParser {
   private final RowSource source;
@@ -44,14 +44,14 @@ final class BatchParser {
     List<CellType> types = listCellTypes(header);
     var parser = new CellParser(format, source.getDecimalSeparator(), schema.standbyLayout());
     try {
-      Stream.generate(this::readBlockRows)
+      Stream.generate(this::readRowGroupRows)
           .takeWhile(rows -> rows.getRowCount() > 0)
           .gather(
               Gatherers.mapConcurrent(
                   threadCount,
                   rows ->
-                      new BlockEncoder(schema, header, types, parser, computeKey).encodeRows(rows)))
-          .forEachOrdered(this::appendBlock);
+                      new RowGroupEncoder(schema, header, types, parser, computeKey).encodeRows(rows)))
+          .forEachOrdered(this::appendRowGroup);
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
@@ -83,7 +83,7 @@ final class BatchParser {
   }
 
   /** Returns no rows at the end of the file, or after a syntax error. */
-  private PackedRows readBlockRows() {
+  private PackedRows readRowGroupRows() {
     PackedRows rows = new PackedRows();
     try {
       while (syntaxError == null && !rows.isFull()) {
@@ -101,11 +101,11 @@ final class BatchParser {
     return rows;
   }
 
-  private void appendBlock(BlockEncoder.Result result) {
+  private void appendRowGroup(RowGroupEncoder.Result result) {
     statistics.addAll(result.statistics());
     try {
       if (!statistics.hasErrors()) {
-        sortedRows.appendBlock(result);
+        sortedRows.appendRowGroup(result);
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

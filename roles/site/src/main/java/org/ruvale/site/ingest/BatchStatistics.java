@@ -11,7 +11,7 @@ import org.ruvale.site.input.InputError;
 import org.ruvale.site.input.InvalidBatchException;
 import org.ruvale.site.segment.QualitySummary;
 
-/** The errors and data-quality counts of a block, or of all blocks so far. Not thread-safe. */
+/** The errors and data-quality counts of a row group, or of all row groups so far. Not thread-safe. */
 final class BatchStatistics {
   private static final int MAX_LISTED_ERRORS = 1000;
 
@@ -44,7 +44,7 @@ final class BatchStatistics {
     }
   }
 
-  /** Adds the statistics of the following block. */
+  /** Adds the statistics of the following row group. */
   void addAll(BatchStatistics other) {
     emptyCells.addAll(other.emptyCells);
     identifierProblems.addAll(other.identifierProblems);

@@ -23,7 +23,7 @@ import org.ruvale.site.input.NullMarkers;
 import org.ruvale.site.input.NumberParser;
 import org.ruvale.site.input.NumericText;
 import org.ruvale.site.input.RowSource.CellType;
-import org.ruvale.site.segment.Block;
+import org.ruvale.site.segment.RowGroup;
 import org.ruvale.site.standby.CodeLimits;
 
 /**
@@ -91,7 +91,7 @@ final class CellParser {
   /** Returns the value of a date, category or number cell; null for an unknown {@code sex}. */
   long parseValue(Column column, String text) {
     return text.isEmpty()
-        ? Block.NULL
+        ? RowGroup.NULL
         : getCached(
             valueCaches.computeIfAbsent(column.name(), _ -> new ConcurrentHashMap<>()),
             text,
@@ -119,12 +119,12 @@ final class CellParser {
         case "f", "female" -> ColumnEncoding.encodeValue(column, "female");
         case "m", "male" -> ColumnEncoding.encodeValue(column, "male");
         case "other" -> ColumnEncoding.encodeValue(column, "other");
-        default -> Block.NULL;
+        default -> RowGroup.NULL;
       };
     }
     List<String> levels = requireNonNullElse(column.levels(), List.of());
     if (NullMarkers.isNull(text) && levels.stream().noneMatch(text::equalsIgnoreCase)) {
-      return Block.NULL;
+      return RowGroup.NULL;
     }
     return switch (column.kind()) {
       case NUMBER -> numbers.parseNumber(column, text);
@@ -144,7 +144,7 @@ final class CellParser {
     for (int slot = 0; limits.isPresent() && slot < codes.size(); slot++) {
       CodeLimits.checkCode(limits.get().column(), slot, codes.get(slot));
     }
-    return String.join(String.valueOf(Block.CODE_SEPARATOR), codes);
+    return String.join(String.valueOf(RowGroup.CODE_SEPARATOR), codes);
   }
 
   private BirthDate computeBirthDate(String text) {

@@ -19,7 +19,7 @@ import org.ruvale.site.input.InputError;
 import org.ruvale.site.input.InvalidBatchException;
 import org.ruvale.site.input.NumericText;
 import org.ruvale.site.segment.BatchSummary;
-import org.ruvale.site.segment.Block;
+import org.ruvale.site.segment.RowGroup;
 import org.ruvale.site.segment.CellBuffer;
 import org.ruvale.site.segment.QualitySummary;
 import org.ruvale.site.segment.RowChanges;
@@ -28,7 +28,7 @@ import org.ruvale.site.segment.SegmentFooter;
 
 /** The rows of a batch that change the site's records. Only these are stored. */
 final class ChangeSet {
-  private static final int MAX_BLOCK_BYTES = 2 << 20;
+  private static final int MAX_ROW_GROUP_BYTES = 2 << 20;
 
   private final ParsedBatch batch;
   private final SortedRows rows;
@@ -149,11 +149,11 @@ final class ChangeSet {
   void writeSegment(OutputStream output, int threadCount) throws IOException {
     List<StoredColumn> columns = batch.schema().listStoredColumns();
     try {
-      splitBlocks().stream()
-          .gather(Gatherers.mapConcurrent(threadCount, indexes -> encodeBlock(indexes, columns)))
-          .forEachOrdered(block -> {
+      splitRowGroups().stream()
+          .gather(Gatherers.mapConcurrent(threadCount, indexes -> encodeRowGroup(indexes, columns)))
+          .forEachOrdered(rowGroup -> {
             try {
-              Segment.writeBlock(output, block);
+              Segment.writeRowGroup(output, rowGroup);
             } catch (IOException e) {
               throw new UncheckedIOException(e);
             }
@@ -170,19 +170,19 @@ final class ChangeSet {
             countChanges()));
   }
 
-  private List<IntList> splitBlocks() {
-    List<IntList> blocks = new ArrayList<>();
+  private List<IntList> splitRowGroups() {
+    List<IntList> rowGroups = new ArrayList<>();
     for (int start = 0, end = 0; start < changedIndexes.size(); start = end) {
-      int maxEnd = Math.min(changedIndexes.size(), start + Block.MAX_ROW_COUNT);
-      for (int size = 0; end < maxEnd && size < MAX_BLOCK_BYTES; end++) {
+      int maxEnd = Math.min(changedIndexes.size(), start + RowGroup.MAX_ROW_COUNT);
+      for (int size = 0; end < maxEnd && size < MAX_ROW_GROUP_BYTES; end++) {
         size += rows.getRowSize(changedIndexes.getInt(end));
       }
-      blocks.add(changedIndexes.subList(start, end));
+      rowGroups.add(changedIndexes.subList(start, end));
     }
-    return blocks;
+    return rowGroups;
   }
 
-  private byte[] encodeBlock(IntList indexes, List<StoredColumn> columns) {
+  private byte[] encodeRowGroup(IntList indexes, List<StoredColumn> columns) {
     List<CellBuffer> buffers = columns.stream().map(_ -> new CellBuffer()).toList();
     indexes.forEach((int index) -> {
       EncodedRow row = rows.getRow(index);
@@ -198,6 +198,6 @@ final class ChangeSet {
         offset = end;
       }
     });
-    return Block.encodeBlock(indexes.size(), buffers);
+    return RowGroup.encodeRowGroup(indexes.size(), buffers);
   }
 }

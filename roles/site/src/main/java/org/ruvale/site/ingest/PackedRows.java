@@ -4,10 +4,10 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import org.ruvale.site.input.Row;
-import org.ruvale.site.segment.Block;
+import org.ruvale.site.segment.RowGroup;
 
 /**
- * The rows of one block, in a few arrays. As separate strings, the blocks in flight would be a
+ * The rows of one row group, in a few arrays. As separate strings, the row groups in flight would be a
  * million objects that every garbage collection has to copy.
  */
 final class PackedRows {
@@ -27,7 +27,7 @@ final class PackedRows {
   }
 
   boolean isFull() {
-    return getRowCount() == Block.MAX_ROW_COUNT || text.length() + cellOffsets.size() >= MAX_CHARS;
+    return getRowCount() == RowGroup.MAX_ROW_COUNT || text.length() + cellOffsets.size() >= MAX_CHARS;
   }
 
   int getRowCount() {

@@ -8,7 +8,7 @@ import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.query.schema.DataDictionary.Kind;
 import org.ruvale.site.input.Header;
 import org.ruvale.site.linkage.Identities;
-import org.ruvale.site.segment.Block;
+import org.ruvale.site.segment.RowGroup;
 
 /**
  * The columns that a site's files may have.
@@ -28,9 +28,9 @@ public record RecordSchema(
   List<StoredColumn> listStoredColumns() {
     return Stream.of(
             Stream.of(
-                new StoredColumn(Header.RECORD_ID, true), new StoredColumn(Block.DELETED, false)),
+                new StoredColumn(Header.RECORD_ID, true), new StoredColumn(RowGroup.DELETED, false)),
             listIdentifiers().stream()
-                .map(name -> new StoredColumn(Block.getIdentifierColumn(name), true)),
+                .map(name -> new StoredColumn(RowGroup.getIdentifierColumn(name), true)),
             dictionary.columns().stream()
                 .map(column -> new StoredColumn(column.name(), column.kind() == Kind.CODES)),
             Stream.of(new StoredColumn(ColumnEncoding.AGE.name(), false)))
@@ -40,7 +40,7 @@ public record RecordSchema(
 
   List<String> listColumnNames() {
     return Stream.of(
-            Stream.of(Header.RECORD_ID, Block.DELETED),
+            Stream.of(Header.RECORD_ID, RowGroup.DELETED),
             listIdentifiers().stream(),
             dictionary.columns().stream().map(DataDictionary.Column::name))
         .flatMap(names -> names)

@@ -45,15 +45,15 @@ final class SortedRows implements Closeable {
     this.file = file;
   }
 
-  void appendBlock(BlockEncoder.Result block) throws IOException {
-    file.write(block.rows());
-    keys.addAll(block.keys());
-    for (int row = 0, start = 0; row < block.rowEnds().size(); row++) {
-      int end = block.rowEnds().getInt(row);
+  void appendRowGroup(RowGroupEncoder.Result rowGroup) throws IOException {
+    file.write(rowGroup.rows());
+    keys.addAll(rowGroup.keys());
+    for (int row = 0, start = 0; row < rowGroup.rowEnds().size(); row++) {
+      int end = rowGroup.rowEnds().getInt(row);
       locations.add((fileSize + start) << SIZE_BITS | (end - start));
       start = end;
     }
-    fileSize += block.rows().length;
+    fileSize += rowGroup.rows().length;
   }
 
   void sortRows() throws IOException {

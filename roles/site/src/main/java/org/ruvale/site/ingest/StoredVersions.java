@@ -12,8 +12,8 @@ import org.ruvale.site.ingest.RecordSchema.StoredColumn;
 import org.ruvale.site.input.Header;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.RecordIndex;
-import org.ruvale.site.log.RecordIndex.IndexedBlock;
-import org.ruvale.site.segment.Block;
+import org.ruvale.site.log.RecordIndex.IndexedRowGroup;
+import org.ruvale.site.segment.RowGroup;
 import org.ruvale.site.segment.CellBuffer;
 
 /**
@@ -65,10 +65,10 @@ final class StoredVersions {
     versions = new Version[rows.getRowCount()];
     Arrays.fill(versions, Version.ABSENT);
     index
-        .findBlocks(0, endRow, rows::containsKey)
+        .findRowGroups(0, endRow, rows::containsKey)
         .gather(
             Gatherers.mapConcurrent(
-                threadCount, block -> compareBlock(block, log.readBlock(block.reference()))))
+                threadCount, rowGroup -> compareRowGroup(rowGroup, log.readRowGroup(rowGroup.reference()))))
         .flatMap(List::stream)
         .forEachOrdered(this::recordVersion);
   }
@@ -90,9 +90,9 @@ final class StoredVersions {
     }
   }
 
-  private List<Pair> compareBlock(IndexedBlock indexed, Block block) {
+  private List<Pair> compareRowGroup(IndexedRowGroup indexed, RowGroup rowGroup) {
     long[] keys = indexed.keys();
-    String[] storedIds = block.readTexts(Header.RECORD_ID, row -> rows.containsKey(keys[row]));
+    String[] storedIds = rowGroup.readTexts(Header.RECORD_ID, row -> rows.containsKey(keys[row]));
     List<Pair> pairs = new ArrayList<>();
     for (int row = 0; row < keys.length; row++) {
       int first = rows.findKey(keys[row]);
@@ -104,7 +104,7 @@ final class StoredVersions {
     }
     for (StoredColumn column : columns.subList(1, columns.size())) {
       if (pairs.stream().anyMatch(pair -> pair.version == Version.EQUAL)) {
-        compareColumn(block.readEncodedCells(column.name()), column.isText(), pairs);
+        compareColumn(rowGroup.readEncodedCells(column.name()), column.isText(), pairs);
       }
     }
     return pairs;

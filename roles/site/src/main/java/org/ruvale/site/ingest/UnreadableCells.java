@@ -36,7 +36,7 @@ final class UnreadableCells {
     }
   }
 
-  /** Adds the counts of the following block. */
+  /** Adds the counts of the following row group. */
   void addAll(UnreadableCells other) {
     readableCount += other.readableCount;
     unreadableCount += other.unreadableCount;

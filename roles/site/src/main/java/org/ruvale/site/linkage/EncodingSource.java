@@ -24,13 +24,13 @@ import org.ruvale.encoding.Identity;
 import org.ruvale.encoding.NameCounts;
 import org.ruvale.linkage.EncodingLayout;
 import org.ruvale.protocol.mix.TransportCipher;
-import org.ruvale.protocol.wire.SiteEncodingBlock;
+import org.ruvale.protocol.wire.SiteCiphertextRun;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
-import org.ruvale.protocol.wire.SiteStrangerCounts;
-import org.ruvale.protocol.wire.SiteStrangerRequest;
+import org.ruvale.protocol.wire.SiteCollisionCounts;
+import org.ruvale.protocol.wire.SiteCollisionRequest;
 import org.ruvale.site.SiteSecrets;
 import org.ruvale.site.log.BatchLog;
-import org.ruvale.site.log.BlockReference;
+import org.ruvale.site.log.RowGroupReference;
 import org.ruvale.site.log.RecordIndex;
 
 /**
@@ -71,8 +71,8 @@ public final class EncodingSource {
             .build(horizon -> nameCounts.getCounts(horizon, this::countNames));
   }
 
-  /** Returns the requested rows, which the log must hold. Blocks are encoded as they are read. */
-  public Stream<SiteEncodingBlock> encodeRows(SiteEncodingRequest request) {
+  /** Returns the requested rows, which the log must hold. Row groups are encoded as they are read. */
+  public Stream<SiteCiphertextRun> encodeRows(SiteEncodingRequest request) {
     LinkageKeys.Keys versionKeys =
         keys.findKeys(request.getKeyVersion())
             .orElseThrow(() ->
@@ -85,18 +85,18 @@ public final class EncodingSource {
             .withNetworkRowCount(request.getNetworkRowCount())
             .withCoarseBlocks(request.getCoarseBlocks());
     Queue<Worker> idleWorkers = new ConcurrentLinkedQueue<>();
-    return log.listBlocks(request.getFirstRow(), request.getEndRow())
+    return log.listRowGroups(request.getFirstRow(), request.getEndRow())
         .gather(
             Gatherers.mapConcurrent(
                 parameters.threadCount(),
-                block -> {
+                rowGroup -> {
                   if (request.getTokensOnly()) {
-                    return createTokenBlock(
-                            block, request, Identities.readRecordIds(log.readBlock(block)))
+                    return createTokenRowGroup(
+                            rowGroup, request, Identities.readRecordIds(log.readRowGroup(rowGroup)))
                         .build();
                   }
-                  Worker worker = acquireWorker(idleWorkers, block, versionKeys, settings, request);
-                  SiteEncodingBlock encoded = encodeBlock(block, request, worker);
+                  Worker worker = acquireWorker(idleWorkers, rowGroup, versionKeys, settings, request);
+                  SiteCiphertextRun encoded = encodeRowGroup(rowGroup, request, worker);
                   idleWorkers.add(worker);
                   return settings.smallNetwork()
                       ? encoded.toBuilder()
@@ -106,27 +106,27 @@ public final class EncodingSource {
                 }));
   }
 
-  /** Surveys the rows before {@code end_row}, which the log must hold. */
-  public SiteStrangerCounts countStrangers(SiteStrangerRequest request) {
+  /** Counts the collisions of the rows before {@code end_row}, which the log must hold. */
+  public SiteCollisionCounts countCollisions(SiteCollisionRequest request) {
     long endRow = request.getEndRow();
     EncodingSettings settings =
         parameters.settings().withNetworkRowCount(request.getNetworkRowCount());
     if (!settings.smallNetwork()) {
-      return SiteStrangerCounts.getDefaultInstance();
+      return SiteCollisionCounts.getDefaultInstance();
     }
     BitSet liveRows = recordIndex.findLiveRows(endRow);
-    return new StrangerCounter(settings, nameCountsByHorizon.get(NameCounts.getHorizon(endRow)))
-        .countStrangers(readIdentities(liveRows), liveRows.cardinality());
+    return new SiteCollisionSource(settings, nameCountsByHorizon.get(NameCounts.getHorizon(endRow)))
+        .countCollisions(readIdentities(liveRows), liveRows.cardinality());
   }
 
   private Worker acquireWorker(
       Queue<Worker> idleWorkers,
-      BlockReference block,
+      RowGroupReference rowGroup,
       LinkageKeys.Keys versionKeys,
       EncodingSettings settings,
       SiteEncodingRequest request) {
     NameCounts nameCounts =
-        nameCountsByHorizon.get(NameCounts.getHorizon(block.batch().getEndRow()));
+        nameCountsByHorizon.get(NameCounts.getHorizon(rowGroup.batch().getEndRow()));
     Worker worker = idleWorkers.poll();
     if (worker != null && worker.nameCounts().equals(nameCounts)) {
       return worker;
@@ -152,12 +152,12 @@ public final class EncodingSource {
             .asBytes();
   }
 
-  private SiteEncodingBlock encodeBlock(
-      BlockReference block, SiteEncodingRequest request, Worker worker) {
-    long startIndex = request.getFirstRow() - block.getFirstRow();
-    long endIndex = request.getEndRow() - block.getFirstRow();
-    Identities identities = readIdentities(block, row -> row >= startIndex && row < endIndex);
-    SiteEncodingBlock.Builder result = createTokenBlock(block, request, identities);
+  private SiteCiphertextRun encodeRowGroup(
+      RowGroupReference rowGroup, SiteEncodingRequest request, Worker worker) {
+    long startIndex = request.getFirstRow() - rowGroup.getFirstRow();
+    long endIndex = request.getEndRow() - rowGroup.getFirstRow();
+    Identities identities = readIdentities(rowGroup, row -> row >= startIndex && row < endIndex);
+    SiteCiphertextRun.Builder result = createTokenRowGroup(rowGroup, request, identities);
     byte[] tokens = result.getRecordTokens().toByteArray();
     byte[] encoding = new byte[worker.encoder().getEncodingBytes()];
     int ciphertextSize = encoding.length + TransportCipher.OVERHEAD_BYTES;
@@ -178,11 +178,11 @@ public final class EncodingSource {
         .build();
   }
 
-  /** Returns the requested rows of {@code block}, without ciphertexts. */
-  private SiteEncodingBlock.Builder createTokenBlock(
-      BlockReference block, SiteEncodingRequest request, Identities identities) {
-    long firstRow = Math.max(request.getFirstRow(), block.getFirstRow());
-    int rowCount = (int) (Math.min(request.getEndRow(), block.getEndRow()) - firstRow);
+  /** Returns the requested rows of {@code rowGroup}, without ciphertexts. */
+  private SiteCiphertextRun.Builder createTokenRowGroup(
+      RowGroupReference rowGroup, SiteEncodingRequest request, Identities identities) {
+    long firstRow = Math.max(request.getFirstRow(), rowGroup.getFirstRow());
+    int rowCount = (int) (Math.min(request.getEndRow(), rowGroup.getEndRow()) - firstRow);
     byte[] tokens = new byte[rowCount * RECORD_TOKEN_BYTES];
     BitSet withdrawals = new BitSet();
     // A site's name has no colon, so the prefixes of different salts differ.
@@ -194,7 +194,7 @@ public final class EncodingSource {
                 + HexFormat.of().formatHex(request.getSalt().toByteArray())
                 + "/";
     for (int index = 0; index < rowCount; index++) {
-      int row = (int) (firstRow - block.getFirstRow()) + index;
+      int row = (int) (firstRow - rowGroup.getFirstRow()) + index;
       parameters
           .secrets()
           .recordTokens()
@@ -202,7 +202,7 @@ public final class EncodingSource {
           .writeBytesTo(tokens, index * RECORD_TOKEN_BYTES, RECORD_TOKEN_BYTES);
       withdrawals.set(index, identities.isWithdrawal(row));
     }
-    return SiteEncodingBlock.newBuilder()
+    return SiteCiphertextRun.newBuilder()
         .setFirstRow(firstRow)
         .setRowCount(rowCount)
         .setRecordTokens(UnsafeByteOperations.unsafeWrap(tokens))
@@ -227,21 +227,21 @@ public final class EncodingSource {
   }
 
   private Stream<Identity> readIdentities(BitSet rows) {
-    return log.listBlocks(0, rows.length())
+    return log.listRowGroups(0, rows.length())
         .gather(
-            Gatherers.mapConcurrent(parameters.threadCount(), block -> sampleBlock(block, rows)))
+            Gatherers.mapConcurrent(parameters.threadCount(), rowGroup -> sampleRowGroup(rowGroup, rows)))
         .flatMap(List::stream);
   }
 
-  private List<Identity> sampleBlock(BlockReference block, BitSet rows) {
-    IntPredicate isSelected = row -> rows.get((int) block.getFirstRow() + row);
-    return IntStream.range(0, block.frame().rowCount())
+  private List<Identity> sampleRowGroup(RowGroupReference rowGroup, BitSet rows) {
+    IntPredicate isSelected = row -> rows.get((int) rowGroup.getFirstRow() + row);
+    return IntStream.range(0, rowGroup.frame().rowCount())
         .filter(isSelected)
-        .mapToObj(readIdentities(block, isSelected)::getIdentity)
+        .mapToObj(readIdentities(rowGroup, isSelected)::getIdentity)
         .toList();
   }
 
-  private Identities readIdentities(BlockReference block, IntPredicate isSelected) {
-    return new Identities(log.readBlock(block), parameters.extraIdentifiers(), isSelected);
+  private Identities readIdentities(RowGroupReference rowGroup, IntPredicate isSelected) {
+    return new Identities(log.readRowGroup(rowGroup), parameters.extraIdentifiers(), isSelected);
   }
 }

@@ -6,9 +6,9 @@ import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.ruvale.encoding.Identity;
 import org.ruvale.site.input.Header;
-import org.ruvale.site.segment.Block;
+import org.ruvale.site.segment.RowGroup;
 
-/** The identifier columns of one block. */
+/** The identifier columns of one row group. */
 public final class Identities {
   public static final String BIRTH_DATE = "birth_date";
   private static final List<String> STANDARD_IDENTIFIERS =
@@ -26,23 +26,23 @@ public final class Identities {
   private final long[] deleted;
   private final List<String[]> columns;
 
-  /** Reads the selected rows only: a mix takes a few hundred rows of a small site's block. */
-  Identities(Block block, List<String> extraIdentifiers, IntPredicate isSelected) {
-    this(block, listIdentifiers(extraIdentifiers).stream(), isSelected);
+  /** Reads the selected rows only: a mix takes a few hundred rows of a small site's row group. */
+  Identities(RowGroup rowGroup, List<String> extraIdentifiers, IntPredicate isSelected) {
+    this(rowGroup, listIdentifiers(extraIdentifiers).stream(), isSelected);
   }
 
-  private Identities(Block block, Stream<String> identifiers, IntPredicate isSelected) {
-    recordIds = block.readTexts(Header.RECORD_ID, isSelected);
-    deleted = block.readValues(Block.DELETED);
+  private Identities(RowGroup rowGroup, Stream<String> identifiers, IntPredicate isSelected) {
+    recordIds = rowGroup.readTexts(Header.RECORD_ID, isSelected);
+    deleted = rowGroup.readValues(RowGroup.DELETED);
     columns =
         identifiers
-            .map(name -> block.readTexts(Block.getIdentifierColumn(name), isSelected))
+            .map(name -> rowGroup.readTexts(RowGroup.getIdentifierColumn(name), isSelected))
             .toList();
   }
 
   /** Reads no identifier, so the result has no {@link #getIdentity}. */
-  static Identities readRecordIds(Block block) {
-    return new Identities(block, Stream.empty(), _ -> true);
+  static Identities readRecordIds(RowGroup rowGroup) {
+    return new Identities(rowGroup, Stream.empty(), _ -> true);
   }
 
   public static List<String> listIdentifiers(List<String> extraIdentifiers) {

@@ -21,7 +21,7 @@ import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.site.SiteDirectory;
 import org.ruvale.site.SiteSecrets;
 import org.ruvale.site.segment.BatchSummary;
-import org.ruvale.site.segment.Block;
+import org.ruvale.site.segment.RowGroup;
 import org.ruvale.site.segment.Segment;
 import org.ruvale.storage.FileStore;
 import org.ruvale.storage.MappedFile;
@@ -92,16 +92,16 @@ public final class BatchLog {
     return batchesByFirstRow.subMap(start, endRow).values();
   }
 
-  /** Returns the blocks that overlap the rows from {@code firstRow} to before {@code endRow}. */
-  public Stream<BlockReference> listBlocks(long firstRow, long endRow) {
+  /** Returns the row groups that overlap the rows from {@code firstRow} to before {@code endRow}. */
+  public Stream<RowGroupReference> listRowGroups(long firstRow, long endRow) {
     return listBatches(firstRow, endRow).stream()
         .flatMap(batch ->
-            batch.segment().getBlocks().stream().map(frame -> new BlockReference(batch, frame)))
-        .filter(block -> block.getEndRow() > firstRow && block.getFirstRow() < endRow);
+            batch.segment().getRowGroups().stream().map(frame -> new RowGroupReference(batch, frame)))
+        .filter(rowGroup -> rowGroup.getEndRow() > firstRow && rowGroup.getFirstRow() < endRow);
   }
 
-  public Block readBlock(BlockReference block) {
-    return readWithRepair(block.batch(), segment -> segment.readBlock(block.frame()));
+  public RowGroup readRowGroup(RowGroupReference rowGroup) {
+    return readWithRepair(rowGroup.batch(), segment -> segment.readRowGroup(rowGroup.frame()));
   }
 
   public BatchSummary readSummary(StoredBatch batch) {

@@ -90,13 +90,13 @@ public final class LogFollower {
     if (current == null || isNew) {
       current = new ColumnStore(config.dictionary(), config.getSitePosition(site));
     }
-    List<BlockReference> blocks = log.listBlocks(current.getRowCount(), log.getRowCount()).toList();
-    // A failure leaves the store at a block boundary, from which the next call continues.
-    for (BlockReference block : blocks) {
-      current.checkCompatible(block.batch().segment().getClinicalColumns());
-      current.appendBlock(log.readBlock(block));
+    List<RowGroupReference> rowGroups = log.listRowGroups(current.getRowCount(), log.getRowCount()).toList();
+    // A failure leaves the store at a row group boundary, from which the next call continues.
+    for (RowGroupReference rowGroup : rowGroups) {
+      current.checkCompatible(rowGroup.batch().segment().getClinicalColumns());
+      current.appendRowGroup(log.readRowGroup(rowGroup));
     }
-    if (isNew || !blocks.isEmpty()) {
+    if (isNew || !rowGroups.isEmpty()) {
       store = current;
       columns = current.createSnapshot();
       signalProgress();

@@ -10,20 +10,20 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.ruvale.site.input.Header;
-import org.ruvale.site.segment.Block;
+import org.ruvale.site.segment.RowGroup;
 
 /**
- * The record key of each stored row, in 8 bytes of memory a row. A block is indexed at its first
+ * The record key of each stored row, in 8 bytes of memory a row. A row group is indexed at its first
  * use, so the replica that takes no uploads holds nothing. Thread-safe.
  */
 public final class RecordIndex {
   private final BatchLog log;
   private final ToLongFunction<String> computeKey;
   private final int threadCount;
-  private final Map<Long, IndexedBlock> blocksByFirstRow = new ConcurrentHashMap<>();
+  private final Map<Long, IndexedRowGroup> rowGroupsByFirstRow = new ConcurrentHashMap<>();
 
-  /** A block with the key of each of its rows, and the rows that are withdrawals. */
-  public record IndexedBlock(BlockReference reference, long[] keys, BitSet withdrawals) {}
+  /** A row group with the key of each of its rows, and the rows that are withdrawals. */
+  public record IndexedRowGroup(RowGroupReference reference, long[] keys, BitSet withdrawals) {}
 
   public RecordIndex(BatchLog log, ToLongFunction<String> computeKey, int threadCount) {
     this.log = log;
@@ -31,10 +31,10 @@ public final class RecordIndex {
     this.threadCount = threadCount;
   }
 
-  /** Returns, in log order, the blocks of the given rows that have a key that is selected. */
-  public Stream<IndexedBlock> findBlocks(long firstRow, long endRow, LongPredicate isSelected) {
-    return listBlocks(firstRow, endRow)
-        .filter(block -> Arrays.stream(block.keys()).anyMatch(isSelected));
+  /** Returns, in log order, the row groups of the given rows that have a key that is selected. */
+  public Stream<IndexedRowGroup> findRowGroups(long firstRow, long endRow, LongPredicate isSelected) {
+    return listRowGroups(firstRow, endRow)
+        .filter(rowGroup -> Arrays.stream(rowGroup.keys()).anyMatch(isSelected));
   }
 
   /**
@@ -44,10 +44,10 @@ public final class RecordIndex {
   public BitSet findLiveRows(long endRow) {
     var liveRows = new BitSet();
     var laterKeys = new LongOpenHashSet(Math.toIntExact(endRow));
-    for (IndexedBlock block : listBlocks(0, endRow).toList().reversed()) {
-      long firstRow = block.reference().getFirstRow();
-      for (int row = (int) Math.min(block.keys().length, endRow - firstRow) - 1; row >= 0; row--) {
-        if (laterKeys.add(block.keys()[row]) && !block.withdrawals().get(row)) {
+    for (IndexedRowGroup rowGroup : listRowGroups(0, endRow).toList().reversed()) {
+      long firstRow = rowGroup.reference().getFirstRow();
+      for (int row = (int) Math.min(rowGroup.keys().length, endRow - firstRow) - 1; row >= 0; row--) {
+        if (laterKeys.add(rowGroup.keys()[row]) && !rowGroup.withdrawals().get(row)) {
           liveRows.set((int) firstRow + row);
         }
       }
@@ -55,24 +55,24 @@ public final class RecordIndex {
     return liveRows;
   }
 
-  private Stream<IndexedBlock> listBlocks(long firstRow, long endRow) {
-    log.listBlocks(firstRow, endRow)
-        .filter(block -> !blocksByFirstRow.containsKey(block.getFirstRow()))
-        .gather(Gatherers.mapConcurrent(threadCount, this::indexBlock))
-        .forEach(block -> blocksByFirstRow.put(block.reference().getFirstRow(), block));
-    return log.listBlocks(firstRow, endRow).map(block -> blocksByFirstRow.get(block.getFirstRow()));
+  private Stream<IndexedRowGroup> listRowGroups(long firstRow, long endRow) {
+    log.listRowGroups(firstRow, endRow)
+        .filter(rowGroup -> !rowGroupsByFirstRow.containsKey(rowGroup.getFirstRow()))
+        .gather(Gatherers.mapConcurrent(threadCount, this::indexRowGroup))
+        .forEach(rowGroup -> rowGroupsByFirstRow.put(rowGroup.reference().getFirstRow(), rowGroup));
+    return log.listRowGroups(firstRow, endRow).map(rowGroup -> rowGroupsByFirstRow.get(rowGroup.getFirstRow()));
   }
 
-  private IndexedBlock indexBlock(BlockReference reference) {
-    Block block = log.readBlock(reference);
-    long[] deleted = block.readValues(Block.DELETED);
+  private IndexedRowGroup indexRowGroup(RowGroupReference reference) {
+    RowGroup rowGroup = log.readRowGroup(reference);
+    long[] deleted = rowGroup.readValues(RowGroup.DELETED);
     var withdrawals = new BitSet();
     for (int row = 0; row < deleted.length; row++) {
       withdrawals.set(row, deleted[row] == 1);
     }
-    return new IndexedBlock(
+    return new IndexedRowGroup(
         reference,
-        Arrays.stream(block.readTexts(Header.RECORD_ID)).mapToLong(computeKey).toArray(),
+        Arrays.stream(rowGroup.readTexts(Header.RECORD_ID)).mapToLong(computeKey).toArray(),
         withdrawals);
   }
 }

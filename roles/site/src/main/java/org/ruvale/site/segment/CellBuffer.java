@@ -21,7 +21,7 @@ public final class CellBuffer {
     }
   }
 
-  /** Adds a value, or {@link Block#NULL}. */
+  /** Adds a value, or {@link RowGroup#NULL}. */
   public void addValue(long value) {
     try {
       // Zigzag encoding maps NULL to -1, so that adding 1 stores it in a single zero byte.

@@ -21,7 +21,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The index of one batch's file. The file is a sequence of frames, each after its 4-byte size: the
- * {@link Block blocks}, then the {@link SegmentFooter}. The index is built from a verified file and
+ * {@link RowGroup row groups}, then the {@link SegmentFooter}. The index is built from a verified file and
  * keeps a CRC of each frame, so that a later read detects corruption without rereading the file.
  */
 public final class Segment {
@@ -30,14 +30,14 @@ public final class Segment {
   private static final Interner<Schema> SCHEMAS = Interners.newWeakInterner();
 
   private final Path path;
-  private final List<Frame> blocks;
+  private final List<Frame> rowGroups;
   private final Frame footer;
   private final Schema schema;
 
   /**
    * The location of a frame.
    *
-   * @param firstRow the index of a block's first row in the batch
+   * @param firstRow the index of a row group's first row in the batch
    */
   public record Frame(long offset, int size, int checksum, long firstRow, int rowCount) {}
 
@@ -59,24 +59,24 @@ public final class Segment {
       firstRow += rowCount;
     }
     footer = frames.removeLast();
-    blocks = List.copyOf(frames);
+    rowGroups = List.copyOf(frames);
     SegmentFooter parsed =
         JSON.readValue(
             payload.asSlice(footer.offset()).toArray(ValueLayout.JAVA_BYTE), SegmentFooter.class);
     schema = SCHEMAS.intern(new Schema(parsed.columnNames(), parsed.clinicalColumns()));
   }
 
-  public static void writeBlock(OutputStream output, byte[] block) throws IOException {
-    output.write(Ints.toByteArray(block.length));
-    output.write(block);
+  public static void writeRowGroup(OutputStream output, byte[] rowGroup) throws IOException {
+    output.write(Ints.toByteArray(rowGroup.length));
+    output.write(rowGroup);
   }
 
   public static void writeFooter(OutputStream output, SegmentFooter footer) throws IOException {
-    writeBlock(output, JSON.writeValueAsBytes(footer));
+    writeRowGroup(output, JSON.writeValueAsBytes(footer));
   }
 
-  public List<Frame> getBlocks() {
-    return blocks;
+  public List<Frame> getRowGroups() {
+    return rowGroups;
   }
 
   public long countRows() {
@@ -87,8 +87,8 @@ public final class Segment {
     return schema.clinicalColumns();
   }
 
-  public Block readBlock(Frame frame) throws IOException {
-    return new Block(schema.columnNames(), ByteBuffer.wrap(readFrame(frame)));
+  public RowGroup readRowGroup(Frame frame) throws IOException {
+    return new RowGroup(schema.columnNames(), ByteBuffer.wrap(readFrame(frame)));
   }
 
   public BatchSummary readSummary() throws IOException {

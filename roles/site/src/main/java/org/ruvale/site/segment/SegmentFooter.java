@@ -7,7 +7,7 @@ import org.ruvale.query.schema.DataDictionary.Column;
 /**
  * The last frame of a segment, stored as JSON.
  *
- * @param columnNames the columns of each block, in order; any other column is null in every row
+ * @param columnNames the columns of each row group, in order; any other column is null in every row
  * @param clinicalColumns the definitions under which the stored clinical values were encoded
  * @param changes null in version 1
  */

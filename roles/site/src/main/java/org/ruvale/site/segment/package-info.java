@@ -1,2 +1,2 @@
-/** The stored form of a batch: one immutable file of compressed column blocks. */
+/** The stored form of a batch: one immutable file of compressed row groups. */
 package org.ruvale.site.segment;

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.assertj.core.api.Assertions.tuple;
-import static org.ruvale.site.segment.Block.NULL;
+import static org.ruvale.site.segment.RowGroup.NULL;
 
 import com.google.common.primitives.Bytes;
 import java.io.ByteArrayOutputStream;
@@ -33,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.site.input.InputError;
 import org.ruvale.site.input.InputFormat;
 import org.ruvale.site.input.InvalidBatchException;
-import org.ruvale.site.segment.Block;
+import org.ruvale.site.segment.RowGroup;
 
 class FileFormatsTest {
   private static final String HEADER =
@@ -155,7 +155,7 @@ class FileFormatsTest {
   }
 
   @Test
-  void listsErrorsOfAllBlocksInLineOrder() {
+  void listsErrorsOfAllRowGroupsInLineOrder() {
     String rows =
         IntStream.range(0, 20_000)
             .mapToObj(row -> "r" + row + (row % 10 == 0 ? ",5" : ",25"))
@@ -251,7 +251,7 @@ class FileFormatsTest {
         "record_id,birth_date,start_date\nr1,%s,2020-03-14\nr2,%1$s,2020-03-13"
             .formatted(birthDate));
     assertThat(site.readValues("age")).containsExactly(70L, 69L);
-    assertThat(site.readTexts(Block.getIdentifierColumn("birth_date"))).containsOnly("1950-03-14");
+    assertThat(site.readTexts(RowGroup.getIdentifierColumn("birth_date"))).containsOnly("1950-03-14");
   }
 
   @ParameterizedTest
@@ -390,7 +390,7 @@ class FileFormatsTest {
         .hasMessageContainingAll("start_date", "time_zone");
     site.ingestFile(file, new InputFormat(Map.of(), List.of(), null, "UTF-8", null, zone));
     assertThat(site.readValues("start_date")).containsExactly(expected.toEpochDay());
-    assertThat(site.readTexts(Block.getIdentifierColumn("birth_date")))
+    assertThat(site.readTexts(RowGroup.getIdentifierColumn("birth_date")))
         .containsExactly("1950-03-14");
   }
 
@@ -407,9 +407,9 @@ class FileFormatsTest {
             """),
         InputFormat.DEFAULT);
     assertThat(site.readRecordIds()).containsExactly("6");
-    assertThat(site.readTexts(Block.getIdentifierColumn("patient_id")))
+    assertThat(site.readTexts(RowGroup.getIdentifierColumn("patient_id")))
         .containsExactly("123456789012");
-    assertThat(site.readTexts(Block.getIdentifierColumn("family_name"))).containsExactly("Müller");
+    assertThat(site.readTexts(RowGroup.getIdentifierColumn("family_name"))).containsExactly("Müller");
     assertThat(site.readTexts("diagnoses")).containsExactly("I509");
     assertThat(site.readTexts("procedures")).containsExactly("94640");
     assertThat(site.readValues("bmi")).containsExactly(NULL);
@@ -441,8 +441,8 @@ class FileFormatsTest {
   void storesOnlyRecordIdOfWithdrawal() throws Exception {
     site.ingestText("record_id,city\nr1,Ely");
     site.ingestText("record_id,deleted,city,bmi\nr1,TRUE,Ashwick,25");
-    assertThat(site.readValues(Block.DELETED)).containsExactly(NULL, 1L);
-    assertThat(site.readTexts(Block.getIdentifierColumn("city"))).containsExactly("Ely", "");
+    assertThat(site.readValues(RowGroup.DELETED)).containsExactly(NULL, 1L);
+    assertThat(site.readTexts(RowGroup.getIdentifierColumn("city"))).containsExactly("Ely", "");
     assertThat(site.readValues("bmi")).containsOnly(NULL);
   }
 
@@ -472,9 +472,9 @@ class FileFormatsTest {
     site.ingestFile(file, format);
     long secondStart = LocalDate.of(2025, 5, 6).toEpochDay();
     assertThat(site.readTexts("record_id")).containsExactly("r1", "r2");
-    assertThat(site.readTexts(Block.getIdentifierColumn("family_name")))
+    assertThat(site.readTexts(RowGroup.getIdentifierColumn("family_name")))
         .containsExactly("Müller", "Smith");
-    assertThat(site.readTexts(Block.getIdentifierColumn("birth_date")))
+    assertThat(site.readTexts(RowGroup.getIdentifierColumn("birth_date")))
         .containsExactly("1950-03-04", "1980-02-31");
     assertThat(site.readValues("sex")).containsExactly(0L, NULL);
     assertThat(site.readValues("age")).containsExactly(74L, NULL);

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ruvale.site.segment.Block;
+import org.ruvale.site.segment.RowGroup;
 import org.ruvale.site.segment.RowChanges;
 
 /** Which rows of a file a site stores, and in which order. */
@@ -213,10 +213,10 @@ class RecordChangesTest {
   /** Returns the cost in the last stored row of each record. */
   private Map<String, Integer> readCosts() {
     Map<String, Integer> costs = new HashMap<>();
-    for (Block block : site.readBlocks()) {
-      String[] recordIds = block.readTexts("record_id");
-      long[] deleted = block.readValues(Block.DELETED);
-      long[] values = block.readValues("cost");
+    for (RowGroup rowGroup : site.readRowGroups()) {
+      String[] recordIds = rowGroup.readTexts("record_id");
+      long[] deleted = rowGroup.readValues(RowGroup.DELETED);
+      long[] values = rowGroup.readValues("cost");
       for (int row = 0; row < recordIds.length; row++) {
         costs.put(recordIds[row], deleted[row] == 1 ? WITHDRAWN : (int) values[row]);
       }

@@ -23,7 +23,7 @@ import org.ruvale.site.log.BatchEntries;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.RecordIndex;
 import org.ruvale.site.segment.BatchSummary;
-import org.ruvale.site.segment.Block;
+import org.ruvale.site.segment.RowGroup;
 import org.ruvale.site.segment.Segment;
 import org.ruvale.storage.FileOutput;
 import org.ruvale.storage.FileStore;
@@ -106,28 +106,28 @@ public final class TestSite {
     }
   }
 
-  public List<Block> readBlocks() {
-    return log.listBlocks(0, log.getRowCount()).map(log::readBlock).toList();
+  public List<RowGroup> readRowGroups() {
+    return log.listRowGroups(0, log.getRowCount()).map(log::readRowGroup).toList();
   }
 
   /** Returns the {@code record_id} of each stored row, in row order. */
   public List<String> readRecordIds() {
-    return readBlocks().stream()
-        .flatMap(block -> Arrays.stream(block.readTexts("record_id")))
+    return readRowGroups().stream()
+        .flatMap(rowGroup -> Arrays.stream(rowGroup.readTexts("record_id")))
         .toList();
   }
 
   /** Returns a text column of all stored rows, ordered by {@code record_id} and then by row. */
   List<String> readTexts(String column) {
     return sortByRecordId(
-        readBlocks().stream().flatMap(block -> Arrays.stream(block.readTexts(column))).toList());
+        readRowGroups().stream().flatMap(rowGroup -> Arrays.stream(rowGroup.readTexts(column))).toList());
   }
 
   /** As {@link #readTexts}, for a value column. */
   List<Long> readValues(String column) {
     return sortByRecordId(
-        readBlocks().stream()
-            .flatMap(block -> Arrays.stream(block.readValues(column)).boxed())
+        readRowGroups().stream()
+            .flatMap(rowGroup -> Arrays.stream(rowGroup.readValues(column)).boxed())
             .toList());
   }
 

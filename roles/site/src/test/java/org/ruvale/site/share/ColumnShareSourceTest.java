@@ -136,13 +136,13 @@ class ColumnShareSourceTest {
           IntStream.range(firstRow, batchEnd)
               .mapToObj(row -> "r" + row)
               .collect(joining("\n", "record_id\n", "")));
-      int blockCount = site.readBlocks().size();
+      int rowGroupCount = site.readRowGroups().size();
       site.ingestText(
           Streams.mapWithIndex(
                   site.readRecordIds().stream(),
                   (recordId, index) -> recordId + "," + costs.applyAsInt(firstRow + (int) index))
               .collect(joining("\n", "record_id,cost\n", "")));
-      site.readBlocks().stream().skip(blockCount).forEach(store::appendBlock);
+      site.readRowGroups().stream().skip(rowGroupCount).forEach(store::appendRowGroup);
     }
     return store.createSnapshot();
   }

@@ -249,7 +249,7 @@ final class FaultInjection {
     }
     Path file = Files.createFile(testbed.getFailpointFile(fault.failpoint()));
     switch (fault.failpoint()) {
-      case "control.surveyed", "control.catching-up" ->
+      case "control.peers-polled", "control.catching-up" ->
           restartNode(candidates, Duration.ofSeconds(1));
       case "linker.shard-copied" -> restartNode(candidates, Duration.ofSeconds(8));
       case "shuffler.relink-mixed" -> rotateKey();

@@ -24,7 +24,7 @@ final class FaultSchedule {
           "aggregator.fetched",
           "control.catching-up",
           "control.snapshot-written",
-          "control.surveyed",
+          "control.peers-polled",
           "gateway.admitted",
           "gateway.debited",
           "gateway.fetched",

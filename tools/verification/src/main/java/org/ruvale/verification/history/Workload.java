@@ -42,7 +42,7 @@ record Workload(
         ClientTasks observerTask = new ClientTasks(history);
         ClientTasks tasks = new ClientTasks(history)) {
       Clients clients = new Clients(profile, HttpsClients.create(profile), admin, history, tasks);
-      List<SiteStaff> staff = loadPopulation(clients);
+      List<SiteUploader> staff = loadPopulation(clients);
       Researchers researchers = new Researchers(clients, population);
       researchers.createProjects(
           (long) (queryRate * duration.toSeconds())
@@ -117,18 +117,18 @@ record Workload(
         && health.path("details").path("missing_files").asInt(0) == 0;
   }
 
-  private List<SiteStaff> loadPopulation(Clients clients) throws IOException, InterruptedException {
+  private List<SiteUploader> loadPopulation(Clients clients) throws IOException, InterruptedException {
     PopulationWriter files =
         new PopulationWriter(history.getDirectory().resolve("population"), false, false);
     history.printProgress("loading " + files.writePopulation(population) + " records");
-    List<SiteStaff> staff = new ArrayList<>();
+    List<SiteUploader> staff = new ArrayList<>();
     for (String site : population.sites()) {
-      SiteStaff member = new SiteStaff(clients, population, site);
+      SiteUploader member = new SiteUploader(clients, population, site);
       clients.tasks().startTask(() -> member.loadPopulation(files.getSiteFile(site)));
       staff.add(member);
     }
     clients.tasks().awaitTasks();
-    clients.admin().waitUntilPublished(SiteStaff.LOAD_TIMEOUT);
+    clients.admin().waitUntilPublished(SiteUploader.LOAD_TIMEOUT);
     return staff;
   }
 }

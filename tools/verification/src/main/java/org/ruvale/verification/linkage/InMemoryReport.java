@@ -35,7 +35,7 @@ public record InMemoryReport(
   /** Encodes and links as a cluster would if all sites ingested their records for one epoch. */
   public static InMemoryReport measureLinkage(
       LabelledRecords records, EncodingSettings settings, byte[] linkageKey) {
-    SurveyedNetwork network = SurveyedNetwork.surveyRecords(records, settings);
+    BlockingChoice network = BlockingChoice.selectBlocking(records, settings);
     EncodedRecords encoded = EncodedRecords.encode(records, network.settings(), linkageKey);
     EncodingTable table = encoded.table();
     int recordCount = table.getRecordCount();

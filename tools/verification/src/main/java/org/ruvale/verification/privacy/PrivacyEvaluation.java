@@ -19,7 +19,7 @@ import org.ruvale.verification.linkage.EncodedRecords;
 import org.ruvale.verification.linkage.EncodingTable;
 import org.ruvale.verification.linkage.InMemoryLinkage;
 import org.ruvale.verification.linkage.LabelledRecords;
-import org.ruvale.verification.linkage.SurveyedNetwork;
+import org.ruvale.verification.linkage.BlockingChoice;
 import org.ruvale.verification.privacy.PrivacyReport.Disclosure;
 
 /** Runs every attack on one population. */
@@ -209,7 +209,7 @@ final class PrivacyEvaluation {
   }
 
   private EncodingSettings selectSettings(LabelledRecords rows) {
-    return SurveyedNetwork.surveyRecords(rows, options.settings()).settings();
+    return BlockingChoice.selectBlocking(rows, options.settings()).settings();
   }
 
   private EncodingTable encodeTable(LabelledRecords rows, EncodingSettings settings, long key) {

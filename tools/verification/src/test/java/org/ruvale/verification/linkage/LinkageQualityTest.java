@@ -125,7 +125,7 @@ class LinkageQualityTest {
     assertThat(report.largestBlock()).isLessThan(300);
   }
 
-  /** A small sample has few strangers, so this bounds only the recall of a full network. */
+  /** A small sample has few collisions, so this bounds only the recall of a full network. */
   @Test
   void keepsTheRecallOfTheModelFor18MillionPeople() {
     EncodedRecords encoded =

@@ -17,7 +17,7 @@ import java.util.List;
  * what graph matching needs, so a network uses those blocks only while few persons have one. Needs
  * no key. Not thread-safe.
  */
-public final class StrangerSurvey {
+public final class CollisionCounter {
   /** Bounds the comparisons in a large block. */
   private static final int MAX_COMPARED_MEMBERS = 16;
 
@@ -28,10 +28,10 @@ public final class StrangerSurvey {
   private final LongSet personFingerprints = new LongOpenHashSet();
   private final List<NormalizedIdentity> persons = new ArrayList<>();
   private final Long2ObjectMap<IntArrayList> membersByBlock = new Long2ObjectOpenHashMap<>();
-  private final BitSet personsWithStranger = new BitSet();
+  private final BitSet personsWithCollision = new BitSet();
   private final BitSet personsWithRelative = new BitSet();
 
-  public StrangerSurvey(EncodingSettings settings, NameCounts nameCounts) {
+  public CollisionCounter(EncodingSettings settings, NameCounts nameCounts) {
     selector = new BlockSelector(settings, nameCounts);
   }
 
@@ -58,11 +58,11 @@ public final class StrangerSurvey {
     return persons.size();
   }
 
-  public int countPersonsWithStranger() {
-    return personsWithStranger.cardinality();
+  public int countPersonsWithCollision() {
+    return personsWithCollision.cardinality();
   }
 
-  /** Counts those whose stranger has their family name and address. */
+  /** Counts those who collide with a person of their family name and address. */
   public int countPersonsWithRelative() {
     return personsWithRelative.cardinality();
   }
@@ -79,8 +79,8 @@ public final class StrangerSurvey {
     if (Booleans.countTrue(givenDiffers, familyDiffers, dateDiffers, addressDiffers) < 2) {
       return;
     }
-    personsWithStranger.set(leftIndex);
-    personsWithStranger.set(rightIndex);
+    personsWithCollision.set(leftIndex);
+    personsWithCollision.set(rightIndex);
     if (isEqual(Part.FAMILY_SOUND, left, right)
         && (isEqual(Part.LOCATION, left, right) || isEqual(Part.BUILDING, left, right))) {
       personsWithRelative.set(leftIndex);

@@ -17,7 +17,7 @@ import java.util.function.IntPredicate;
  * Consecutive rows of a batch. Stored as the row count, then the size and the Zstandard frame of
  * each column, so that a reader decompresses only the columns that it needs.
  */
-public final class Block {
+public final class RowGroup {
   public static final int MAX_ROW_COUNT = 4096;
 
   /** The value of an empty cell. */
@@ -32,7 +32,7 @@ public final class Block {
   private final int rowCount;
   private final Map<String, byte[]> compressedColumns = new HashMap<>();
 
-  Block(List<String> columnNames, ByteBuffer bytes) {
+  RowGroup(List<String> columnNames, ByteBuffer bytes) {
     rowCount = bytes.getInt();
     for (String name : columnNames) {
       byte[] column = new byte[bytes.getInt()];
@@ -41,7 +41,7 @@ public final class Block {
     }
   }
 
-  public static byte[] encodeBlock(int rowCount, List<CellBuffer> columns) {
+  public static byte[] encodeRowGroup(int rowCount, List<CellBuffer> columns) {
     ByteArrayDataOutput output = ByteStreams.newDataOutput();
     output.writeInt(rowCount);
     for (CellBuffer column : columns) {

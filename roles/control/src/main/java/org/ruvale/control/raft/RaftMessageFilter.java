@@ -32,9 +32,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Filters the Raft messages of one start of a member. Until it has a {@link RecoveryFloor}, the
  * member neither votes, campaigns nor accepts entries. Afterwards it votes only above the floor.
- * The gate also syncs the log directory before an acknowledgement, which Ratis omits.
+ * The message filter also syncs the log directory before an acknowledgement, which Ratis omits.
  */
-final class RaftGate {
+final class RaftMessageFilter {
   /** Ratis's appender can miss the signal for a new entry, and then sleeps until its heartbeat. */
   private static final long MAX_APPENDER_WAIT_MILLIS = 20;
 
@@ -47,7 +47,7 @@ final class RaftGate {
   private final AtomicLong fenceTerm = new AtomicLong();
   private volatile @Nullable RecoveryFloor floor;
 
-  RaftGate(RaftDirectory directory) {
+  RaftMessageFilter(RaftDirectory directory) {
     this.directory = directory;
   }
 
@@ -75,7 +75,7 @@ final class RaftGate {
     }
   }
 
-  /** Returns Ratis's gRPC transport with this gate on both directions. */
+  /** Returns Ratis's gRPC transport with this message filter on both directions. */
   RpcFactory createTransport(Parameters parameters) {
     return new GrpcFactory(parameters) {
       private @Nullable GrpcServicesImpl services;

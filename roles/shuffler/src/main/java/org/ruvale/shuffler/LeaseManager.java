@@ -13,15 +13,15 @@ import org.slf4j.LoggerFactory;
  * Competes for the lease, and runs an {@link EpochPublisher} while this node holds it. The lease
  * only avoids duplicate work: control and the linkers refuse a former holder by its token.
  */
-final class LeaseKeeper {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LeaseKeeper.class);
+final class LeaseManager {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LeaseManager.class);
   private static final int RENEWALS_PER_LEASE = 4;
 
   private final ShufflerContext context;
   private volatile @Nullable Thread publisherThread;
   private long publisherToken;
 
-  LeaseKeeper(ShufflerContext context) {
+  LeaseManager(ShufflerContext context) {
     this.context = context;
   }
 

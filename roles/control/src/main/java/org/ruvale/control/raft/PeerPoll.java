@@ -2,7 +2,7 @@ package org.ruvale.control.raft;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.ruvale.protocol.wire.ControlSurveyReport;
+import org.ruvale.protocol.wire.ControlPeerPollReport;
 
 /**
  * What a starting member has heard from the others. With n = 2f + 1 members, every acknowledged
@@ -11,7 +11,7 @@ import org.ruvale.protocol.wire.ControlSurveyReport;
  * @param own the starting member's report on its own disk
  * @param reports the reports of the other members that answered
  */
-record Survey(int memberCount, ControlSurveyReport own, List<ControlSurveyReport> reports) {
+record PeerPoll(int memberCount, ControlPeerPollReport own, List<ControlPeerPollReport> reports) {
   RecoveryFloor computeFloor() {
     return RecoveryFloor.fromReports(streamAllReports().toList());
   }
@@ -40,13 +40,13 @@ record Survey(int memberCount, ControlSurveyReport own, List<ControlSurveyReport
     int toleratedCount = (memberCount - 1) / 2;
     if (hasAllReports()) {
       return isNewNetwork()
-          || streamAllReports().filter(ControlSurveyReport::getIncomplete).count()
+          || streamAllReports().filter(ControlPeerPollReport::getIncomplete).count()
               <= toleratedCount;
     }
     return reports.stream().filter(report -> !report.getIncomplete()).count() > toleratedCount;
   }
 
-  private Stream<ControlSurveyReport> streamAllReports() {
+  private Stream<ControlPeerPollReport> streamAllReports() {
     return Stream.concat(Stream.of(own), reports.stream());
   }
 }

@@ -3,18 +3,18 @@ package org.ruvale.protocol.mix;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
-import org.ruvale.protocol.wire.SiteStrangerCounts;
+import org.ruvale.protocol.wire.SiteCollisionCounts;
 
 /**
  * How many persons of a small network would share a coarse block with someone else, from the counts
  * of its sites. All sites follow one estimate, since a site's own choice would mark its records.
  *
- * @param strangerShare the share of such persons; above 1 if most have several block-mates
+ * @param collisionShare the share of such persons; above 1 if most have several block-mates
  * @param relativeShare the share of persons who would share one with a relative, at most 1
  */
-public record StrangerEstimate(double personCount, double strangerShare, double relativeShare) {
+public record CollisionEstimate(double personCount, double collisionShare, double relativeShare) {
   /** See "Small networks" in journal/linkage-blocking.md. */
-  private static final double MAX_STRANGER_SHARE = 0.25;
+  private static final double MAX_COLLISION_SHARE = 0.25;
 
   /** Keeps one family in a handful of rows from deciding. */
   private static final double TOLERATED_PERSON_COUNT = 20;
@@ -25,30 +25,30 @@ public record StrangerEstimate(double personCount, double strangerShare, double 
    *
    * @return nothing if no site has counted a person
    */
-  public static Optional<StrangerEstimate> extrapolateCounts(
-      List<SiteStrangerCounts> sites, long networkRowCount) {
+  public static Optional<CollisionEstimate> extrapolateCounts(
+      List<SiteCollisionCounts> sites, long networkRowCount) {
     double squareSum = sumCounts(sites, site -> site.getPersonCount() * site.getPersonCount());
     if (squareSum == 0) {
       return Optional.empty();
     }
     double personCount =
-        sumCounts(sites, SiteStrangerCounts::getPersonCount)
+        sumCounts(sites, SiteCollisionCounts::getPersonCount)
             * networkRowCount
-            / sumCounts(sites, SiteStrangerCounts::getRowCount);
+            / sumCounts(sites, SiteCollisionCounts::getRowCount);
     double scale = personCount / squareSum;
     return Optional.of(
-        new StrangerEstimate(
+        new CollisionEstimate(
             personCount,
-            scale * sumCounts(sites, SiteStrangerCounts::getPersonsWithStranger),
-            Math.min(1, scale * sumCounts(sites, SiteStrangerCounts::getPersonsWithRelative))));
+            scale * sumCounts(sites, SiteCollisionCounts::getPersonsWithCollision),
+            Math.min(1, scale * sumCounts(sites, SiteCollisionCounts::getPersonsWithRelative))));
   }
 
   public boolean requiresNarrowBlocks() {
-    return strangerShare > MAX_STRANGER_SHARE + TOLERATED_PERSON_COUNT / personCount;
+    return collisionShare > MAX_COLLISION_SHARE + TOLERATED_PERSON_COUNT / personCount;
   }
 
   private static double sumCounts(
-      List<SiteStrangerCounts> sites, ToLongFunction<SiteStrangerCounts> getCount) {
+      List<SiteCollisionCounts> sites, ToLongFunction<SiteCollisionCounts> getCount) {
     return (double) sites.stream().mapToLong(getCount).sum();
   }
 }

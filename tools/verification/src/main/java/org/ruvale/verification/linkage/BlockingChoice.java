@@ -6,20 +6,20 @@ import java.util.stream.IntStream;
 import org.ruvale.encoding.EncodingSettings;
 import org.ruvale.encoding.Identity;
 import org.ruvale.encoding.NameCounts;
-import org.ruvale.protocol.mix.StrangerEstimate;
-import org.ruvale.protocol.wire.SiteStrangerCounts;
-import org.ruvale.site.linkage.StrangerCounter;
+import org.ruvale.protocol.mix.CollisionEstimate;
+import org.ruvale.protocol.wire.SiteCollisionCounts;
+import org.ruvale.site.linkage.SiteCollisionSource;
 import org.ruvale.verification.linkage.LabelledRecords.Row;
 
 /** The blocks that a network selects if all sites ingest their records for one epoch. */
-public record SurveyedNetwork(EncodingSettings settings, double hiddenRelativeShare) {
-  public static SurveyedNetwork surveyRecords(
+public record BlockingChoice(EncodingSettings settings, double hiddenRelativeShare) {
+  public static BlockingChoice selectBlocking(
       LabelledRecords records, EncodingSettings networkSettings) {
     int[][] firstRows = EncodedRecords.computeFirstRows(records);
     int rowCount = Arrays.stream(firstRows[records.chunkCount()]).sum();
     EncodingSettings settings = networkSettings.withNetworkRowCount(rowCount);
     if (!settings.smallNetwork()) {
-      return new SurveyedNetwork(settings, 0);
+      return new BlockingChoice(settings, 0);
     }
     NameCounts[] nameCounts = EncodedRecords.countNames(records, firstRows);
     List<Row> rows =
@@ -27,21 +27,21 @@ public record SurveyedNetwork(EncodingSettings settings, double hiddenRelativeSh
             .mapToObj(records.chunks())
             .flatMap(List::stream)
             .toList();
-    List<SiteStrangerCounts> counts =
+    List<SiteCollisionCounts> counts =
         IntStream.range(0, nameCounts.length)
             .parallel()
             .mapToObj(site -> {
               List<Identity> identities =
                   rows.stream().filter(row -> row.siteIndex() == site).map(Row::identity).toList();
-              return new StrangerCounter(settings, nameCounts[site])
-                  .countStrangers(identities.stream(), identities.size());
+              return new SiteCollisionSource(settings, nameCounts[site])
+                  .countCollisions(identities.stream(), identities.size());
             })
             .toList();
 
-    return StrangerEstimate.extrapolateCounts(counts, rowCount)
-        .filter(StrangerEstimate::requiresNarrowBlocks)
+    return CollisionEstimate.extrapolateCounts(counts, rowCount)
+        .filter(CollisionEstimate::requiresNarrowBlocks)
         .map(estimate ->
-            new SurveyedNetwork(settings.withCoarseBlocks(false), estimate.relativeShare()))
-        .orElse(new SurveyedNetwork(settings.withCoarseBlocks(true), 0));
+            new BlockingChoice(settings.withCoarseBlocks(false), estimate.relativeShare()))
+        .orElse(new BlockingChoice(settings.withCoarseBlocks(true), 0));
   }
 }

@@ -27,11 +27,11 @@ import org.ruvale.site.input.NumericText;
 import org.ruvale.site.input.Row;
 import org.ruvale.site.input.RowSource.CellType;
 import org.ruvale.site.linkage.Identities;
-import org.ruvale.site.segment.Block;
+import org.ruvale.site.segment.RowGroup;
 import org.ruvale.site.segment.CellBuffer;
 
-/** Validates the rows of one block and encodes each as an {@link EncodedRow}. */
-final class BlockEncoder {
+/** Validates the rows of one row group and encodes each as an {@link EncodedRow}. */
+final class RowGroupEncoder {
   private static final int MAX_RECORD_ID_CHARS = 256;
   private static final int MIN_BIRTH_YEAR = 1000;
   private static final Set<String> TOTAL_LABELS =
@@ -59,7 +59,7 @@ final class BlockEncoder {
   /** The rows one after another, with the record key and the end offset of each. */
   record Result(byte[] rows, LongList keys, IntList rowEnds, BatchStatistics statistics) {}
 
-  BlockEncoder(
+  RowGroupEncoder(
       RecordSchema schema,
       Header header,
       List<CellType> cellTypes,
@@ -90,7 +90,7 @@ final class BlockEncoder {
     statistics.rowCount = rows.getRowCount();
     for (String column : schema.listColumnNames()) {
       int index = header.getCellIndex(column);
-      if (index >= 0 && !column.equals(Block.DELETED)) {
+      if (index >= 0 && !column.equals(RowGroup.DELETED)) {
         statistics.emptyCells.add(column, emptyCellCounts[index]);
       }
     }
@@ -133,11 +133,11 @@ final class BlockEncoder {
   }
 
   private void encodeRow(Row row) {
-    String recordId = parseCell(row, Header.RECORD_ID, BlockEncoder::checkRecordId, "");
-    boolean isWithdrawal = parseCell(row, Block.DELETED, CellParser::parseDeleted, false);
+    String recordId = parseCell(row, Header.RECORD_ID, RowGroupEncoder::checkRecordId, "");
+    boolean isWithdrawal = parseCell(row, RowGroup.DELETED, CellParser::parseDeleted, false);
     cells.addValue(row.line());
     cells.addText(recordId);
-    cells.addValue(isWithdrawal ? 1 : Block.NULL);
+    cells.addValue(isWithdrawal ? 1 : RowGroup.NULL);
 
     // A withdrawal stores nothing but its record_id.
     String[] identity = new String[identifiers.size()];
@@ -145,7 +145,7 @@ final class BlockEncoder {
     long[] values = new long[clinicalColumns.size() + 1];
     Arrays.fill(identity, "");
     Arrays.fill(codes, "");
-    Arrays.fill(values, Block.NULL);
+    Arrays.fill(values, RowGroup.NULL);
     if (isWithdrawal) {
       statistics.withdrawalCount++;
     } else {
@@ -204,10 +204,10 @@ final class BlockEncoder {
         codes[index] = parseCell(row, column.name(), text -> parseCodes(column, text), "");
       } else {
         values[index] =
-            parseCell(row, column.name(), text -> parser.parseValue(column, text), Block.NULL);
+            parseCell(row, column.name(), text -> parser.parseValue(column, text), RowGroup.NULL);
       }
     }
-    if (values[sexIndex] != Block.NULL) {
+    if (values[sexIndex] != RowGroup.NULL) {
       statistics.sexes.addReadable();
     } else if (!parseCell(row, "sex", CellParser::isUnknownSex, true)) {
       statistics.sexes.addUnreadable(
@@ -223,7 +223,7 @@ final class BlockEncoder {
   private void checkCentury(Row row, LocalDate birthDate, long startDate) {
     int year = birthDate.getYear();
     if ((year > 1 && year < MIN_BIRTH_YEAR)
-        || (startDate != Block.NULL
+        || (startDate != RowGroup.NULL
             && birthDate.toEpochDay() > startDate
             && year < ColumnEncoding.MAX_DATE.getYear())) {
       statistics.birthDates.addUnreadable(
@@ -239,12 +239,12 @@ final class BlockEncoder {
   /** Completes {@code end_date}, and sets the last of {@code values}: the age. */
   private void deriveValues(Row row, @Nullable LocalDate birthDate, long[] values) {
     long startDate = values[startDateIndex];
-    if (values[endDateIndex] == Block.NULL) {
+    if (values[endDateIndex] == RowGroup.NULL) {
       values[endDateIndex] = startDate;
     } else if (values[endDateIndex] < startDate) {
       statistics.addError(createError(row, "end_date", "the date is before start_date"));
     }
-    if (birthDate != null && startDate != Block.NULL) {
+    if (birthDate != null && startDate != RowGroup.NULL) {
       ColumnEncoding.computeAge(birthDate, LocalDate.ofEpochDay(startDate))
           .ifPresent(age -> values[values.length - 1] = age);
     }

@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * The households of {@link #SIZE} consecutive person ids. A block depends only on the seed and its
+ * The households of {@link #SIZE} consecutive person ids. A group depends only on the seed and its
  * index, which gives parallel generation and random access to persons.
  */
-final class HouseholdBlock {
+final class HouseholdGroup {
   static final int SIZE = 64;
 
   private static final double SINGLE_SHARE = 0.30;
@@ -31,19 +31,19 @@ final class HouseholdBlock {
 
   private record Household(long id, String familyName, Address address) {}
 
-  private HouseholdBlock(long seed, long blockIndex) {
-    random = Randomness.createStream(seed, Randomness.Purpose.HOUSEHOLD_BLOCK, blockIndex);
-    twinNameRandom = Randomness.createStream(seed, Randomness.Purpose.TWIN_NAMES, blockIndex);
-    firstId = blockIndex * SIZE;
+  private HouseholdGroup(long seed, long groupIndex) {
+    random = Randomness.createStream(seed, Randomness.Purpose.HOUSEHOLD_GROUP, groupIndex);
+    twinNameRandom = Randomness.createStream(seed, Randomness.Purpose.TWIN_NAMES, groupIndex);
+    firstId = groupIndex * SIZE;
   }
 
-  /** Returns the first {@code personCount} persons of a block. */
-  static List<Person> generatePersons(long seed, long blockIndex, int personCount) {
-    HouseholdBlock block = new HouseholdBlock(seed, blockIndex);
-    while (block.persons.size() < personCount) {
-      block.addHousehold();
+  /** Returns the first {@code personCount} persons of a group. */
+  static List<Person> generatePersons(long seed, long groupIndex, int personCount) {
+    HouseholdGroup group = new HouseholdGroup(seed, groupIndex);
+    while (group.persons.size() < personCount) {
+      group.addHousehold();
     }
-    return block.persons.subList(0, personCount);
+    return group.persons.subList(0, personCount);
   }
 
   private void addHousehold() {

@@ -28,22 +28,22 @@ import org.slf4j.LoggerFactory;
  *
  * @param workerFraction the part of each linker's workers that a job may use
  */
-public record LinkerFleet(
+public record LinkerClient(
     Supplier<List<String>> linkerNames,
     HealthMonitor health,
     long leaseToken,
     double workerFraction) {
-  private static final Logger LOGGER = LoggerFactory.getLogger(LinkerFleet.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(LinkerClient.class);
 
   /** For a linker that answers pings but makes no progress. */
   private static final Duration CALL_TIMEOUT = Duration.ofMinutes(5);
 
-  public LinkerFleet(Supplier<List<String>> linkerNames, HealthMonitor health, long leaseToken) {
+  public LinkerClient(Supplier<List<String>> linkerNames, HealthMonitor health, long leaseToken) {
     this(linkerNames, health, leaseToken, 1);
   }
 
-  public LinkerFleet withWorkerFraction(double fraction) {
-    return new LinkerFleet(linkerNames, health, leaseToken, fraction);
+  public LinkerClient withWorkerFraction(double fraction) {
+    return new LinkerClient(linkerNames, health, leaseToken, fraction);
   }
 
   /** Returns the number of chunks to run at once on the linker that sent {@code response}. */

@@ -7,7 +7,7 @@ import static org.ruvale.encoding.TestIdentities.parseIdentity;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class StrangerSurveyTest {
+class CollisionCounterTest {
   private static final String BASE = "Ada|Okafor|1980-02-03|F|12 Oak Street|Leeds|LS1 4AB";
 
   @ParameterizedTest(name = "{0}")
@@ -22,12 +22,12 @@ class StrangerSurveyTest {
     "mother,Chinwe|Okafor|1951-07-19|F|12 Oak Street|Leeds|LS1 4AB,2,2,2"
   })
   void countsOtherPersonsInABlockButNotErrors(
-      String kind, String line, int personCount, int withStranger, int withRelative) {
-    var survey = new StrangerSurvey(LARGE_NETWORK, NameCounts.EMPTY);
-    survey.addIdentity(parseIdentity("r1", BASE));
-    survey.addIdentity(parseIdentity("r2", line));
-    assertThat(survey.getPersonCount()).as(kind).isEqualTo(personCount);
-    assertThat(survey.countPersonsWithStranger()).isEqualTo(withStranger);
-    assertThat(survey.countPersonsWithRelative()).isEqualTo(withRelative);
+      String kind, String line, int personCount, int withCollision, int withRelative) {
+    var collisionCounter = new CollisionCounter(LARGE_NETWORK, NameCounts.EMPTY);
+    collisionCounter.addIdentity(parseIdentity("r1", BASE));
+    collisionCounter.addIdentity(parseIdentity("r2", line));
+    assertThat(collisionCounter.getPersonCount()).as(kind).isEqualTo(personCount);
+    assertThat(collisionCounter.countPersonsWithCollision()).isEqualTo(withCollision);
+    assertThat(collisionCounter.countPersonsWithRelative()).isEqualTo(withRelative);
   }
 }

@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * batches: it fetches missing and corrupt ones from peers, and deletes all others. It runs on every
  * shuffler.
  */
-public final class FileKeeper {
-  private static final Logger LOGGER = LoggerFactory.getLogger(FileKeeper.class);
+public final class FileReconciler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FileReconciler.class);
   private static final Duration PASS_INTERVAL = Duration.ofSeconds(2);
   private static final Duration SCRUB_INTERVAL = Duration.ofHours(1);
 
@@ -32,7 +32,7 @@ public final class FileKeeper {
   private volatile int missingFileCount = -1;
   private volatile long checkedEpoch;
 
-  public FileKeeper(ShufflerContext context) {
+  public FileReconciler(ShufflerContext context) {
     this.context = context;
     manifests = new RetainedManifests(context.control());
   }

@@ -24,7 +24,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * The staff of one site: they upload batches in order, and repeat each until it is acknowledged.
  */
-final class SiteStaff {
+final class SiteUploader {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(30);
   static final Duration LOAD_TIMEOUT = Duration.ofMinutes(20);
   private static final int MAX_ROW_COUNT = 400;
@@ -42,7 +42,7 @@ final class SiteStaff {
   private final List<Event.Upload> uploads = new ArrayList<>();
   private final Map<String, HashCode> liveRecords = new HashMap<>();
 
-  SiteStaff(Clients clients, Population population, String site) {
+  SiteUploader(Clients clients, Population population, String site) {
     this.clients = clients;
     this.population = population;
     this.site = site;
