@@ -38,11 +38,11 @@ import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.security.PemFiles;
+import org.ruvale.protocol.wire.ControlPeerPollRequest;
 import org.ruvale.protocol.wire.ControlPeerServiceGrpc;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ControlRequest;
 import org.ruvale.protocol.wire.ControlServiceGrpc;
-import org.ruvale.protocol.wire.ControlPeerPollRequest;
 import org.ruvale.protocol.wire.ControlWatchRequest;
 import tools.jackson.databind.JsonNode;
 

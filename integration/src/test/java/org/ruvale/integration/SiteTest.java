@@ -13,6 +13,7 @@ import static org.ruvale.integration.CommandResult.runSuccessfully;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.crypto.tink.InsecureSecretKeyAccess;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.Socket;
@@ -483,7 +484,8 @@ class SiteTest {
     return OrganizationKeys.read(cluster.local.getOrganizationKeyFile(organization))
         .unwrapKey(
             ring.getVersions(version - 1).getWrappedLinkageKeysOrThrow(recipient).toByteArray(),
-            "linkage key " + version);
+            "linkage key " + version)
+        .toByteArray(InsecureSecretKeyAccess.get());
   }
 
   private static boolean isPublishedWithKeyVersion(int version) throws InterruptedException {

@@ -1,5 +1,6 @@
 package org.ruvale.integration;
 
+import com.google.crypto.tink.InsecureSecretKeyAccess;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.List;
@@ -23,7 +24,8 @@ final class TestTickets {
     for (String site : sites) {
       byte[] key =
           OrganizationKeys.read(cluster.local.getOrganizationKeyFile(site))
-              .deriveKey("admission ticket");
+              .deriveKey("admission ticket")
+              .toByteArray(InsecureSecretKeyAccess.get());
       registers
           .addRegistersBuilder()
           .setKey(AdmissionTickets.getRegisterKey(site))

@@ -1,5 +1,7 @@
 package org.ruvale.linker;
 
+import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.crypto.tink.util.SecretBytes;
 import io.grpc.Channel;
 import io.grpc.Server;
 import io.grpc.inprocess.InProcessServerBuilder;
@@ -36,7 +38,10 @@ public final class InProcessLinker implements AutoCloseable {
                     name,
                     store,
                     peers,
-                    mix -> mix.getWrappedKeysOrThrow(ORGANIZATION).toByteArray(),
+                    mix ->
+                        SecretBytes.copyFrom(
+                            mix.getWrappedKeysOrThrow(ORGANIZATION).toByteArray(),
+                            InsecureSecretKeyAccess.get()),
                     worker))
             .addService(new LinkerPeerService(store))
             .addService(

@@ -239,7 +239,8 @@ class IncrementalLinkageTest {
       damageShards(linkage.getShardDirectory("linker-1"), random, false);
       assertThatThrownBy(linkage.builder.prepareRefit(linkage.generation, 1)::call)
           .isInstanceOf(IOException.class);
-      assertThat(linkage.linkerClient.locateShards(linkage.generation.getPosition()).get("linker-1"))
+      assertThat(
+              linkage.linkerClient.locateShards(linkage.generation.getPosition()).get("linker-1"))
           .isNotEqualTo(-1L);
     }
   }
@@ -262,7 +263,8 @@ class IncrementalLinkageTest {
       assertThat(sameSiteCount / (double) order.size()).isBetween(0.22, 0.45);
 
       var position = linkage.generation.getPosition();
-      new LinkerClient(() -> linkage.linkerNames, linkage.linkerClient.health(), 2).locateShards(position);
+      new LinkerClient(() -> linkage.linkerNames, linkage.linkerClient.health(), 2)
+          .locateShards(position);
       assertThatThrownBy(() -> linkage.linkerClient.commitMix("linker-1", position))
           .isInstanceOf(StatusRuntimeException.class)
           .hasMessageContaining("lease_token 1 precedes 2");
@@ -387,7 +389,8 @@ class IncrementalLinkageTest {
             .mixer()
             .mixRows(sites.getRange(Generation.createEmpty(2, 1)), Mixer.createNonce())
             .withModelOf(linkage.generation.state());
-    ClusterSet clusters = LinkJob.computeClusters(linkage.linkerClient, View.createComplete(generation));
+    ClusterSet clusters =
+        LinkJob.computeClusters(linkage.linkerClient, View.createComplete(generation));
     Set<List<Long>> persons = new HashSet<>();
     for (int index = 0; index < clusters.getClusterCount(); index++) {
       persons.add(

@@ -1,7 +1,8 @@
 package org.ruvale.shuffler;
 
 import com.google.common.primitives.Longs;
-import com.google.protobuf.ByteString;
+import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.crypto.tink.util.SecretBytes;
 import io.grpc.Channel;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
@@ -84,7 +85,7 @@ final class TestLinkage implements AutoCloseable {
             new Mixer(
                 sites,
                 linkerClient,
-                ByteString.copyFrom(new byte[32]),
+                SecretBytes.copyFrom(new byte[32], InsecureSecretKeyAccess.get()),
                 maxMixRows,
                 directory.resolve("scratch"),
                 () -> {}),

@@ -1,6 +1,8 @@
 package org.ruvale.shuffler;
 
 import com.google.common.hash.Hashing;
+import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.crypto.tink.util.SecretBytes;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,9 +15,9 @@ import org.ruvale.linker.InProcessLinker;
 import org.ruvale.protocol.layout.RowIds;
 import org.ruvale.protocol.mix.TransportCipher;
 import org.ruvale.protocol.wire.SiteCiphertextRun;
-import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.protocol.wire.SiteCollisionCounts;
 import org.ruvale.protocol.wire.SiteCollisionRequest;
+import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.mix.EncodingSource;
 import org.ruvale.shuffler.mix.RowRange;
@@ -105,12 +107,14 @@ final class TestSites implements EncodingSource {
 
   @Override
   public Map<String, ByteString> getWrappedKeys(int keyVersion) {
-    return Map.of(InProcessLinker.ORGANIZATION, ByteString.copyFrom(createKey(keyVersion)));
+    return Map.of(
+        InProcessLinker.ORGANIZATION,
+        ByteString.copyFrom(createKey(keyVersion).toByteArray(InsecureSecretKeyAccess.get())));
   }
 
-  private static byte[] createKey(int keyVersion) {
+  private static SecretBytes createKey(int keyVersion) {
     byte[] key = new byte[TransportCipher.KEY_BYTES];
     Arrays.fill(key, (byte) keyVersion);
-    return key;
+    return SecretBytes.copyFrom(key, InsecureSecretKeyAccess.get());
   }
 }

@@ -15,8 +15,9 @@ import java.util.stream.IntStream;
 import org.ruvale.protocol.config.ConfigException;
 
 /**
- * Finds free loopback ports below the kernel's ephemeral range, in port groups. The process keeps one
- * guard port open for each of its port groups, so that no other one takes them before they are bound.
+ * Finds free loopback ports below the kernel's ephemeral range, in port groups. The process keeps
+ * one guard port open for each of its port groups, so that no other one takes them before they are
+ * bound.
  */
 public final class PortAllocator {
   private static final int MIN_PORT = 10_000;
@@ -36,7 +37,8 @@ public final class PortAllocator {
       for (int attempt = 0; attempt < MAX_ATTEMPTS && lastFirstPortGroup >= 0; attempt++) {
         int firstPortGroup = ThreadLocalRandom.current().nextInt(lastFirstPortGroup + 1);
         int firstPort = MIN_PORT + firstPortGroup * PORT_GROUP_SIZE;
-        List<ServerSocket> guards = bindPorts(MIN_PORT - firstPortGroup - portGroupCount, portGroupCount);
+        List<ServerSocket> guards =
+            bindPorts(MIN_PORT - firstPortGroup - portGroupCount, portGroupCount);
         List<ServerSocket> probes =
             guards.size() == portGroupCount ? bindPorts(firstPort, portCount) : List.of();
         closeSockets(probes);

@@ -7,8 +7,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
  *
  * <p>A block should hold one person. Which persons share a block does not depend on the key, so a
  * linker can match them with a population register. A record therefore takes a pass only if it
- * rarely expects a collision in that block. It also skips a pass whose block is a subset of one that
- * it has taken, which leaves the slots to other passes.
+ * rarely expects a collision in that block. It also skips a pass whose block is a subset of one
+ * that it has taken, which leaves the slots to other passes.
  */
 final class BlockingPasses {
   static final BlockingPasses GENERAL = new BlockingPasses("general-passes.txt");

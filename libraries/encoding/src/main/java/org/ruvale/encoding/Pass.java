@@ -36,7 +36,8 @@ final class Pass {
     double maxCollisions = Double.parseDouble(words.get(1));
     return words.size() == 2
         ? new Pass(parts, null, 1, maxCollisions)
-        : new Pass(parts, Part.valueOf(words.get(2)), Integer.parseInt(words.get(3)), maxCollisions);
+        : new Pass(
+            parts, Part.valueOf(words.get(2)), Integer.parseInt(words.get(3)), maxCollisions);
   }
 
   /** Returns whether two records that share a block of {@code other} also share one of this. */

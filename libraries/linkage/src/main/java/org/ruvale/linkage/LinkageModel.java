@@ -9,8 +9,8 @@ import java.nio.ByteBuffer;
 
 /**
  * A Fellegi-Sunter model in integers. A score is the log odds, in sixteenths of a bit, that two
- * clusters are one person rather than unrelated persons, co-residents, relatives, a parent and a child of
- * the same name, or twins. Clusters merge when it is positive. Immutable.
+ * clusters are one person rather than unrelated persons, co-residents, relatives, a parent and a
+ * child of the same name, or twins. Clusters merge when it is positive. Immutable.
  */
 public final class LinkageModel {
   private static final int FORMAT_VERSION = 2;

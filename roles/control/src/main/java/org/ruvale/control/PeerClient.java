@@ -10,11 +10,11 @@ import org.ruvale.control.raft.SnapshotSource;
 import org.ruvale.protocol.config.ConfigException;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.wire.ControlEmpty;
+import org.ruvale.protocol.wire.ControlPeerPollReport;
+import org.ruvale.protocol.wire.ControlPeerPollRequest;
 import org.ruvale.protocol.wire.ControlPeerServiceGrpc;
 import org.ruvale.protocol.wire.ControlSnapshot;
 import org.ruvale.protocol.wire.ControlSnapshotRead;
-import org.ruvale.protocol.wire.ControlPeerPollReport;
-import org.ruvale.protocol.wire.ControlPeerPollRequest;
 
 /** Calls another control node. */
 record PeerClient(NodeContext context, String peer) implements SnapshotSource {

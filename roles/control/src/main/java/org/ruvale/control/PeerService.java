@@ -8,12 +8,12 @@ import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.rpc.AccessPolicy;
 import org.ruvale.protocol.rpc.Caller;
 import org.ruvale.protocol.wire.ControlEmpty;
+import org.ruvale.protocol.wire.ControlPeerPollReport;
+import org.ruvale.protocol.wire.ControlPeerPollRequest;
 import org.ruvale.protocol.wire.ControlPeerServiceGrpc;
 import org.ruvale.protocol.wire.ControlSnapshot;
 import org.ruvale.protocol.wire.ControlSnapshotChunk;
 import org.ruvale.protocol.wire.ControlSnapshotRead;
-import org.ruvale.protocol.wire.ControlPeerPollReport;
-import org.ruvale.protocol.wire.ControlPeerPollRequest;
 
 /** Answers the other control nodes. */
 final class PeerService extends ControlPeerServiceGrpc.ControlPeerServiceImplBase {
@@ -35,7 +35,8 @@ final class PeerService extends ControlPeerServiceGrpc.ControlPeerServiceImplBas
   }
 
   @Override
-  public void pollPeer(ControlPeerPollRequest request, StreamObserver<ControlPeerPollReport> observer) {
+  public void pollPeer(
+      ControlPeerPollRequest request, StreamObserver<ControlPeerPollReport> observer) {
     sendResponse(observer, () -> member.answerPeerPoll(Caller.get().name(), request));
   }
 

@@ -1,5 +1,6 @@
 package org.ruvale.linker;
 
+import com.google.crypto.tink.util.SecretBytes;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServiceDescriptor;
 import java.io.IOException;
@@ -93,7 +94,7 @@ public final class LinkerNode implements RoleServer {
     }
   }
 
-  private byte[] unwrapTransportKey(LinkerMix mix) {
+  private SecretBytes unwrapTransportKey(LinkerMix mix) {
     return context
         .keys()
         .unwrapKey(

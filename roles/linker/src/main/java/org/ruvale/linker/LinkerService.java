@@ -4,6 +4,7 @@ import static org.ruvale.linker.UnaryCalls.sendResponse;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.crypto.tink.util.SecretBytes;
 import io.grpc.Channel;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
@@ -42,7 +43,7 @@ final class LinkerService extends LinkerServiceGrpc.LinkerServiceImplBase {
   private final String nodeName;
   private final ShardStore store;
   private final Function<String, Channel> peers;
-  private final Function<LinkerMix, byte[]> unwrapTransportKey;
+  private final Function<LinkerMix, SecretBytes> unwrapTransportKey;
   private final LinkWorker worker;
   private final AtomicLong highestLeaseToken = new AtomicLong();
   private final Cache<Long, StagedMix> stagedMixes = createCache(16, Duration.ofMinutes(2));
@@ -52,7 +53,7 @@ final class LinkerService extends LinkerServiceGrpc.LinkerServiceImplBase {
       String nodeName,
       ShardStore store,
       Function<String, Channel> peers,
-      Function<LinkerMix, byte[]> unwrapTransportKey,
+      Function<LinkerMix, SecretBytes> unwrapTransportKey,
       LinkWorker worker) {
     this.nodeName = nodeName;
     this.store = store;

@@ -98,7 +98,8 @@ public final class ShufflerNode implements RoleServer {
                 .allow(StorageServiceGrpc.getCopyFileMethod(), Role.SHUFFLER));
     node.metrics().gauge("ruvale.shuffler.leading", leaseManager, k -> k.isLeading() ? 1 : 0);
     node.metrics()
-        .gauge("ruvale.shuffler.missing_files", fileReconciler, FileReconciler::getMissingFileCount);
+        .gauge(
+            "ruvale.shuffler.missing_files", fileReconciler, FileReconciler::getMissingFileCount);
     // The first query of a node's health starts its pings.
     context.health().filterLiveNodes(context.listNodes(Role.SHUFFLER));
     context.health().filterLiveNodes(context.listNodes(Role.LINKER));

@@ -2,6 +2,7 @@ package org.ruvale.site;
 
 import static java.util.stream.Collectors.toMap;
 
+import com.google.crypto.tink.InsecureSecretKeyAccess;
 import io.grpc.Channel;
 import io.javalin.Javalin;
 import io.micrometer.core.instrument.Gauge;
@@ -96,7 +97,9 @@ public final class SiteNode implements RoleServer {
     settings = context.getSettings(SiteSettings.DEFAULT);
     InputFormat format = parseSettings(settings::toInputFormat);
     secrets =
-        SiteSecrets.derive(context.keys()::deriveKey, context.network().aggregatorOperators());
+        SiteSecrets.derive(
+            purpose -> context.keys().deriveKey(purpose).toByteArray(InsecureSecretKeyAccess.get()),
+            context.network().aggregatorOperators());
     directory = new SiteDirectory(context.dataDirectory());
     store = new ReplicatedStore(openSegmentStore(directory), context.self().name(), this::getPeers);
     control = ControlClient.create(context);

@@ -1,5 +1,7 @@
 package org.ruvale.protocol.mix;
 
+import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.crypto.tink.util.SecretBytes;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import javax.crypto.Cipher;
@@ -26,8 +28,8 @@ public final class TransportCipher {
   private final byte[] nonces = new byte[NONCE_BYTES * 256];
   private int nonceOffset = nonces.length;
 
-  public TransportCipher(byte[] transportKey) {
-    key = new SecretKeySpec(transportKey, "AES");
+  public TransportCipher(SecretBytes transportKey) {
+    key = new SecretKeySpec(transportKey.toByteArray(InsecureSecretKeyAccess.get()), "AES");
     try {
       cipher = Cipher.getInstance("AES/GCM/NoPadding");
       random = SecureRandom.getInstance("DRBG");

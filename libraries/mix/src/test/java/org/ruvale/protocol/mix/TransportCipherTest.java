@@ -3,6 +3,8 @@ package org.ruvale.protocol.mix;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.crypto.tink.util.SecretBytes;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -16,7 +18,7 @@ class TransportCipherTest {
 
   @Test
   void equalRowsGetDifferentCiphertextsFromEveryCipher() {
-    TransportCipher[] ciphers = {new TransportCipher(KEY), new TransportCipher(KEY)};
+    TransportCipher[] ciphers = {createCipher(KEY), createCipher(KEY)};
 
     assertThat(IntStream.range(0, 2_000).mapToObj(i -> encryptRow(ciphers[i % 2])))
         .map(HexFormat.of()::formatHex)
@@ -25,7 +27,7 @@ class TransportCipherTest {
 
   @Test
   void opensOnlyWithItsKeyAndRecordToken() throws GeneralSecurityException {
-    byte[] ciphertext = encryptRow(new TransportCipher(KEY));
+    byte[] ciphertext = encryptRow(createCipher(KEY));
 
     assertThat(decryptRow(KEY, TOKEN, ciphertext)).isEqualTo(ENCODING);
     assertThatThrownBy(() -> decryptRow(flipBit(KEY), TOKEN, ciphertext))
@@ -40,10 +42,14 @@ class TransportCipherTest {
     return ciphertext;
   }
 
+  private static TransportCipher createCipher(byte[] key) {
+    return new TransportCipher(SecretBytes.copyFrom(key, InsecureSecretKeyAccess.get()));
+  }
+
   private static byte[] decryptRow(byte[] key, byte[] token, byte[] ciphertext)
       throws GeneralSecurityException {
     byte[] encoding = new byte[ENCODING.length];
-    new TransportCipher(key).decrypt(token, 0, ciphertext, 0, ciphertext.length, encoding, 0);
+    createCipher(key).decrypt(token, 0, ciphertext, 0, ciphertext.length, encoding, 0);
     return encoding;
   }
 

@@ -10,6 +10,7 @@ import com.google.crypto.tink.RegistryConfiguration;
 import com.google.crypto.tink.TinkProtoKeysetFormat;
 import com.google.crypto.tink.hybrid.HpkeParameters;
 import com.google.crypto.tink.hybrid.HybridConfig;
+import com.google.crypto.tink.util.SecretBytes;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
@@ -77,13 +78,15 @@ public final class OrganizationKeys {
   }
 
   /** Derives an independent 32-byte key for each {@code purpose}. */
-  public byte[] deriveKey(String purpose) {
+  public SecretBytes deriveKey(String purpose) {
     try {
-      return KDF.getInstance("HKDF-SHA256")
-          .deriveData(
-              HKDFParameterSpec.ofExtract()
-                  .addIKM(stored.rootSecret())
-                  .thenExpand(purpose.getBytes(UTF_8), KEY_BYTES));
+      byte[] key =
+          KDF.getInstance("HKDF-SHA256")
+              .deriveData(
+                  HKDFParameterSpec.ofExtract()
+                      .addIKM(stored.rootSecret())
+                      .thenExpand(purpose.getBytes(UTF_8), KEY_BYTES));
+      return SecretBytes.copyFrom(key, InsecureSecretKeyAccess.get());
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("HKDF failed", e);
     }
@@ -96,7 +99,9 @@ public final class OrganizationKeys {
           "the ingest token's version is " + version + ", expected at least 1");
     }
     return HexFormat.of()
-        .formatHex(deriveKey("ingest token" + (version == 1 ? "" : " " + version)));
+        .formatHex(
+            deriveKey("ingest token" + (version == 1 ? "" : " " + version))
+                .toByteArray(InsecureSecretKeyAccess.get()));
   }
 
   /** Returns the value of {@link Organization#publicKey}. */
@@ -114,23 +119,25 @@ public final class OrganizationKeys {
   /**
    * Encrypts {@code key} so that only {@code recipient} can open it, and only for {@code purpose}.
    */
-  public static byte[] wrapKey(Organization recipient, byte[] key, String purpose) {
+  public static byte[] wrapKey(Organization recipient, SecretBytes key, String purpose) {
     try {
       HybridConfig.register();
       return TinkProtoKeysetFormat.parseKeysetWithoutSecret(
               Base64.getDecoder().decode(recipient.publicKey()), RegistryConfiguration.get())
           .getPrimitive(RegistryConfiguration.get(), HybridEncrypt.class)
-          .encrypt(key, purpose.getBytes(UTF_8));
+          .encrypt(key.toByteArray(InsecureSecretKeyAccess.get()), purpose.getBytes(UTF_8));
     } catch (GeneralSecurityException e) {
       throw new ConfigException("invalid public_key of organization " + recipient.name(), e);
     }
   }
 
-  public byte[] unwrapKey(byte[] wrappedKey, String purpose) {
+  public SecretBytes unwrapKey(byte[] wrappedKey, String purpose) {
     try {
-      return parseKeyset()
-          .getPrimitive(RegistryConfiguration.get(), HybridDecrypt.class)
-          .decrypt(wrappedKey, purpose.getBytes(UTF_8));
+      byte[] key =
+          parseKeyset()
+              .getPrimitive(RegistryConfiguration.get(), HybridDecrypt.class)
+              .decrypt(wrappedKey, purpose.getBytes(UTF_8));
+      return SecretBytes.copyFrom(key, InsecureSecretKeyAccess.get());
     } catch (GeneralSecurityException e) {
       throw new ConfigException("'" + purpose + "' is not wrapped to this organization's key", e);
     }

@@ -3,6 +3,8 @@ package org.ruvale.protocol.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.crypto.tink.util.SecretBytes;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,11 +19,11 @@ class OrganizationKeysTest {
 
   @Test
   void opensAWrappedKeyOnlyForItsRecipientAndPurpose() {
-    byte[] key = {1, 2, 3};
+    SecretBytes key = SecretBytes.randomBytes(32);
     byte[] wrappedKey =
         OrganizationKeys.wrapKey(new Organization("a", keys.getPublicKey()), key, "version 1");
 
-    assertThat(keys.unwrapKey(wrappedKey, "version 1")).isEqualTo(key);
+    assertThat(keys.unwrapKey(wrappedKey, "version 1").equalsSecretBytes(key)).isTrue();
     assertThatThrownBy(() -> keys.unwrapKey(wrappedKey, "version 2"))
         .isInstanceOf(ConfigException.class);
     assertThatThrownBy(() -> OrganizationKeys.generate().unwrapKey(wrappedKey, "version 1"))
@@ -37,9 +39,10 @@ class OrganizationKeysTest {
         .isInstanceOf(UncheckedIOException.class);
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
         .isEqualTo("rw-------");
-    assertThat(OrganizationKeys.read(file).deriveKey("x"))
-        .isEqualTo(keys.deriveKey("x"))
-        .isNotEqualTo(keys.deriveKey("y"));
+    assertThat(
+            OrganizationKeys.read(file).deriveKey("x").toByteArray(InsecureSecretKeyAccess.get()))
+        .isEqualTo(keys.deriveKey("x").toByteArray(InsecureSecretKeyAccess.get()))
+        .isNotEqualTo(keys.deriveKey("y").toByteArray(InsecureSecretKeyAccess.get()));
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.ruvale.aggregator.session;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import com.google.crypto.tink.InsecureSecretKeyAccess;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -88,7 +89,10 @@ final class Session {
     Optional<CompletableFuture<List<Padding>>> paddings =
         Optional.of(planner)
             .filter(CohortPlanner::hasCapacities)
-            .map(_ -> runner.startLane(party -> planner.samplePaddings(party, worker.noiseKey())));
+            .map(_ ->
+                runner.startLane(party ->
+                    planner.samplePaddings(
+                        party, worker.noiseKey().toByteArray(InsecureSecretKeyAccess.get()))));
     InputPlan plan = runner.compute(() -> InputPlan.create(task, circuit, agreement.inventory()));
     List<SiteContribution> contributions = fetchMissingColumns(plan);
     timer.endPhase("fetch");
@@ -252,8 +256,12 @@ final class Session {
     }
     byte[] contentDigest = task.epoch().getContentDigest().toByteArray();
     return Optional.of(
-        runner.runLane(
-            party -> circuit.release(party, sums.getSums(), worker.noiseKey(), contentDigest)));
+        runner.runLane(party ->
+            circuit.release(
+                party,
+                sums.getSums(),
+                worker.noiseKey().toByteArray(InsecureSecretKeyAccess.get()),
+                contentDigest)));
   }
 
   private void buildDerivations(List<PlannedChunk> chunks, Agreement agreement) {

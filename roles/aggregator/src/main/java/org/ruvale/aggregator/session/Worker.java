@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.session;
 
+import com.google.crypto.tink.util.SecretBytes;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
 import org.ruvale.aggregator.column.SliceShareCache;
@@ -29,7 +30,7 @@ public record Worker(
     CachePolicy cachePolicy,
     DebitVerifier debitVerifier,
     Executor computeThreads,
-    byte[] noiseKey,
+    SecretBytes noiseKey,
     MeterRegistry metrics) {
   private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
 

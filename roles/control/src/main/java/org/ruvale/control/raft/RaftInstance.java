@@ -32,11 +32,13 @@ import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 import org.ruvale.control.state.ControlState;
 import org.ruvale.protocol.wire.ControlLogEntry;
-import org.ruvale.protocol.wire.ControlResponse;
 import org.ruvale.protocol.wire.ControlPeerPollReport;
 import org.ruvale.protocol.wire.ControlPeerPollRequest;
+import org.ruvale.protocol.wire.ControlResponse;
 
-/** One start of the Ratis server, behind a message filter that is closed until {@link #joinGroup}. */
+/**
+ * One start of the Ratis server, behind a message filter that is closed until {@link #joinGroup}.
+ */
 final class RaftInstance implements AutoCloseable {
   /**
    * The log ends before the snapshot, as after a crash right after a download. Ratis would keep its
@@ -132,7 +134,8 @@ final class RaftInstance implements AutoCloseable {
             == getInfo().getCurrentTerm();
   }
 
-  ControlPeerPollReport answerPeerPoll(String caller, ControlPeerPollRequest request) throws IOException {
+  ControlPeerPollReport answerPeerPoll(String caller, ControlPeerPollRequest request)
+      throws IOException {
     if (request.getTermOnly()) {
       long trustedTerm = findFloor().isPresent() ? getInfo().getCurrentTerm() : 0;
       return ControlPeerPollReport.newBuilder().setTerm(trustedTerm).build();

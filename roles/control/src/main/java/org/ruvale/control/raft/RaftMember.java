@@ -21,9 +21,9 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.control.state.ControlState;
 import org.ruvale.protocol.wire.ControlLogEntry;
-import org.ruvale.protocol.wire.ControlResponse;
 import org.ruvale.protocol.wire.ControlPeerPollReport;
 import org.ruvale.protocol.wire.ControlPeerPollRequest;
+import org.ruvale.protocol.wire.ControlResponse;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -69,7 +69,8 @@ public record RaftOptions(
 
   Parameters createParameters(RaftMessageFilter messageFilter) {
     Parameters parameters = new Parameters();
-    parameters.put(FilteredRpcType.MESSAGE_FILTER_PARAMETER, messageFilter, RaftMessageFilter.class);
+    parameters.put(
+        FilteredRpcType.MESSAGE_FILTER_PARAMETER, messageFilter, RaftMessageFilter.class);
     if (tls != null) {
       GrpcConfigKeys.TLS.setConf(parameters, tls);
     }

@@ -30,12 +30,12 @@ import org.ruvale.control.ControlSettings;
 import org.ruvale.control.state.ControlState;
 import org.ruvale.control.state.Directories;
 import org.ruvale.protocol.wire.ControlLogEntry;
+import org.ruvale.protocol.wire.ControlPeerPollReport;
+import org.ruvale.protocol.wire.ControlPeerPollRequest;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ControlRequest;
 import org.ruvale.protocol.wire.ControlSnapshot;
 import org.ruvale.protocol.wire.ControlSnapshotRead;
-import org.ruvale.protocol.wire.ControlPeerPollReport;
-import org.ruvale.protocol.wire.ControlPeerPollRequest;
 import org.ruvale.protocol.wire.ControlWriteRegisters;
 
 /** Members in this process, on loopback ports and real directories. */

@@ -1,5 +1,6 @@
 package org.ruvale.linker.shard;
 
+import com.google.crypto.tink.util.SecretBytes;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.List;
@@ -18,7 +19,7 @@ import org.ruvale.protocol.wire.LinkerPosition;
 public record StagedMix(LinkerPosition previousPosition, long shardMask, List<Frame> frames) {
   private static final int TOKEN_BYTES = TransportCipher.RECORD_TOKEN_BYTES;
 
-  public static StagedMix decryptMix(LinkerMix mix, byte[] transportKey)
+  public static StagedMix decryptMix(LinkerMix mix, SecretBytes transportKey)
       throws GeneralSecurityException {
     int firstSerial = mix.getPreviousPosition().getSerialCount();
     int endSerial = mix.getPosition().getSerialCount();

@@ -1,6 +1,6 @@
 package org.ruvale.shuffler.epoch;
 
-import com.google.protobuf.ByteString;
+import com.google.crypto.tink.util.SecretBytes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -64,7 +64,7 @@ public final class EpochPublisher {
     acknowledger = new Acknowledger(context, leaseToken);
     LinkerClient linkers =
         new LinkerClient(() -> context.listNodes(Role.LINKER), context.health(), leaseToken);
-    ByteString mixKey = ByteString.copyFrom(context.node().keys().deriveKey("mix permutation"));
+    SecretBytes mixKey = context.node().keys().deriveKey("mix permutation");
     builder =
         new EpochBuilder(
             new Mixer(

@@ -5,9 +5,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.ruvale.protocol.wire.SiteCiphertextRun;
-import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.protocol.wire.SiteCollisionCounts;
 import org.ruvale.protocol.wire.SiteCollisionRequest;
+import org.ruvale.protocol.wire.SiteEncodingRequest;
 
 /** The sites' encrypted encodings. Thread-safe. */
 public interface EncodingSource {

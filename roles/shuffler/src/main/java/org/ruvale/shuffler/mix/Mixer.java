@@ -1,6 +1,8 @@
 package org.ruvale.shuffler.mix;
 
 import com.google.common.hash.Hashing;
+import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.crypto.tink.util.SecretBytes;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,7 +33,7 @@ import org.ruvale.shuffler.linkers.LinkerClient;
 public record Mixer(
     EncodingSource source,
     LinkerClient linkers,
-    ByteString mixKey,
+    SecretBytes mixKey,
     int maxMixRows,
     Path scratchDirectory,
     Runnable beforeFirstMix) {
@@ -95,7 +97,10 @@ public record Mixer(
       RowRange range, int mixCount, ByteString nonce, Producer<List<MixRow>> rowsByMix)
       throws IOException, InterruptedException {
     Generation base = range.base();
-    byte[] key = Hashing.hmacSha256(mixKey.toByteArray()).hashBytes(nonce.toByteArray()).asBytes();
+    byte[] key =
+        Hashing.hmacSha256(mixKey.toByteArray(InsecureSecretKeyAccess.get()))
+            .hashBytes(nonce.toByteArray())
+            .asBytes();
     RecordLedger ledger = base.ledger();
     base.rollBackLedger();
     ledger.ensureCapacity(Math.toIntExact(ledger.getSerialCount() + range.countRows()));

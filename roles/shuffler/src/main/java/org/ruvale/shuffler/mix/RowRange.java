@@ -17,9 +17,9 @@ import org.ruvale.protocol.mix.CollisionEstimate;
 import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.SiteCiphertextRun;
-import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.protocol.wire.SiteCollisionCounts;
 import org.ruvale.protocol.wire.SiteCollisionRequest;
+import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.RecordToken;
 
@@ -93,8 +93,8 @@ public record RowRange(Generation base, List<Integer> endRows, long networkRowCo
   }
 
   /**
-   * Counts the collisions of the sites up to the end of this range. It needs each site with rows in the range, and
-   * leaves out any other that fails.
+   * Counts the collisions of the sites up to the end of this range. It needs each site with rows in
+   * the range, and leaves out any other that fails.
    *
    * @return nothing unless the network is small
    */

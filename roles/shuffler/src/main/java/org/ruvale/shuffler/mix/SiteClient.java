@@ -20,12 +20,12 @@ import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.mix.TransportCipher;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.SiteCiphertextRun;
+import org.ruvale.protocol.wire.SiteCollisionCounts;
+import org.ruvale.protocol.wire.SiteCollisionRequest;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.protocol.wire.SiteKeyRing;
 import org.ruvale.protocol.wire.SiteServiceGrpc;
 import org.ruvale.protocol.wire.SiteServiceGrpc.SiteServiceBlockingStub;
-import org.ruvale.protocol.wire.SiteCollisionCounts;
-import org.ruvale.protocol.wire.SiteCollisionRequest;
 import org.ruvale.shuffler.runtime.HealthMonitor;
 
 /** Pulls encodings from any live replica of a site, and tracks which sites are available. */

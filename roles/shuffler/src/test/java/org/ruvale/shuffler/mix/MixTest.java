@@ -19,9 +19,7 @@ class MixTest {
   @Test
   void keepsTheLastRowOfEachRecordWithItsCiphertext() {
     SiteCiphertextRun withdrawsRecord2 =
-        createRun(3, 2, 1).toBuilder()
-            .setWithdrawals(ByteString.copyFrom(new byte[] {1}))
-            .build();
+        createRun(3, 2, 1).toBuilder().setWithdrawals(ByteString.copyFrom(new byte[] {1})).build();
     List<MixRow> rows = new ArrayList<>();
     MixRow.unpackRuns(0, List.of(createRun(0, 1, 2, 3), withdrawsRecord2), _ -> true, rows);
     MixRow.unpackRuns(1, List.of(createRun(7, 4, 5)), rowId -> rowId != packRowId(1, 8), rows);
@@ -38,8 +36,7 @@ class MixTest {
   @Test
   void ordersRowsByTheKeyAlone() {
     List<MixRow> rows = new ArrayList<>();
-    MixRow.unpackRuns(
-        0, List.of(createRun(0, IntStream.range(0, 100).toArray())), _ -> true, rows);
+    MixRow.unpackRuns(0, List.of(createRun(0, IntStream.range(0, 100).toArray())), _ -> true, rows);
     long[] order = Mix.shuffleRows(rows, KEY).rowIds();
 
     assertThat(Mix.shuffleRows(rows, KEY).rowIds()).isEqualTo(order);

@@ -19,9 +19,9 @@ import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.protocol.wire.SiteCiphertextRun;
-import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.protocol.wire.SiteCollisionCounts;
 import org.ruvale.protocol.wire.SiteCollisionRequest;
+import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.shuffler.ledger.RecordToken;
 import org.ruvale.storage.FileStore;
 import org.ruvale.storage.ReplicatedStore;
@@ -73,7 +73,9 @@ class StoredCiphertextsTest {
 
     @Override
     public SiteCollisionCounts countCollisions(int siteIndex, SiteCollisionRequest request) {
-      return SiteCollisionCounts.newBuilder().setRowCount(isDown ? -1 : request.getEndRow()).build();
+      return SiteCollisionCounts.newBuilder()
+          .setRowCount(isDown ? -1 : request.getEndRow())
+          .build();
     }
 
     @Override
@@ -101,8 +103,10 @@ class StoredCiphertextsTest {
           .as("%s", request)
           .isTrue();
     }
-    var collisionRequest = SiteCollisionRequest.newBuilder().setEndRow(END_ROW).setNetworkRowCount(END_ROW);
-    assertThat(stored.countCollisions(0, collisionRequest.build()).getRowCount()).isEqualTo(END_ROW);
+    var collisionRequest =
+        SiteCollisionRequest.newBuilder().setEndRow(END_ROW).setNetworkRowCount(END_ROW);
+    assertThat(stored.countCollisions(0, collisionRequest.build()).getRowCount())
+        .isEqualTo(END_ROW);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package org.ruvale.site.audit;
 
 import com.google.common.base.Ascii;
+import com.google.crypto.tink.InsecureSecretKeyAccess;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -39,7 +40,12 @@ public final class ShareAuthorizer {
     this.control = control;
     this.auditLog = auditLog;
     site = context.self().organization();
-    ticketKey = ByteString.copyFrom(context.keys().deriveKey("admission ticket"));
+    ticketKey =
+        ByteString.copyFrom(
+            context
+                .keys()
+                .deriveKey("admission ticket")
+                .toByteArray(InsecureSecretKeyAccess.get()));
     ledgerReadCount = context.metrics().counter("ruvale.site.ledger.reads");
     refusalCount = context.metrics().counter("ruvale.site.refused.requests");
   }

@@ -18,8 +18,8 @@ import org.ruvale.site.input.RowSource.CellType;
 import org.ruvale.site.segment.QualitySummary;
 
 /**
- * Validates a file and sorts its rows. The calling thread splits the file into row groups, and others
- * encode them, so the row groups in memory are bounded by the thread count.
+ * Validates a file and sorts its rows. The calling thread splits the file into row groups, and
+ * others encode them, so the row groups in memory are bounded by the thread count.
  */
 final class BatchParser {
   private final RowSource source;
@@ -50,7 +50,8 @@ final class BatchParser {
               Gatherers.mapConcurrent(
                   threadCount,
                   rows ->
-                      new RowGroupEncoder(schema, header, types, parser, computeKey).encodeRows(rows)))
+                      new RowGroupEncoder(schema, header, types, parser, computeKey)
+                          .encodeRows(rows)))
           .forEachOrdered(this::appendRowGroup);
     } catch (UncheckedIOException e) {
       throw e.getCause();

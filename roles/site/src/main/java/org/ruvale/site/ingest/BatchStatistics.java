@@ -11,7 +11,9 @@ import org.ruvale.site.input.InputError;
 import org.ruvale.site.input.InvalidBatchException;
 import org.ruvale.site.segment.QualitySummary;
 
-/** The errors and data-quality counts of a row group, or of all row groups so far. Not thread-safe. */
+/**
+ * The errors and data-quality counts of a row group, or of all row groups so far. Not thread-safe.
+ */
 final class BatchStatistics {
   private static final int MAX_LISTED_ERRORS = 1000;
 

@@ -19,10 +19,10 @@ import org.ruvale.site.input.InputError;
 import org.ruvale.site.input.InvalidBatchException;
 import org.ruvale.site.input.NumericText;
 import org.ruvale.site.segment.BatchSummary;
-import org.ruvale.site.segment.RowGroup;
 import org.ruvale.site.segment.CellBuffer;
 import org.ruvale.site.segment.QualitySummary;
 import org.ruvale.site.segment.RowChanges;
+import org.ruvale.site.segment.RowGroup;
 import org.ruvale.site.segment.Segment;
 import org.ruvale.site.segment.SegmentFooter;
 

@@ -7,8 +7,8 @@ import org.ruvale.site.input.Row;
 import org.ruvale.site.segment.RowGroup;
 
 /**
- * The rows of one row group, in a few arrays. As separate strings, the row groups in flight would be a
- * million objects that every garbage collection has to copy.
+ * The rows of one row group, in a few arrays. As separate strings, the row groups in flight would
+ * be a million objects that every garbage collection has to copy.
  */
 final class PackedRows {
   private static final int MAX_CHARS = 2 << 20;
@@ -27,7 +27,8 @@ final class PackedRows {
   }
 
   boolean isFull() {
-    return getRowCount() == RowGroup.MAX_ROW_COUNT || text.length() + cellOffsets.size() >= MAX_CHARS;
+    return getRowCount() == RowGroup.MAX_ROW_COUNT
+        || text.length() + cellOffsets.size() >= MAX_CHARS;
   }
 
   int getRowCount() {

@@ -28,7 +28,8 @@ public record RecordSchema(
   List<StoredColumn> listStoredColumns() {
     return Stream.of(
             Stream.of(
-                new StoredColumn(Header.RECORD_ID, true), new StoredColumn(RowGroup.DELETED, false)),
+                new StoredColumn(Header.RECORD_ID, true),
+                new StoredColumn(RowGroup.DELETED, false)),
             listIdentifiers().stream()
                 .map(name -> new StoredColumn(RowGroup.getIdentifierColumn(name), true)),
             dictionary.columns().stream()

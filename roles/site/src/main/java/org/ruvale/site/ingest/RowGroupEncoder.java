@@ -27,8 +27,8 @@ import org.ruvale.site.input.NumericText;
 import org.ruvale.site.input.Row;
 import org.ruvale.site.input.RowSource.CellType;
 import org.ruvale.site.linkage.Identities;
-import org.ruvale.site.segment.RowGroup;
 import org.ruvale.site.segment.CellBuffer;
+import org.ruvale.site.segment.RowGroup;
 
 /** Validates the rows of one row group and encodes each as an {@link EncodedRow}. */
 final class RowGroupEncoder {

@@ -13,8 +13,8 @@ import org.ruvale.site.input.Header;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.RecordIndex;
 import org.ruvale.site.log.RecordIndex.IndexedRowGroup;
-import org.ruvale.site.segment.RowGroup;
 import org.ruvale.site.segment.CellBuffer;
+import org.ruvale.site.segment.RowGroup;
 
 /**
  * How the last stored row of each record of a batch compares with the batch's row. Record keys only
@@ -68,7 +68,8 @@ final class StoredVersions {
         .findRowGroups(0, endRow, rows::containsKey)
         .gather(
             Gatherers.mapConcurrent(
-                threadCount, rowGroup -> compareRowGroup(rowGroup, log.readRowGroup(rowGroup.reference()))))
+                threadCount,
+                rowGroup -> compareRowGroup(rowGroup, log.readRowGroup(rowGroup.reference()))))
         .flatMap(List::stream)
         .forEachOrdered(this::recordVersion);
   }

@@ -6,6 +6,7 @@ import static org.ruvale.protocol.mix.TransportCipher.RECORD_TOKEN_BYTES;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.hash.Hashing;
+import com.google.crypto.tink.InsecureSecretKeyAccess;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
@@ -25,13 +26,13 @@ import org.ruvale.encoding.NameCounts;
 import org.ruvale.linkage.EncodingLayout;
 import org.ruvale.protocol.mix.TransportCipher;
 import org.ruvale.protocol.wire.SiteCiphertextRun;
-import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.protocol.wire.SiteCollisionCounts;
 import org.ruvale.protocol.wire.SiteCollisionRequest;
+import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.site.SiteSecrets;
 import org.ruvale.site.log.BatchLog;
-import org.ruvale.site.log.RowGroupReference;
 import org.ruvale.site.log.RecordIndex;
+import org.ruvale.site.log.RowGroupReference;
 
 /**
  * Encodes and encrypts rows when the shuffler asks for them. Encodings are never stored: they are
@@ -71,7 +72,9 @@ public final class EncodingSource {
             .build(horizon -> nameCounts.getCounts(horizon, this::countNames));
   }
 
-  /** Returns the requested rows, which the log must hold. Row groups are encoded as they are read. */
+  /**
+   * Returns the requested rows, which the log must hold. Row groups are encoded as they are read.
+   */
   public Stream<SiteCiphertextRun> encodeRows(SiteEncodingRequest request) {
     LinkageKeys.Keys versionKeys =
         keys.findKeys(request.getKeyVersion())
@@ -95,7 +98,8 @@ public final class EncodingSource {
                             rowGroup, request, Identities.readRecordIds(log.readRowGroup(rowGroup)))
                         .build();
                   }
-                  Worker worker = acquireWorker(idleWorkers, rowGroup, versionKeys, settings, request);
+                  Worker worker =
+                      acquireWorker(idleWorkers, rowGroup, versionKeys, settings, request);
                   SiteCiphertextRun encoded = encodeRowGroup(rowGroup, request, worker);
                   idleWorkers.add(worker);
                   return settings.smallNetwork()
@@ -134,7 +138,9 @@ public final class EncodingSource {
     return new Worker(
         nameCounts,
         new Encoder(
-            applySalt(versionKeys.linkageKey(), request.getSalt()),
+            applySalt(
+                versionKeys.linkageKey().toByteArray(InsecureSecretKeyAccess.get()),
+                request.getSalt()),
             parameters.site(),
             settings,
             nameCounts),
@@ -229,7 +235,8 @@ public final class EncodingSource {
   private Stream<Identity> readIdentities(BitSet rows) {
     return log.listRowGroups(0, rows.length())
         .gather(
-            Gatherers.mapConcurrent(parameters.threadCount(), rowGroup -> sampleRowGroup(rowGroup, rows)))
+            Gatherers.mapConcurrent(
+                parameters.threadCount(), rowGroup -> sampleRowGroup(rowGroup, rows)))
         .flatMap(List::stream);
   }
 

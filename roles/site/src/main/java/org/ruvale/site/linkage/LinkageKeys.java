@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
+import com.google.crypto.tink.util.SecretBytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import java.security.SecureRandom;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -40,7 +40,6 @@ public final class LinkageKeys {
   private static final int RETAINED_VERSION_COUNT = 4;
   // Keeps the register below its size limit, with 100 sites too.
   private static final int MAX_LIVE_VERSION_COUNT = 8;
-  private static final SecureRandom RANDOM = new SecureRandom();
 
   private final String site;
   private final String encoderId;
@@ -49,7 +48,7 @@ public final class LinkageKeys {
   private final ControlClient control;
 
   /** The unwrapped keys of one version. */
-  record Keys(byte[] linkageKey, byte[] transportKey) {}
+  record Keys(SecretBytes linkageKey, SecretBytes transportKey) {}
 
   public LinkageKeys(
       String site,
@@ -178,9 +177,10 @@ public final class LinkageKeys {
   }
 
   private void addVersion(SiteKeyRing.Builder ring) {
-    Keys keys = new Keys(new byte[TransportCipher.KEY_BYTES], new byte[TransportCipher.KEY_BYTES]);
-    RANDOM.nextBytes(keys.linkageKey());
-    RANDOM.nextBytes(keys.transportKey());
+    Keys keys =
+        new Keys(
+            SecretBytes.randomBytes(TransportCipher.KEY_BYTES),
+            SecretBytes.randomBytes(TransportCipher.KEY_BYTES));
     SiteKeyVersion.Builder wrapped = ring.addVersionsBuilder().setEncoderId(encoderId);
     wrapKeys(keys, ring.getVersionsCount(), wrapped);
   }
@@ -199,7 +199,7 @@ public final class LinkageKeys {
     }
   }
 
-  private ByteString wrapKey(String organization, byte[] key, String context) {
+  private ByteString wrapKey(String organization, SecretBytes key, String context) {
     return ByteString.copyFrom(
         OrganizationKeys.wrapKey(network.get().getOrganization(organization), key, context));
   }

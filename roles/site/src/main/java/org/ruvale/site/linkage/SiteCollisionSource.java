@@ -1,10 +1,10 @@
 package org.ruvale.site.linkage;
 
 import java.util.stream.Stream;
+import org.ruvale.encoding.CollisionCounter;
 import org.ruvale.encoding.EncodingSettings;
 import org.ruvale.encoding.Identity;
 import org.ruvale.encoding.NameCounts;
-import org.ruvale.encoding.CollisionCounter;
 import org.ruvale.protocol.wire.SiteCollisionCounts;
 
 /** Reduces a {@link CollisionCounter} of a site to the counts that the shuffler receives. */

@@ -92,11 +92,14 @@ public final class BatchLog {
     return batchesByFirstRow.subMap(start, endRow).values();
   }
 
-  /** Returns the row groups that overlap the rows from {@code firstRow} to before {@code endRow}. */
+  /**
+   * Returns the row groups that overlap the rows from {@code firstRow} to before {@code endRow}.
+   */
   public Stream<RowGroupReference> listRowGroups(long firstRow, long endRow) {
     return listBatches(firstRow, endRow).stream()
         .flatMap(batch ->
-            batch.segment().getRowGroups().stream().map(frame -> new RowGroupReference(batch, frame)))
+            batch.segment().getRowGroups().stream()
+                .map(frame -> new RowGroupReference(batch, frame)))
         .filter(rowGroup -> rowGroup.getEndRow() > firstRow && rowGroup.getFirstRow() < endRow);
   }
 

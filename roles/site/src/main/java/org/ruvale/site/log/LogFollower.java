@@ -90,7 +90,8 @@ public final class LogFollower {
     if (current == null || isNew) {
       current = new ColumnStore(config.dictionary(), config.getSitePosition(site));
     }
-    List<RowGroupReference> rowGroups = log.listRowGroups(current.getRowCount(), log.getRowCount()).toList();
+    List<RowGroupReference> rowGroups =
+        log.listRowGroups(current.getRowCount(), log.getRowCount()).toList();
     // A failure leaves the store at a row group boundary, from which the next call continues.
     for (RowGroupReference rowGroup : rowGroups) {
       current.checkCompatible(rowGroup.batch().segment().getClinicalColumns());

@@ -13,8 +13,8 @@ import org.ruvale.site.input.Header;
 import org.ruvale.site.segment.RowGroup;
 
 /**
- * The record key of each stored row, in 8 bytes of memory a row. A row group is indexed at its first
- * use, so the replica that takes no uploads holds nothing. Thread-safe.
+ * The record key of each stored row, in 8 bytes of memory a row. A row group is indexed at its
+ * first use, so the replica that takes no uploads holds nothing. Thread-safe.
  */
 public final class RecordIndex {
   private final BatchLog log;
@@ -32,7 +32,8 @@ public final class RecordIndex {
   }
 
   /** Returns, in log order, the row groups of the given rows that have a key that is selected. */
-  public Stream<IndexedRowGroup> findRowGroups(long firstRow, long endRow, LongPredicate isSelected) {
+  public Stream<IndexedRowGroup> findRowGroups(
+      long firstRow, long endRow, LongPredicate isSelected) {
     return listRowGroups(firstRow, endRow)
         .filter(rowGroup -> Arrays.stream(rowGroup.keys()).anyMatch(isSelected));
   }
@@ -46,7 +47,9 @@ public final class RecordIndex {
     var laterKeys = new LongOpenHashSet(Math.toIntExact(endRow));
     for (IndexedRowGroup rowGroup : listRowGroups(0, endRow).toList().reversed()) {
       long firstRow = rowGroup.reference().getFirstRow();
-      for (int row = (int) Math.min(rowGroup.keys().length, endRow - firstRow) - 1; row >= 0; row--) {
+      for (int row = (int) Math.min(rowGroup.keys().length, endRow - firstRow) - 1;
+          row >= 0;
+          row--) {
         if (laterKeys.add(rowGroup.keys()[row]) && !rowGroup.withdrawals().get(row)) {
           liveRows.set((int) firstRow + row);
         }
@@ -60,7 +63,8 @@ public final class RecordIndex {
         .filter(rowGroup -> !rowGroupsByFirstRow.containsKey(rowGroup.getFirstRow()))
         .gather(Gatherers.mapConcurrent(threadCount, this::indexRowGroup))
         .forEach(rowGroup -> rowGroupsByFirstRow.put(rowGroup.reference().getFirstRow(), rowGroup));
-    return log.listRowGroups(firstRow, endRow).map(rowGroup -> rowGroupsByFirstRow.get(rowGroup.getFirstRow()));
+    return log.listRowGroups(firstRow, endRow)
+        .map(rowGroup -> rowGroupsByFirstRow.get(rowGroup.getFirstRow()));
   }
 
   private IndexedRowGroup indexRowGroup(RowGroupReference reference) {

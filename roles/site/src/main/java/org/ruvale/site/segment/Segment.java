@@ -21,8 +21,9 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The index of one batch's file. The file is a sequence of frames, each after its 4-byte size: the
- * {@link RowGroup row groups}, then the {@link SegmentFooter}. The index is built from a verified file and
- * keeps a CRC of each frame, so that a later read detects corruption without rereading the file.
+ * {@link RowGroup row groups}, then the {@link SegmentFooter}. The index is built from a verified
+ * file and keeps a CRC of each frame, so that a later read detects corruption without rereading the
+ * file.
  */
 public final class Segment {
   public static final FileFormat FORMAT = new FileFormat("site-segment", 2);

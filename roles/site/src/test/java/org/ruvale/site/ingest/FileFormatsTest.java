@@ -251,7 +251,8 @@ class FileFormatsTest {
         "record_id,birth_date,start_date\nr1,%s,2020-03-14\nr2,%1$s,2020-03-13"
             .formatted(birthDate));
     assertThat(site.readValues("age")).containsExactly(70L, 69L);
-    assertThat(site.readTexts(RowGroup.getIdentifierColumn("birth_date"))).containsOnly("1950-03-14");
+    assertThat(site.readTexts(RowGroup.getIdentifierColumn("birth_date")))
+        .containsOnly("1950-03-14");
   }
 
   @ParameterizedTest
@@ -409,7 +410,8 @@ class FileFormatsTest {
     assertThat(site.readRecordIds()).containsExactly("6");
     assertThat(site.readTexts(RowGroup.getIdentifierColumn("patient_id")))
         .containsExactly("123456789012");
-    assertThat(site.readTexts(RowGroup.getIdentifierColumn("family_name"))).containsExactly("Müller");
+    assertThat(site.readTexts(RowGroup.getIdentifierColumn("family_name")))
+        .containsExactly("Müller");
     assertThat(site.readTexts("diagnoses")).containsExactly("I509");
     assertThat(site.readTexts("procedures")).containsExactly("94640");
     assertThat(site.readValues("bmi")).containsExactly(NULL);

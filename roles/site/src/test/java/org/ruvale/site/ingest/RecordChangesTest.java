@@ -21,8 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ruvale.site.segment.RowGroup;
 import org.ruvale.site.segment.RowChanges;
+import org.ruvale.site.segment.RowGroup;
 
 /** Which rows of a file a site stores, and in which order. */
 class RecordChangesTest {

@@ -120,7 +120,9 @@ public final class TestSite {
   /** Returns a text column of all stored rows, ordered by {@code record_id} and then by row. */
   List<String> readTexts(String column) {
     return sortByRecordId(
-        readRowGroups().stream().flatMap(rowGroup -> Arrays.stream(rowGroup.readTexts(column))).toList());
+        readRowGroups().stream()
+            .flatMap(rowGroup -> Arrays.stream(rowGroup.readTexts(column)))
+            .toList());
   }
 
   /** As {@link #readTexts}, for a value column. */

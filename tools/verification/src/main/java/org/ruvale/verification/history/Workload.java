@@ -117,7 +117,8 @@ record Workload(
         && health.path("details").path("missing_files").asInt(0) == 0;
   }
 
-  private List<SiteUploader> loadPopulation(Clients clients) throws IOException, InterruptedException {
+  private List<SiteUploader> loadPopulation(Clients clients)
+      throws IOException, InterruptedException {
     PopulationWriter files =
         new PopulationWriter(history.getDirectory().resolve("population"), false, false);
     history.printProgress("loading " + files.writePopulation(population) + " records");

@@ -15,11 +15,11 @@ import org.ruvale.cluster.LocalCluster;
 import org.ruvale.encoding.EncodingSettings;
 import org.ruvale.linkage.LinkageModel;
 import org.ruvale.synthetic.Population;
+import org.ruvale.verification.linkage.BlockingChoice;
 import org.ruvale.verification.linkage.EncodedRecords;
 import org.ruvale.verification.linkage.EncodingTable;
 import org.ruvale.verification.linkage.InMemoryLinkage;
 import org.ruvale.verification.linkage.LabelledRecords;
-import org.ruvale.verification.linkage.BlockingChoice;
 import org.ruvale.verification.privacy.PrivacyReport.Disclosure;
 
 /** Runs every attack on one population. */
