@@ -147,3 +147,47 @@ blocks in its first epoch, and `abandoned_sites`.
 - Of 913 first submissions in runs 101 and 102, 241 were refused. Both schedules cut the power of all
   machines again before caches and compilers were warm, and both ran the earlier link code. With the fix
   and one such power loss, run 105 refused 4 of 92.
+
+## Runs before release 0.1.0
+
+On 11 virtual machines of 4 cores (AMD EPYC, joined by tunnels), with 2M persons and 4.7M records. The
+faults were power loss that drops unsynced writes, of one machine or all; lost disks; partitions, also
+one-way; pauses; packet loss; and clock jumps.
+
+| seed | commit | minutes of faults | epochs | batches | results checked | retries compared | violations |
+|---|---|---|---|---|---|---|---|
+| 101 | 2224b8a | 9.5 | 159 | 201 | 367 | 404 | 0 |
+| 102 | be70efe | 19.8 | 323 | 405 | 508 | 604 | 0 |
+| 105 | 4f51050 | 3.5 | 76 | 84 | 91 | 119 | 0 |
+| 2027 | 908d489 | 9 | 171 | 185 | 231 | 306 | 0 |
+| 3108 | d6e7eb7 | 9.7 | 202 | 215 | 250 | 346 | 0 |
+| 73519 | 63809ee | 9 | 206 | 216 | 261 | 360 | 0 |
+| 50910 | 8eeb112 | 8.6 | 197 | 206 | 258 | 314 | 0 |
+| 32669 | abc2615 | 8.7 | 47 | 162 | 244 | 306 | 0 |
+| 90582 | 444a430 | 8.9 | 37 | 207 | 242 | 356 | 0 |
+| 17362 | 444a430 | 8.7 | 77 | 378 | 261 | 387 | 0 |
+
+Run 2027 had 9 machines, and only power loss, partitions and pauses. All machines lost power four
+times in it, and 41 of its 238 first submissions were refused. Runs 3108 and 73519 had the same kinds of
+fault on 13 machines, and 24 of 254 and 18 of 263 were refused. In run 73519 one of two triples was
+also limited to 100 Mbit/s for 150 s. Before other faults overlapped, three of 35 queries took 13 to 17 s.
+Runs 50910 and 32669, also on 13 machines, retained only 16 and 8 epochs. All machines lost power two and
+five times, and 41 of 265 and 42 of 256 were refused. In runs 90582 and 17362, on 13 machines, all lost power three
+times, and 20 of 246 and 2 of 264 were refused; 17362 had only 20,000 persons. These runs predate the schedule of epochs.
+
+In run 105 the queries were answered again about 25 s after a power loss of all machines. The seven
+failures of one machine that followed refused no query, and the longest wait was 3.7 s.
+
+On one machine, 27 runs with 20,000 persons had 907 faults and 5,253 results, and no violation.
+The last four had `--seconds 200`: seeds 79170, 69728 and 39708 at commit 444a430, and seed 90080 at a2f8f3f.
+Nodes have halted at each of the 30 failpoints. On 8 cores the 24 nodes and the proxy compete for the
+processor, so these waits are high:
+
+| options | result |
+|---|---|
+| `--seed 712 --seconds 170 --faults kill,pause --concurrent-faults 1 --standby-sites 0` | 77 queries during faults. Those during a site replica's kill waited up to 4.7 s, and one with a 4 s timeout was refused; all others waited at most 1.9 s |
+| `--seed 713 --seconds 170 --faults site-outage --concurrent-faults 1 --standby-sites 3` | 62 queries during 14 outages of a whole site; none refused, p99 7.1 s |
+
+On a saturated processor, workers miss each other's 1.5 s timeout, queries rerun, and many are refused:
+47 of 345 in a run beside a load average of 130 on 32 cores.
+[Performance](../docs/performance.md) has the waits of the standard load while a node fails.

@@ -92,3 +92,26 @@ are replaced and withdrawn rows. Linkers and shufflers drop those once they are 
 
 At 42M records, the workers' memory after a collection then went from 228 to 244 bytes a live record in 30
 days. Before a collection it reached 15.9 GB, against 19.1 GB before these changes.
+
+## Thirty daily batches
+
+The [daily benchmark](../docs/benchmark.md#daily-batches) adds 250,000 rows a day over all sites: new records,
+corrections and withdrawals. This is one run on 42M records, with seed 14 and commit abc2615, on the
+same machine. Core-seconds are medians; memory and disk are those of each range's last day.
+
+| days | median s | worst s | core-s | of linkers | GB, linkers and shufflers | GB, aggregators | GB of disk |
+|---|---|---|---|---|---|---|---|
+| 1 | 4.2 | 4.2 | 79 | 27 | 19.3 | 10.9 | 38.9 |
+| 2 to 10 | 3.7 | 6.4 | 53 | 24 | 21.2 | 10.6 | 40.7 |
+| 11 to 20 | 6.3 | 7.3 | 57 | 24 | 21.7 | 12.8 | 43.2 |
+| 21 to 30 | 3.4 | 9.9 | 49 | 24 | 23.4 | 15.9 | 46.2 |
+
+| bytes for each live record, idle | after day 1 (42.2M) | after day 30 (47.9M) |
+|---|---|---|
+| live heap of all nodes; of the aggregators | 456; 90 | 471; 97 |
+| resident after a garbage collection, likewise | 1,237; 228 | 1,245; 244 |
+| resident before it, likewise | 1,322; 262 | 1,356; 332 |
+| disk | 908 | 932 |
+
+What grows for each record is replaced and withdrawn rows, and masked persons in the layout. Merges bound
+the masked persons, and a relink purges the encodings once a fifth are removed. Sites keep all their rows.

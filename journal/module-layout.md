@@ -1,0 +1,28 @@
+# The module layout
+
+## Problem
+
+Nineteen modules stood side by side, so the tree did not show which were roles. `protocol` had seven jobs, and
+depended on `query` for the data dictionary. Linkers, shufflers and control could therefore compile against the
+query compiler, and only an ArchUnit rule kept the linker from doing so.
+
+## Choices
+
+| question | chosen | rejected |
+|---|---|---|
+| what `schema` holds | the dictionary and the code notation, which validating a network description needs | also `ColumnEncoding`: it builds expressions, and would have brought most of `query` along |
+| where an admitted query is compiled | `admission`, above `control-client` and `query` | in the control client, which shufflers and control use too |
+| the transport cipher | `mix` | in `sharing`, which would give linkers the share formats |
+| Java packages | kept; only `protocol.site` was split | one root package for each module, which changes most imports for no new boundary |
+| the type of keys | Tink's `SecretBytes`, already a dependency | a class of our own |
+
+## What failed
+
+The protobuf plugin keeps the classes of renamed messages, and they no longer compile. `scripts/build` deletes them;
+plain Maven needs `clean`.
+
+## Left open
+
+- The boundaries are those of Maven. One server distribution runs every role, so a linker's JVM still has the other
+  roles' jars on its class path.
+- `encoding`, `mpc` and `circuit` do not depend on Tink, and take keys as byte arrays. Epoch numbers are `long`.
