@@ -33,7 +33,7 @@ import tools.jackson.databind.JsonNode;
 class EpochFailoverTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-  /** Enough records to outgrow the encodings of a small network. */
+  /** Enough records to make the encodings of a small network obsolete. */
   private static final Population POPULATION = new Population(70_000, 1, SITES);
 
   private static TestCluster cluster;

@@ -44,7 +44,7 @@ import org.ruvale.protocol.wire.AggregatorFailure.Kind;
 /** Two workers' party links, over real sockets in one process. */
 @Timeout(120)
 class PartyLinkTest {
-  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(30);
 
   @TempDir Path directory;
   private final Random random = new Random(1);
@@ -148,7 +148,7 @@ class PartyLinkTest {
     List<Long> timers = new ArrayList<>();
     TestCluster.waitUntil(
         "an idle connection",
-        SILENCE_TIMEOUT,
+        IDLE_TIMEOUT,
         () -> {
           for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
             connection
@@ -192,7 +192,7 @@ class PartyLinkTest {
     return new LinkNetwork(
         new InetSocketAddress(worker.host(), worker.dataPort()),
         loadIdentity(worker),
-        SILENCE_TIMEOUT,
+        IDLE_TIMEOUT,
         new SimpleMeterRegistry());
   }
 }

@@ -30,7 +30,7 @@ final class LeaseManager {
   }
 
   /** Runs until the thread is interrupted. */
-  void keepLease() throws InterruptedException {
+  void maintainLease() throws InterruptedException {
     try {
       while (true) {
         Duration duration = Duration.ofSeconds(context.getSettings().leaseSeconds());

@@ -104,8 +104,8 @@ public final class ShufflerNode implements RoleServer {
     context.health().filterLiveNodes(context.listNodes(Role.SHUFFLER));
     context.health().filterLiveNodes(context.listNodes(Role.LINKER));
     context.health().filterLiveNodes(context.listNodes(Role.SITE));
-    threads.add(startLoop("file-keeper", fileReconciler::keepFiles));
-    threads.add(startLoop("lease-keeper", leaseManager::keepLease));
+    threads.add(startLoop("file-reconciler", fileReconciler::runReconciliation));
+    threads.add(startLoop("lease-manager", leaseManager::maintainLease));
   }
 
   /** A shuffler is ready once it has verified its files, and fetched those that peers have. */

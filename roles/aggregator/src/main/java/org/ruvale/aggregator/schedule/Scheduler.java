@@ -26,21 +26,21 @@ public final class Scheduler {
   private static final int BACKGROUND_WEIGHT_FACTOR = 3;
 
   private final FairQueue queue;
-  private final PriorityGate memoryGate;
-  private final PriorityGate batchGate;
+  private final PrioritySemaphore memorySemaphore;
+  private final PrioritySemaphore batchSemaphore;
   private final long memoryBytes;
-  private final PriorityGate backgroundGate;
+  private final PrioritySemaphore backgroundSemaphore;
   private final ThroughputMeter meter;
 
   public Scheduler(AggregatorSettings settings, ThroughputMeter meter) {
     this.meter = meter;
     memoryBytes = AggregatorSettings.computeHeapBytes(settings.queryMemoryPercent());
     queue = new FairQueue(settings.maxQueuedQueries(), System::nanoTime);
-    memoryGate = new PriorityGate(memoryBytes);
+    memorySemaphore = new PrioritySemaphore(memoryBytes);
     long windowBytes = settings.maxConcurrentBatches() * FULL_BATCH_BYTES;
-    batchGate = new PriorityGate(windowBytes);
+    batchSemaphore = new PrioritySemaphore(windowBytes);
     // The rest of the window is free for a query that arrives.
-    backgroundGate = new PriorityGate(windowBytes * 2 / 3);
+    backgroundSemaphore = new PrioritySemaphore(windowBytes * 2 / 3);
   }
 
   /** Queues a query that sends {@code sentBytes}, or refuses it at once as overloaded. */
@@ -56,7 +56,7 @@ public final class Scheduler {
   }
 
   /** Waits until a query that holds {@code bytes} of shares may run, or its session fails. */
-  public PriorityGate.Permit awaitMemory(long priority, long bytes, SessionLinks links) {
+  public PrioritySemaphore.Permit awaitMemory(long priority, long bytes, SessionLinks links) {
     if (bytes > 2 * memoryBytes) {
       // The researcher reads this message, and bytes would reveal the number of records.
       throw new SessionFailure(
@@ -65,24 +65,25 @@ public final class Scheduler {
               .formatted((2 * memoryBytes) >> 20));
     }
     long weight = Math.max(bytes, memoryBytes / MAX_RUNNING_QUERIES);
-    return awaitPermit(memoryGate.request(priority, weight), links);
+    return awaitPermit(memorySemaphore.request(priority, weight), links);
   }
 
   /** Waits until a batch that sends {@code sentBytes} may start, or its session fails. */
-  public PriorityGate.Permit awaitBatch(
+  public PrioritySemaphore.Permit awaitBatch(
       FairQueue.Ticket ticket, long sentBytes, SessionLinks links) {
     long weight = Math.clamp(sentBytes, MIN_BATCH_BYTES, FULL_BATCH_BYTES);
     long priority = ticket.getPriority();
     if (!ticket.isBackground()) {
-      return awaitPermit(batchGate.request(priority, weight), links);
+      return awaitPermit(batchSemaphore.request(priority, weight), links);
     }
     int factor = queue.hasOtherForegroundQuery(ticket.getProject()) ? BACKGROUND_WEIGHT_FACTOR : 1;
-    PriorityGate.Permit outer =
-        awaitPermit(backgroundGate.request(priority, factor * weight), links);
-    return awaitPermit(batchGate.request(priority, weight), links).attachPermit(outer);
+    PrioritySemaphore.Permit outer =
+        awaitPermit(backgroundSemaphore.request(priority, factor * weight), links);
+    return awaitPermit(batchSemaphore.request(priority, weight), links).attachPermit(outer);
   }
 
-  private static PriorityGate.Permit awaitPermit(PriorityGate.Permit permit, SessionLinks links) {
+  private static PrioritySemaphore.Permit awaitPermit(
+      PrioritySemaphore.Permit permit, SessionLinks links) {
     links.addEndListener(_ -> permit.close());
     if (!permit.awaitGrant()) {
       links.checkOpen();

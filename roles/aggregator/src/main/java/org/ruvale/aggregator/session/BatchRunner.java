@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.aggregator.link.SessionLinks;
 import org.ruvale.aggregator.link.TripleLink;
 import org.ruvale.aggregator.schedule.FairQueue;
-import org.ruvale.aggregator.schedule.PriorityGate;
+import org.ruvale.aggregator.schedule.PrioritySemaphore;
 import org.ruvale.mpc.party.Party;
 
 /**
@@ -42,7 +42,7 @@ record BatchRunner(
     for (List<T> batch : batches) {
       long sentBytes = batch.stream().mapToLong(getBytes).sum();
       int batchIndex = runs.size();
-      PriorityGate.Permit permit = awaitBatchStart(sentBytes, ticket);
+      PrioritySemaphore.Permit permit = awaitBatchStart(sentBytes, ticket);
       runs.add(
           startLane(party -> {
             try (permit) {
@@ -82,13 +82,13 @@ record BatchRunner(
     return channel.awaitResult(CompletableFuture.supplyAsync(step, worker.computeThreads()));
   }
 
-  private PriorityGate.@Nullable Permit awaitBatchStart(
+  private PrioritySemaphore.@Nullable Permit awaitBatchStart(
       long sentBytes, FairQueue.@Nullable Ticket ticket) {
     if (ticket == null) {
       channel.getControlLink().getStream(assignment.getLeaderPeer()).receiveMessage();
       return null;
     }
-    PriorityGate.Permit permit = worker.scheduler().awaitBatch(ticket, sentBytes, links);
+    PrioritySemaphore.Permit permit = worker.scheduler().awaitBatch(ticket, sentBytes, links);
     channel.getControlLink().broadcastMessage(START_SIGNAL);
     return permit;
   }

@@ -19,7 +19,7 @@ import org.ruvale.aggregator.column.SiteContribution;
 import org.ruvale.aggregator.layout.Chunk;
 import org.ruvale.aggregator.link.SessionLinks;
 import org.ruvale.aggregator.schedule.FairQueue;
-import org.ruvale.aggregator.schedule.PriorityGate;
+import org.ruvale.aggregator.schedule.PrioritySemaphore;
 import org.ruvale.aggregator.session.CohortPlanner.Selected;
 import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.QueryCircuit.BatchResult;
@@ -56,7 +56,7 @@ final class Session {
   }
 
   /** The leader's queue ticket and memory permit; null on the other workers. */
-  private record Admission(FairQueue.Ticket ticket, PriorityGate.Permit memory) {}
+  private record Admission(FairQueue.Ticket ticket, PrioritySemaphore.Permit memory) {}
 
   /** What the three workers have agreed on. */
   private record Agreement(
@@ -139,7 +139,7 @@ final class Session {
                 task.request().getBackground());
     links.addEndListener(_ -> ticket.close());
     // Row-order shares and staging buffers together are at most as large as the replicated shares.
-    PriorityGate.Permit memory =
+    PrioritySemaphore.Permit memory =
         worker.scheduler().awaitMemory(ticket.getPriority(), estimate.missingBytes(), links);
     ShareInventory inventory = createInventory();
     AggregatorHello choices =

@@ -56,12 +56,12 @@ class SchedulingTest {
   }
 
   @Test
-  void gateGrantsByPriorityAndSkipsWithdrawnRequests() {
-    PriorityGate gate = new PriorityGate(10);
-    PriorityGate.Permit oversized = gate.request(0, 1000);
-    PriorityGate.Permit late = gate.request(9, 6);
-    PriorityGate.Permit withdrawn = gate.request(1, 6);
-    PriorityGate.Permit early = gate.request(2, 6);
+  void semaphoreGrantsByPriorityAndSkipsWithdrawnRequests() {
+    PrioritySemaphore semaphore = new PrioritySemaphore(10);
+    PrioritySemaphore.Permit oversized = semaphore.request(0, 1000);
+    PrioritySemaphore.Permit late = semaphore.request(9, 6);
+    PrioritySemaphore.Permit withdrawn = semaphore.request(1, 6);
+    PrioritySemaphore.Permit early = semaphore.request(2, 6);
     assertThat(oversized.awaitGrant()).isTrue();
     withdrawn.close();
     oversized.close();

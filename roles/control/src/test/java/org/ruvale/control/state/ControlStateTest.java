@@ -128,7 +128,7 @@ class ControlStateTest {
   }
 
   @Test
-  void restoredHistoryIsRefusedEvenAfterItOutgrowsTheKnownIndex() throws IOException {
+  void restoredHistoryIsRefusedEvenAfterItExceedsTheKnownIndex() throws IOException {
     driver.commitBatch("a", 0, "one");
     driver.publishEmptyEpoch();
     ControlState.View saved = driver.state.getView();

@@ -55,7 +55,7 @@ public final class FileReconciler {
   }
 
   /** Runs until the thread is interrupted. */
-  public void keepFiles() throws InterruptedException {
+  public void runReconciliation() throws InterruptedException {
     while (true) {
       try {
         runPass();

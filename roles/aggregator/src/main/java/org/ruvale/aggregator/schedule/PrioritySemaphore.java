@@ -7,7 +7,7 @@ import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 
 /** A weighted semaphore that serves the waiter with the lowest priority value first. */
-public final class PriorityGate {
+public final class PrioritySemaphore {
   private final long capacity;
   private final PriorityQueue<Permit> waiters =
       new PriorityQueue<>(Comparator.comparingLong(permit -> permit.priority));
@@ -45,7 +45,7 @@ public final class PriorityGate {
     }
   }
 
-  public PriorityGate(long capacity) {
+  public PrioritySemaphore(long capacity) {
     this.capacity = capacity;
   }
 
