@@ -28,18 +28,15 @@ public final class FailureDetector {
 
   /** Records a heartbeat. An interval above the largest timeout was an outage, and is ignored. */
   public synchronized void recordHeartbeat() {
-    long now = ticker.read();
-    long intervalNanos = now - heartbeatNanos;
-    longestIntervalNanos *= Math.pow(0.5, (double) intervalNanos / (double) HALF_LIFE.toNanos());
+    long intervalNanos = finishInterval();
     if (intervalNanos <= maxTimeoutNanos) {
       longestIntervalNanos = Math.max(longestIntervalNanos, (double) intervalNanos);
     }
-    heartbeatNanos = now;
   }
 
   /** Restarts the timeout after a time in which no heartbeats were expected. */
   public synchronized void restartTimeout() {
-    heartbeatNanos = ticker.read();
+    var _ = finishInterval();
   }
 
   public synchronized Duration getTimeSinceHeartbeat() {
@@ -57,5 +54,12 @@ public final class FailureDetector {
   /** Returns whether the last heartbeat is older than {@code timeoutCount} timeouts. */
   public synchronized boolean hasTimedOut(int timeoutCount) {
     return getTimeSinceHeartbeat().compareTo(getTimeout().multipliedBy(timeoutCount)) > 0;
+  }
+
+  private long finishInterval() {
+    long intervalNanos = ticker.read() - heartbeatNanos;
+    longestIntervalNanos *= Math.pow(0.5, (double) intervalNanos / (double) HALF_LIFE.toNanos());
+    heartbeatNanos += intervalNanos;
+    return intervalNanos;
   }
 }

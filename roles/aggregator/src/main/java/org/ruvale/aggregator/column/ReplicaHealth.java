@@ -1,5 +1,8 @@
 package org.ruvale.aggregator.column;
 
+import com.google.common.base.Ticker;
+import io.grpc.Status;
+import java.util.Map;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
@@ -25,7 +28,7 @@ final class ReplicaHealth implements AutoCloseable {
 
   private final NodeContext context;
   private final Set<NodeDescriptor> probedReplicas = ConcurrentHashMap.newKeySet();
-  private final Set<NodeDescriptor> suspectedReplicas = ConcurrentHashMap.newKeySet();
+  private final Map<NodeDescriptor, ReplicaProbes> probesByReplica = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
   ReplicaHealth(NodeContext context) {
@@ -33,7 +36,11 @@ final class ReplicaHealth implements AutoCloseable {
   }
 
   boolean isSuspected(NodeDescriptor replica) {
-    return suspectedReplicas.contains(replica);
+    return getProbes(replica).isSuspected();
+  }
+
+  boolean hasFailed(NodeDescriptor replica) {
+    return getProbes(replica).hasFailed();
   }
 
   /**
@@ -50,32 +57,42 @@ final class ReplicaHealth implements AutoCloseable {
     closed = true;
   }
 
+  private ReplicaProbes getProbes(NodeDescriptor replica) {
+    return probesByReplica.computeIfAbsent(replica, _ -> new ReplicaProbes(Ticker.systemTicker()));
+  }
+
   private void probeUntilAnswered(NodeDescriptor replica) {
+    ReplicaProbes probes = getProbes(replica);
     try {
-      Duration timeout = FIRST_PROBE_TIMEOUT;
-      while (!closed && context.network().nodes().contains(replica) && !probe(replica, timeout)) {
-        if (suspectedReplicas.add(replica)) {
+      probes.startProbing();
+      while (!closed && context.network().nodes().contains(replica)) {
+        boolean firstProbe = !probes.isSuspected();
+        Status.Code code = sendProbe(replica, firstProbe ? FIRST_PROBE_TIMEOUT : LATER_PROBE_TIMEOUT);
+        if (code == Status.Code.OK) {
+          break;
+        }
+        probes.recordError(code == Status.Code.DEADLINE_EXCEEDED);
+        if (firstProbe) {
           LOGGER.warn("site replica {} does not answer", replica.name());
         } else {
           Uninterruptibles.sleepUninterruptibly(PROBE_INTERVAL);
         }
-        timeout = LATER_PROBE_TIMEOUT;
       }
-      suspectedReplicas.remove(replica);
+      probes.recordAnswer();
       Uninterruptibles.sleepUninterruptibly(PROBE_INTERVAL);
     } finally {
       probedReplicas.remove(replica);
     }
   }
 
-  private boolean probe(NodeDescriptor replica, Duration timeout) {
+  private Status.Code sendProbe(NodeDescriptor replica, Duration timeout) {
     try {
       NodeServiceGrpc.newBlockingStub(context.channels().getChannel(replica))
           .withDeadlineAfter(timeout.toMillis(), TimeUnit.MILLISECONDS)
           .getStatus(NodeStatusRequest.getDefaultInstance());
-      return true;
+      return Status.Code.OK;
     } catch (StatusRuntimeException e) {
-      return false;
+      return e.getStatus().getCode();
     }
   }
 }

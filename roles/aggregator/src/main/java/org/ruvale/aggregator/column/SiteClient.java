@@ -31,7 +31,7 @@ final class SiteClient implements AutoCloseable {
   /** After this silence the request is hedged although the replica answers probes. */
   private static final Duration HEDGE_DELAY = Duration.ofMillis(1500);
 
-  private static final Duration SUSPECTED_REPLICA_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration FAILED_REPLICA_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(15);
 
   private final NodeContext context;
@@ -46,7 +46,7 @@ final class SiteClient implements AutoCloseable {
 
   /** Fails without a request if no replica of {@code site} answers probes. */
   void checkReachable(String site) {
-    if (context.network().getNodes(Role.SITE, site).stream().allMatch(health::isSuspected)) {
+    if (context.network().getNodes(Role.SITE, site).stream().allMatch(health::hasFailed)) {
       throw createUnavailable(site, "no replica answers");
     }
   }
@@ -80,7 +80,7 @@ final class SiteClient implements AutoCloseable {
               boolean suspected = health.isSuspected(replica);
               hedge &= silence.compareTo(suspected ? PROBE_DELAY : HEDGE_DELAY) > 0;
               giveUp &=
-                  silence.compareTo(suspected ? SUSPECTED_REPLICA_TIMEOUT : SILENCE_TIMEOUT) > 0;
+                  silence.compareTo(health.hasFailed(replica) ? FAILED_REPLICA_TIMEOUT : SILENCE_TIMEOUT) > 0;
             }
             default -> {
               calls.remove(replica);

@@ -12,6 +12,14 @@ final class CapacityMeter {
 
   private static final double ARRIVAL_WINDOW_SECONDS = 5;
 
+  /**
+   * A longer interval between two completions is an outage, and counts only up to these limits. A
+   * lasting slowdown raises the mean interval, and so the limit.
+   */
+  private static final double MIN_OUTAGE_SECONDS = 5;
+
+  private static final double OUTAGE_PER_MEAN_INTERVAL = 8;
+
   private final Ticker ticker;
   private long updatedAtNanos;
   private boolean busy;
@@ -21,6 +29,8 @@ final class CapacityMeter {
   private double completedPrice = 5;
 
   private double busySeconds = 0.5;
+  private double completionCount = 5;
+  private double intervalSeconds;
 
   CapacityMeter(Ticker ticker) {
     this.ticker = ticker;
@@ -36,7 +46,11 @@ final class CapacityMeter {
     advanceTime();
     double retainedFraction = Math.exp(-1 / WINDOW_QUERY_COUNT);
     completedPrice = completedPrice * retainedFraction + price;
-    busySeconds *= retainedFraction;
+    double maxIntervalSeconds =
+        Math.max(MIN_OUTAGE_SECONDS, OUTAGE_PER_MEAN_INTERVAL * busySeconds / completionCount);
+    busySeconds = (busySeconds + Math.min(intervalSeconds, maxIntervalSeconds)) * retainedFraction;
+    completionCount = completionCount * retainedFraction + 1;
+    intervalSeconds = 0;
   }
 
   void recordArrival(double price) {
@@ -46,7 +60,7 @@ final class CapacityMeter {
 
   double getCapacity() {
     advanceTime();
-    return completedPrice / busySeconds;
+    return completedPrice / (busySeconds + intervalSeconds);
   }
 
   double getArrivalRate() {
@@ -58,7 +72,7 @@ final class CapacityMeter {
     long now = ticker.read();
     double seconds = (now - updatedAtNanos) / 1e9;
     updatedAtNanos = now;
-    busySeconds += busy ? seconds : 0;
+    intervalSeconds += busy ? seconds : 0;
     arrivedPrice *= Math.exp(-seconds / ARRIVAL_WINDOW_SECONDS);
   }
 }

@@ -76,6 +76,19 @@ class QueryQueueTest {
   }
 
   @Test
+  void capacityIgnoresAnOutageButFollowsALastingSlowdown() {
+    QueueSimulation simulation = new QueueSimulation(0);
+    CapacityMeter meter = new CapacityMeter(simulation);
+    meter.setBusy(true);
+
+    recordCompletions(simulation, meter, 200, 0.2);
+    recordCompletions(simulation, meter, 1, 200);
+    assertThat(meter.getCapacity()).isBetween(3.0, 5.0);
+    recordCompletions(simulation, meter, 100, 20);
+    assertThat(meter.getCapacity()).isBetween(0.05, 0.06);
+  }
+
+  @Test
   void reservationsOfOneProjectRefuseOnlyThatProject() {
     assertThatExceptionOfType(OverloadedException.class)
         .isThrownBy(() -> {
@@ -111,6 +124,14 @@ class QueryQueueTest {
     first.close();
     assertThat(slot).isDone();
     assertThat(third.isBackground()).isTrue();
+  }
+
+  private static void recordCompletions(
+      QueueSimulation simulation, CapacityMeter meter, int completionCount, double intervalSeconds) {
+    for (int i = 0; i < completionCount; i++) {
+      simulation.runLoad(intervalSeconds, 0, () -> "");
+      meter.recordCompletion(1);
+    }
   }
 
   /** Returns about Zipf-distributed names of 300 projects. */

@@ -1,0 +1,48 @@
+package org.ruvale.aggregator.column;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
+import org.junit.jupiter.api.Test;
+
+class ReplicaProbesTest {
+  private long nowMillis;
+  private final ReplicaProbes probes =
+      new ReplicaProbes(
+          new Ticker() {
+            @Override
+            public long read() {
+              return nowMillis * 1_000_000;
+            }
+          });
+
+  @Test
+  void timeoutGrowsUnderCongestionAndDecaysWhileIdle() {
+    assertThat(hasFailedAfterDelay(800)).isFalse();
+    assertThat(hasFailedAfterDelay(1500)).isFalse();
+    assertThat(hasFailedAfterDelay(2500)).isFalse();
+    assertThat(hasFailedAfterDelay(4100)).isTrue();
+    nowMillis += 120_000;
+    assertThat(hasFailedAfterDelay(1100)).isTrue();
+  }
+
+  @Test
+  void connectionErrorFailsTheReplicaUntilItAnswers() {
+    probes.startProbing();
+    probes.recordError(false);
+    assertThat(probes.hasFailed()).isTrue();
+    probes.recordAnswer();
+    nowMillis += 60_000;
+    assertThat(probes.hasFailed()).isFalse();
+  }
+
+  private boolean hasFailedAfterDelay(long delayMillis) {
+    probes.startProbing();
+    probes.recordError(true);
+    nowMillis += delayMillis;
+    assertThat(probes.isSuspected()).isTrue();
+    boolean failed = probes.hasFailed();
+    probes.recordAnswer();
+    return failed;
+  }
+}
