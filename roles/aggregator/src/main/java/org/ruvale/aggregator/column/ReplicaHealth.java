@@ -1,11 +1,11 @@
 package org.ruvale.aggregator.column;
 
 import com.google.common.base.Ticker;
-import io.grpc.Status;
-import java.util.Map;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -67,7 +67,8 @@ final class ReplicaHealth implements AutoCloseable {
       probes.startProbing();
       while (!closed && context.network().nodes().contains(replica)) {
         boolean firstProbe = !probes.isSuspected();
-        Status.Code code = sendProbe(replica, firstProbe ? FIRST_PROBE_TIMEOUT : LATER_PROBE_TIMEOUT);
+        Status.Code code =
+            sendProbe(replica, firstProbe ? FIRST_PROBE_TIMEOUT : LATER_PROBE_TIMEOUT);
         if (code == Status.Code.OK) {
           break;
         }

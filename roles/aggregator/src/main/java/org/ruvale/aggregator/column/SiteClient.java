@@ -80,7 +80,9 @@ final class SiteClient implements AutoCloseable {
               boolean suspected = health.isSuspected(replica);
               hedge &= silence.compareTo(suspected ? PROBE_DELAY : HEDGE_DELAY) > 0;
               giveUp &=
-                  silence.compareTo(health.hasFailed(replica) ? FAILED_REPLICA_TIMEOUT : SILENCE_TIMEOUT) > 0;
+                  silence.compareTo(
+                          health.hasFailed(replica) ? FAILED_REPLICA_TIMEOUT : SILENCE_TIMEOUT)
+                      > 0;
             }
             default -> {
               calls.remove(replica);

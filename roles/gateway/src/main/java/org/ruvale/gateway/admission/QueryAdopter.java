@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.ruvale.protocol.node.Backoff;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.wire.ControlAttempt;
 import org.ruvale.protocol.wire.ControlQuery;
@@ -25,7 +26,8 @@ public final class QueryAdopter implements AutoCloseable {
   private static final Duration SCAN_INTERVAL = Duration.ofSeconds(2);
 
   /** The delay between adoptions doubles from 2 s to about an hour. */
-  private static final int MAX_BACKOFF_EXPONENT = 12;
+  private static final Backoff BACKOFF =
+      new Backoff(Duration.ofSeconds(1), Duration.ofSeconds(4096));
 
   private final NodeContext context;
   private final LedgerClient ledger;
@@ -85,8 +87,7 @@ public final class QueryAdopter implements AutoCloseable {
 
   /** The count is in the ledger, so a query that crashes its gateway is also retried less often. */
   private boolean isAdoptionDue(ControlQuery query) {
-    Duration delay =
-        Duration.ofSeconds(1L << Math.min(query.getAdoptionCount(), MAX_BACKOFF_EXPONENT));
+    Duration delay = BACKOFF.computeDelay(query.getAdoptionCount());
     return context.clock().millis() >= query.getAdoptedAtMillis() + delay.toMillis();
   }
 

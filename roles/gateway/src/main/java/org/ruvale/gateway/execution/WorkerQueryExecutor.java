@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.error.RefusedException;
+import org.ruvale.protocol.node.Backoff;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.wire.AggregatorFailure;
 import org.ruvale.protocol.wire.AggregatorFailure.Kind;
@@ -29,8 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class WorkerQueryExecutor implements QueryExecutor {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerQueryExecutor.class);
-  private static final Duration RETRY_DELAY_STEP = Duration.ofMillis(100);
-  private static final Duration MAX_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(100), Duration.ofSeconds(1));
 
   private static final Duration SUSPICION_DURATION = Duration.ofSeconds(3);
   private static final int MAX_TIMEOUT_COUNT = 16;
@@ -149,7 +149,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
         List<Triple> triples = selector.acquireTriples(failedTriples, request.getPrice());
         if (triples.isEmpty()) {
           entry.releaseSlot(false);
-          sleepBeforeRetry(RETRY_DELAY_STEP);
+          sleepBeforeRetry(BACKOFF.firstDelay());
           continue;
         }
         try {
@@ -167,8 +167,8 @@ public final class WorkerQueryExecutor implements QueryExecutor {
       if (failure.getKind() == Kind.SITE_UNAVAILABLE && failureCount > 0) {
         awaitedSites.add(failure.getSite());
         outages.awaitRetry(failure.getSite(), this::checkActive);
-      } else {
-        sleepBeforeRetry(RETRY_DELAY_STEP.multipliedBy(failureCount));
+      } else if (failureCount > 0) {
+        sleepBeforeRetry(BACKOFF.computeDelay(failureCount - 1));
       }
     }
 
@@ -176,7 +176,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
       CompletableFuture<Void> slot = entry.requestSlot();
       while (!slot.isDone()) {
         slot.copy()
-            .completeOnTimeout(null, MAX_RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS)
+            .completeOnTimeout(null, BACKOFF.maxDelay().toMillis(), TimeUnit.MILLISECONDS)
             .join();
         checkActive();
       }
@@ -272,8 +272,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
     }
 
     private void sleepBeforeRetry(Duration delay) {
-      Uninterruptibles.sleepUninterruptibly(
-          Collections.min(List.of(delay, MAX_RETRY_DELAY, getRemainingTime())));
+      Uninterruptibles.sleepUninterruptibly(Collections.min(List.of(delay, getRemainingTime())));
     }
   }
 

@@ -127,7 +127,10 @@ class QueryQueueTest {
   }
 
   private static void recordCompletions(
-      QueueSimulation simulation, CapacityMeter meter, int completionCount, double intervalSeconds) {
+      QueueSimulation simulation,
+      CapacityMeter meter,
+      int completionCount,
+      double intervalSeconds) {
     for (int i = 0; i < completionCount; i++) {
       simulation.runLoad(intervalSeconds, 0, () -> "");
       meter.recordCompletion(1);
