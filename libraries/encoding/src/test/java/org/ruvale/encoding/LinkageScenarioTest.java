@@ -112,7 +112,8 @@ class LinkageScenarioTest {
     "Мария|Шаповалова,Mariya|Shapovalova",
     "Renée|Köhler,RenÃ©e|KÃ¶hler",
     "Mahmoud|El Sharif,Mahmud|Al-Sharif",
-    "Irene|Null,Irene|Null"
+    "하은|최,Haeun|Choi",
+"Irene|Null,Irene|Null"
   })
   void linksOnePersonAfterAMove(String left, String right) {
     assertThat(

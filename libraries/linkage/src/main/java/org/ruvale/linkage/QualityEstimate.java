@@ -36,13 +36,13 @@ public record QualityEstimate(double precision, double recall, double personCoun
   /** Bounds the person-count error where the recall is too low to extrapolate. */
   private static final double MAX_CLUSTERS_PER_PERSON = 4;
 
-  public static QualityEstimate estimateQuality(LinkageStatistics statistics) {
+  public static QualityEstimate estimateQuality(LinkageStatistics statistics, LinkageModel model) {
     double pairCount = (double) statistics.getCount(Counter.LINKED_PAIRS);
     if (pairCount == 0) {
       return new QualityEstimate(1, 1, 0);
     }
     double falseShare = statistics.getExpected(Counter.EXPECTED_FALSE_PAIRS) / pairCount;
-    double recall = 1 / (1 + estimateMissedRatio(statistics, pairCount));
+    double recall = 1 / (1 + estimateMissedRatio(statistics, pairCount, model.getNetworkSize()));
     double recordCount = (double) statistics.getRecordCount();
     double clusterCount = (double) statistics.getClusterCount();
     double mergeCount = recordCount - clusterCount;
@@ -55,7 +55,7 @@ public record QualityEstimate(double precision, double recall, double personCoun
   }
 
   /** Returns the missed pairs for each linked pair. */
-  private static double estimateMissedRatio(LinkageStatistics statistics, double pairCount) {
+  private static double estimateMissedRatio(LinkageStatistics statistics, double pairCount, NetworkSize size) {
     double rejected = statistics.getExpected(Counter.EXPECTED_MISSED_PAIRS) / pairCount;
     double coverage = estimateCoverage(statistics);
     double lostToMissingFields = 1 / (coverage * coverage) - 1;
@@ -67,20 +67,21 @@ public record QualityEstimate(double precision, double recall, double personCoun
     // Where no block tolerates two errors, there are no near misses to extrapolate from.
     return rejected
         + Math.max(
-            lostToMissingFields + lostToErrors, extrapolateErrors(statistics) / pairCount - 1);
+            lostToMissingFields + lostToErrors, extrapolateErrors(statistics, size) / pairCount - 1);
   }
 
   /**
    * Returns the true pairs if the fields' errors are independent: capture and recapture, with the
    * pairs that have a rare name and at most one error as the ones that are all found.
    */
-  private static double extrapolateErrors(LinkageStatistics statistics) {
+  private static double extrapolateErrors(LinkageStatistics statistics, NetworkSize size) {
     double[] errorOdds = {
       computeOdds(statistics, Counter.GIVEN_ERROR_PAIRS, Counter.RARE_FAMILY_EXACT_PAIRS),
       computeOdds(statistics, Counter.DATE_ERROR_PAIRS, Counter.RARE_FAMILY_EXACT_PAIRS),
       computeOdds(statistics, Counter.FAMILY_ERROR_PAIRS, Counter.RARE_GIVEN_EXACT_PAIRS)
     };
-    return Doubles.max(errorOdds) > MAX_ERROR_ODDS
+    // Only a small network has enough near misses to do without this estimate.
+return size.small() && Doubles.max(errorOdds) > MAX_ERROR_ODDS
         ? 0
         : Arrays.stream(errorOdds)
             .reduce(

@@ -98,7 +98,7 @@ public final class LinkWorker {
           model.fit(
               statistics.withRelativeShare(request.getHiddenRelativeShare()),
               request.getRecordCount());
-      QualityEstimate estimate = QualityEstimate.estimateQuality(statistics);
+      QualityEstimate estimate = QualityEstimate.estimateQuality(statistics, model);
       response
           .putQuality("estimated_precision", estimate.precision())
           .putQuality("estimated_recall", estimate.recall())

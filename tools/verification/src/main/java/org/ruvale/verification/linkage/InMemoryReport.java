@@ -51,7 +51,7 @@ public record InMemoryReport(
     }
     int[] labels = linkage.clusterRecords(model);
     LinkageStatistics statistics = linkage.collectStatistics(model);
-    QualityEstimate estimate = QualityEstimate.estimateQuality(statistics);
+    QualityEstimate estimate = QualityEstimate.estimateQuality(statistics, model);
     PairCounts pairs = PairCounts.countAll(encoded.personIds(), labels);
     PairCounts sameSitePairs =
         PairCounts.countWithinSites(encoded.personIds(), labels, encoded.siteIndexes());

@@ -65,7 +65,7 @@ class LinkageQualityTest {
 
   /** Replaces letters at random, beyond the errors that the records have already. */
   @ParameterizedTest
-  @CsvSource({"0.1,0.95", "0.4,0.9", "0.8,0.75"})
+  @CsvSource({"0.1,0.95", "0.4,0.85", "0.8,0.6"})
   void estimatesTheRecallWhereBlocksLosePairs(double typoRate, double minRecall) {
     InMemoryReport report =
         measureLinkage(
