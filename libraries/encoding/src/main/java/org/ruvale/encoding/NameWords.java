@@ -57,7 +57,8 @@ record NameWords(List<String> words, String bareSecondWord, int ordinal, Kind ki
       WordLists.splitToSet("lady lord sister brother father fr herr frau");
 
   private static final Set<String> PARTICLES =
-      WordLists.splitToSet("van von der den de del della di da dos du la las los le el al bin mc mac st o");
+      WordLists.splitToSet(
+          "van von der den de del della di da dos du la las los le el al bin mc mac st o");
   private static final CharMatcher DIGITS = CharMatcher.inRange('0', '9');
   private static final String DIGIT_LETTERS = "olseasbtbg";
   private static final String FOLDED_LETTERS = "abkdefghijklmnopkrstuvwxis";

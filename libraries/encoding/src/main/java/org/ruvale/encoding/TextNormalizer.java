@@ -5,13 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.ibm.icu.text.Transliterator;
 import java.nio.charset.Charset;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import com.google.common.base.Splitter;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -34,11 +34,14 @@ final class TextNormalizer {
           "[\\u00c3-\\u00c5\\u00d0\\u00d1][\\u0080-\\u00bf\\u0152-\\u0192\\u02c6\\u02dc\\u2013-\\u2122]");
 
   /** Korean family names whose customary spelling is far from their transliteration. */
-private static final Map<String, String> CUSTOMARY_SPELLINGS = Splitter.on(' ').withKeyValueSeparator('=').split(
-"김=kim 이=lee 박=park 최=choi 정=jung 강=kang 조=cho 윤=yoon 임=lim 오=oh 신=shin 권=kwon"
-+ " 안=ahn 유=yoo 고=ko 문=moon 노=noh 곽=kwak 성=sung 주=joo 우=woo 구=koo 심=shim");
+  private static final Map<String, String> CUSTOMARY_SPELLINGS =
+      Splitter.on(' ')
+          .withKeyValueSeparator('=')
+          .split(
+              "김=kim 이=lee 박=park 최=choi 정=jung 강=kang 조=cho 윤=yoon 임=lim 오=oh 신=shin 권=kwon"
+                  + " 안=ahn 유=yoo 고=ko 문=moon 노=noh 곽=kwak 성=sung 주=joo 우=woo 구=koo 심=shim");
 
-private TextNormalizer() {}
+  private TextNormalizer() {}
 
   /** Splits at white space and punctuation, except at apostrophes. */
   static List<String> splitWords(String text) {

@@ -113,7 +113,7 @@ class LinkageScenarioTest {
     "Renée|Köhler,RenÃ©e|KÃ¶hler",
     "Mahmoud|El Sharif,Mahmud|Al-Sharif",
     "하은|최,Haeun|Choi",
-"Irene|Null,Irene|Null"
+    "Irene|Null,Irene|Null"
   })
   void linksOnePersonAfterAMove(String left, String right) {
     assertThat(

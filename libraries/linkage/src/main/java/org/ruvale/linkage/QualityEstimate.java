@@ -55,7 +55,8 @@ public record QualityEstimate(double precision, double recall, double personCoun
   }
 
   /** Returns the missed pairs for each linked pair. */
-  private static double estimateMissedRatio(LinkageStatistics statistics, double pairCount, NetworkSize size) {
+  private static double estimateMissedRatio(
+      LinkageStatistics statistics, double pairCount, NetworkSize size) {
     double rejected = statistics.getExpected(Counter.EXPECTED_MISSED_PAIRS) / pairCount;
     double coverage = estimateCoverage(statistics);
     double lostToMissingFields = 1 / (coverage * coverage) - 1;
@@ -67,7 +68,8 @@ public record QualityEstimate(double precision, double recall, double personCoun
     // Where no block tolerates two errors, there are no near misses to extrapolate from.
     return rejected
         + Math.max(
-            lostToMissingFields + lostToErrors, extrapolateErrors(statistics, size) / pairCount - 1);
+            lostToMissingFields + lostToErrors,
+            extrapolateErrors(statistics, size) / pairCount - 1);
   }
 
   /**
@@ -81,7 +83,7 @@ public record QualityEstimate(double precision, double recall, double personCoun
       computeOdds(statistics, Counter.FAMILY_ERROR_PAIRS, Counter.RARE_GIVEN_EXACT_PAIRS)
     };
     // Only a small network has enough near misses to do without this estimate.
-return size.small() && Doubles.max(errorOdds) > MAX_ERROR_ODDS
+    return size.small() && Doubles.max(errorOdds) > MAX_ERROR_ODDS
         ? 0
         : Arrays.stream(errorOdds)
             .reduce(
