@@ -1,5 +1,6 @@
 package org.ruvale.protocol.config;
 
+import java.nio.file.Files;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.CaseFormat;
 import java.io.IOException;
@@ -47,6 +48,9 @@ public final class ConfigFiles {
   private ConfigFiles() {}
 
   public static <T> T read(Path file, Class<T> type) {
+    if (Files.notExists(file)) {
+      throw new ConfigException(file + " does not exist");
+    }
     try {
       T value = MAPPER.readValue(file, type);
       requireFields(value, file + ": ");
