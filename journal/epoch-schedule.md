@@ -65,6 +65,18 @@ In both, the site's later withdrawals wait behind the backfill. A site can sprea
 Relinks used to replay the earlier mixes. A cluster's list of mix indexes would then be a far better fingerprint, so
 all relinks now shuffle uniformly, through bucket files. That also removed the code that recovered mix boundaries.
 
+## Upgrading from 0.1.0
+
+Two clusters of 20,000 persons at three sites were written by release 0.1.0, stopped, and started with a daily interval.
+Both ended with exactly the 50,394 live records of their files.
+
+| stored state | after the upgrade |
+|---|---|
+| seven batches waiting for cover, and no epoch; before encoding 5 | all seven published 10 s after the start |
+| a recorded plan whose mixes were sent, and a later batch | Nothing was acknowledged until `site rotate-key`, because of encoding 5. The plan's rows were published 20 s after it, and the later batch acknowledged. A stored result kept its bytes, for free |
+
+An earlier run of the acknowledgement benchmark, at a load of over 100, had a p99 of 2.9 s, and up to 9.3 s for 90,000 rows.
+
 ## Left open
 
 - Spreading without incomplete data, and the relink's leak at 18M persons.
