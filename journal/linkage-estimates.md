@@ -18,6 +18,9 @@ The weights were fitted on the public sets and generated data; the runs of that 
 Chao's estimator on single-block pairs was the first form of the third signal.
 The last signal fails where exact duplicates were removed, so small networks drop it above odds of 1.5.
 
+Each cluster counts as at most 24 records. Without that cap, one patient with 2,000 of 6,700 records gave an
+estimated person-count error of 6.6%, and a false alarm.
+
 ## Results
 
 Names, birth date and city only, with a further typo in each of the first three at the given rate:

@@ -14,7 +14,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.linkage.ComponentLinker;
 import org.ruvale.linkage.LinkageModel;
+import org.ruvale.linkage.LinkageStatistics;
 import org.ruvale.linkage.NetworkSize;
+import org.ruvale.linkage.QualityEstimate;
 
 /** Each kind of error, from typed identities to clusters, under the default model of 18M people. */
 class LinkageScenarioTest {
@@ -177,6 +179,23 @@ class LinkageScenarioTest {
             .linkRecords(encodeLines(LARGE_NETWORK, lines));
     assertThat(clusters.labels()).containsOnly(0);
     assertThat(clusters.sharedIdentityIndex()).isNegative();
+  }
+
+  @Test
+  void estimatesDoNotDependOnTheRecordCountOfAFrequentPatient() {
+    assertThat(estimateQuality(2000)).isEqualTo(estimateQuality(30));
+  }
+
+  private static QualityEstimate estimateQuality(int recordCount) {
+    LinkageModel model = LinkageModel.createDefault(18_000_000);
+    var linker = new ComponentLinker(model);
+    long[] counts = new long[LinkageStatistics.SIZE];
+    String[] lines = new String[recordCount];
+    Arrays.fill(lines, BASE + "|p1");
+    linker.accumulate(encodeLines(LARGE_NETWORK, lines), counts);
+    linker.accumulate(
+        encodeLines(LARGE_NETWORK, "Ada|||F|||", "Piotr|||M|||", "Lucia|||F|||"), counts);
+    return QualityEstimate.estimateQuality(new LinkageStatistics(counts), model);
   }
 
   @Test

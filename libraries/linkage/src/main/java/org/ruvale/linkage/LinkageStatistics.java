@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Counts over clusters, from which a model is fitted and quality is estimated without labels. The
@@ -78,6 +79,13 @@ public record LinkageStatistics(long[] counts) {
 
   public long getRecordCount() {
     return getCount(Counter.RECORDS);
+  }
+
+  /** Counts at most {@link PairCollector#MAX_COUNTED_RECORDS} records of each cluster. */
+  long getCappedRecordCount() {
+    return IntStream.range(0, PairCollector.MISSING_MASK_COUNT)
+        .mapToLong(this::getRecordCount)
+        .sum();
   }
 
   long getRecordCount(int missingMask) {

@@ -79,7 +79,7 @@ final class PairCollector {
 
   private static void addCluster(List<byte[]> cluster, LinkageStatistics statistics) {
     int size = Math.min(cluster.size(), MAX_COUNTED_RECORDS);
-    cluster.forEach(encoding -> statistics.addRecord(getMissingMask(encoding), size - 1));
+
     statistics.addCount(Counter.LINKED_PAIRS, size * (size - 1L) / 2);
     byte[][] members = new byte[size][];
     Arrays.setAll(members, index -> cluster.get(index * cluster.size() / size));
@@ -95,7 +95,9 @@ final class PairCollector {
       }
     }
     for (int member = 0; member < size; member++) {
-      if (degrees[member] == 1 && getMissingMask(members[member]) == 0) {
+      int missingMask = getMissingMask(members[member]);
+      statistics.addRecord(missingMask, size - 1);
+      if (degrees[member] == 1 && missingMask == 0) {
         statistics.addCount(Counter.LEAF_PAIRS, size - 2);
       }
     }

@@ -43,7 +43,7 @@ public record QualityEstimate(double precision, double recall, double personCoun
     }
     double falseShare = statistics.getExpected(Counter.EXPECTED_FALSE_PAIRS) / pairCount;
     double recall = 1 / (1 + estimateMissedRatio(statistics, pairCount, model.getNetworkSize()));
-    double recordCount = (double) statistics.getRecordCount();
+    double recordCount = (double) statistics.getCappedRecordCount();
     double clusterCount = (double) statistics.getClusterCount();
     double mergeCount = recordCount - clusterCount;
     // A lost record costs one merge, and a large cluster twice as large a share of its pairs.
@@ -104,12 +104,13 @@ public record QualityEstimate(double precision, double recall, double personCoun
     double partnerCount = 0;
     for (int mask = PairCollector.MISSING_MASK_COUNT - 1; mask >= 0; mask--) {
       partnerCount += (double) statistics.getPartnerCount(mask);
-      if (statistics.getRecordCount(mask) >= MIN_REFERENCE_SHARE * statistics.getRecordCount()) {
+      if (statistics.getRecordCount(mask)
+          >= MIN_REFERENCE_SHARE * statistics.getCappedRecordCount()) {
         reference = mask;
       }
     }
     double referenceMean =
         (double) statistics.getPartnerCount(reference) / (statistics.getRecordCount(reference) + 1);
-    return Math.min(1, partnerCount / (double) statistics.getRecordCount() / referenceMean);
+    return Math.min(1, partnerCount / (double) statistics.getCappedRecordCount() / referenceMean);
   }
 }
