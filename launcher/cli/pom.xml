@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>org.ruvale</groupId>
+      <artifactId>ruvale-synthetic</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.ruvale</groupId>
       <artifactId>ruvale-client</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -292,3 +292,24 @@ measures:
     type: rate
     event: readmitted
     standardize: {by: {age: {value: age, bins: [65, 75, 85, 91]}}, weights: [0.55, 0.33, 0.12]}
+---
+# Newton fits in groups, for several stays of each person, with nulls.
+index: {select: all, limit: 2, where: record_type = 'inpatient'}
+variables:
+  age: {aggregate: index, value: age}
+  male: {aggregate: index, value: sex = 'male'}
+  cost: {aggregate: index, value: cost}
+  stay: {aggregate: index, value: end_date - start_date}
+  returned: {aggregate: exists, window: {anchor: end_date, from: 1, to: 90}}
+group_by: {male: male}
+measures:
+  logistic:
+    type: logistic_regression
+    outcome: returned
+    covariates: {cost: {value: cost, min: 0, max: 30000}, age: {value: age, bins: [0, 45, 65, 91]}}
+  poisson:
+    type: poisson_regression
+    time: stay + 1
+    event: returned
+    max: 14
+    covariates: {age: {value: age, min: 0, max: 90}, costly: cost > 8000}

@@ -39,6 +39,9 @@ years <- pmin(persons$days, 730) / 365.25
 deaths <- persons$died & persons$days <= 730
 few_terms <- c("sex", "I(age >= 65)", "weight")
 many_terms <- c("band", "sex", paste0("d", 1:7))
+persons$index <- pmin(pmax(persons$bmi / 10, 18), 38)
+persons$marker <- (persons$systolic_bp >= 150) != persons$d7
+ten_terms <- c("age", "index", "sex", paste0("d", 1:7))
 everyone <- seq_len(nrow(persons))
 
 values <- list(
@@ -70,6 +73,14 @@ values <- list(
   `Poisson regression` = summarize_fit(glm(
     deaths ~ sex + I(age >= 65) + d1 + d2 + offset(log(years)), poisson, persons
   )),
+  `logistic regression, 10 covariates` = fit_logistic(ten_terms),
+  `logistic regression, strong effects` = summarize_fit(
+    glm(systolic_bp >= 165 ~ age + marker + sex, binomial, persons)
+  ),
+  `Poisson regression, 10 covariates` = summarize_fit(glm(
+    reformulate(c(ten_terms, "offset(log(years))"), "deaths"), poisson, persons
+  )),
+  `Cox regression, 10 covariates` = fit_cox(ten_terms),
   `Cox regression` = fit_cox(c("age", "sex", "d1")),
   `Cox regression, rare patterns` = fit_cox(c("sex", paste0("d", 1:7)))
 )

@@ -67,7 +67,7 @@ class ArchitectureTest {
   @Test
   void noNodeUsesTestTooling() {
     checkUsers("verification", "tools");
-    checkUsers("synthetic", "tools", "verification");
+    checkUsers("synthetic", "cli", "tools", "verification");
   }
 
   @Test

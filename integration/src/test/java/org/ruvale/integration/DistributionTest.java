@@ -25,7 +25,7 @@ class DistributionTest {
     assertThat(directory.resolve("server/packaging/ruvale@.service")).exists();
     assertThat(runProgram("find", "server/lib"))
         .contains("ruvale-site")
-        .doesNotContain("verification", "synthetic", "tools");
+        .doesNotContain("verification", "tools");
     assertThat(
             runProgram(
                 "sh",

@@ -99,7 +99,8 @@ class QueryLanguageTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"{type: count}", "{type: mean, value: cost, min: 0, max: 1000000}"})
+  @ValueSource(
+      strings = {"{type: count}", "{type: mean, value: cost + 500000, min: 0, max: 1000000}"})
   void largestGroupCountEqualsTheOracle(String measure) throws Exception {
     String query =
         """

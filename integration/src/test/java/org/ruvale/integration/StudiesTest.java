@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.synthetic.Population;
 import org.ruvale.synthetic.PopulationWriter;
 import tools.jackson.databind.JsonNode;
@@ -121,6 +122,48 @@ class StudiesTest {
     String query = Files.readString(EXAMPLES.resolve("risk-model.yaml"));
 
     checkFit(runExactly(query).at("/cells/0"), pooledFits.get("logistic"));
+  }
+
+  @Test
+  void adjustedHazardRatioCoversTheTrueEffectAndTheCrudeOneDoesNot() throws Exception {
+    String query = Files.readString(EXAMPLES.resolve("studies/treatment-effect.yaml"));
+
+    JsonNode adjusted = runExactly(query).at("/cells/0/confidence_intervals/0");
+    JsonNode crude =
+        runExactly(query.replaceAll("\n    (regional|distant):.*", ""))
+            .at("/cells/0/confidence_intervals/0");
+
+    assertThat(Math.log(0.7))
+        .isBetween(adjusted.get(0).doubleValue(), adjusted.get(1).doubleValue());
+    assertThat(crude.get(0).doubleValue()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cohort", "rates", "model"})
+  void readmissionPaperReleasesEveryCell(String part) throws Exception {
+    String query = Files.readString(EXAMPLES.resolve("studies/readmission-" + part + ".yaml"));
+
+    checked.checkQuery(query, epoch);
+    assertThat(CheckedCluster.listCells(runExactly(query)))
+        .isNotEmpty()
+        .noneMatch(cell -> cell.get("suppressed").asBoolean() || cell.has("warning"));
+  }
+
+  @Test
+  void dummyDataRecoversTheTrueEffectWithoutAProject() throws Exception {
+    String output =
+        CommandResult.runSuccessfully(
+                "query",
+                "--dummy-data",
+                "--people",
+                1_000_000,
+                "--json",
+                EXAMPLES.resolve("studies/treatment-effect.yaml"))
+            .output();
+
+    JsonNode interval = JsonMapper.shared().readTree(output).at("/cells/0/confidence_intervals/0");
+    assertThat(Math.log(0.7))
+        .isBetween(interval.get(0).doubleValue(), interval.get(1).doubleValue());
   }
 
   @Test

@@ -1,32 +1,66 @@
 package org.ruvale.cli;
 
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.ruvale.client.EpochRefresher;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.QueryOptions;
 import org.ruvale.client.QueryResponse;
+import org.ruvale.protocol.config.PrivacyLimits;
+import org.ruvale.query.CompiledQuery;
+import org.ruvale.query.QueryCompiler;
+import org.ruvale.query.QuerySettings;
 import org.ruvale.query.result.ResultTable;
 import org.ruvale.query.result.ResultWarnings;
+import org.ruvale.query.schema.DataDictionary;
+import org.ruvale.synthetic.Population;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 @Command(description = "Run a query and print its released cells.")
 final class QueryCommand implements Callable<Integer> {
+  private static final long MAX_DUMMY_PERSON_COUNT = 2_000_000;
+
+  /** A large epsilon lets a small population imitate the relative noise of a large one. */
+  private static final BigDecimal MAX_DUMMY_EPSILON = new BigDecimal("1e15");
+
   @Mixin ProfileOption profileOption;
 
+  @Option(names = "--project", paramLabel = "NAME", description = "The project whose budget pays.")
+  String project = "";
+
   @Option(
-      names = "--project",
-      required = true,
+      names = "--dummy-data",
+      description =
+          "Run on generated records, on this machine; needs no network and spends nothing.")
+  boolean dummyData;
+
+  @Option(
+      names = "--people",
+      paramLabel = "N",
+      description = "Persons of --dummy-data (default: 100000).")
+  long personCount = 100_000;
+
+  @Option(
+      names = "--sites",
+      split = ",",
       paramLabel = "NAME",
-      description = "The project whose budget pays.")
-  String project;
+      description = "Sites of --dummy-data (default: the 17 of the demo).")
+  List<String> sites = Population.DEFAULT_SITES;
+
+  @Spec CommandSpec spec;
 
   @Parameters(paramLabel = "FILE", description = "The YAML or JSON query; - reads standard input.")
   Path file;
@@ -55,6 +89,11 @@ final class QueryCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     String query =
         TextInput.readText(file.toString().equals("-") ? System.in : Files.newInputStream(file));
+    checkOptions();
+    if (dummyData) {
+      runOnDummyData(query);
+      return 0;
+    }
     GatewayClient client = profileOption.connectGateway(project);
     QueryOptions options = new QueryOptions(null, dryRun, Duration.ofSeconds(timeoutSeconds));
     QueryResponse response =
@@ -74,9 +113,7 @@ final class QueryCommand implements Callable<Integer> {
     } else {
       System.out.println(ResultText.formatResult(document, fetchCanonicalQuery(client, document)));
     }
-    for (String warning : ResultWarnings.listWarnings(document)) {
-      System.err.println("Warning: " + Tables.escapeControlCharacters(warning));
-    }
+    printWarnings(document);
     response
         .newerEpoch()
         .ifPresent(epoch ->
@@ -91,6 +128,50 @@ final class QueryCommand implements Callable<Integer> {
   private static JsonNode fetchCanonicalQuery(GatewayClient client, JsonNode result)
       throws IOException, InterruptedException {
     return client.fetchResultRows(result.path("query_id").asString()).path("query");
+  }
+
+  private void checkOptions() {
+    if (!dummyData && project.isEmpty()) {
+      throw new ParameterException(spec.commandLine(), "Missing required option: '--project=NAME'");
+    }
+    for (String option :
+        dummyData ? List.of("--dry-run", "--refresh") : List.of("--people", "--sites")) {
+      if (spec.commandLine().getParseResult().hasMatchedOption(option)) {
+        throw new ParameterException(
+            spec.commandLine(), option + (dummyData ? " excludes" : " requires") + " --dummy-data");
+      }
+    }
+    if (personCount < 1 || personCount > MAX_DUMMY_PERSON_COUNT) {
+      throw new ParameterException(
+          spec.commandLine(), "--people must be from 1 to " + MAX_DUMMY_PERSON_COUNT);
+    }
+  }
+
+  private void runOnDummyData(String text) throws IOException {
+    var settings =
+        new QuerySettings(
+            DataDictionary.DEFAULT,
+            sites,
+            MAX_DUMMY_EPSILON,
+            PrivacyLimits.DEFAULT.queryDelta(),
+            PrivacyLimits.DEFAULT.minCellSize());
+    CompiledQuery query = new QueryCompiler(settings).compile(text);
+    JsonNode result = DummyData.runQuery(query, settings, personCount);
+    JsonNode canonicalQuery = JsonMapper.shared().readTree(query.canonicalText());
+    if (csv && !json) {
+      System.out.print(ResultTable.flattenResult(result, canonicalQuery).formatCsv());
+    } else {
+      System.out.println(
+          json ? result.toString() : ResultText.formatResult(result, canonicalQuery));
+    }
+    printWarnings(result);
+    System.err.println("These values describe generated records. No budget was spent.");
+  }
+
+  private static void printWarnings(JsonNode result) {
+    for (String warning : ResultWarnings.listWarnings(result)) {
+      System.err.println("Warning: " + Tables.escapeControlCharacters(warning));
+    }
   }
 
   private static void reportProgress(JsonNode progress) {

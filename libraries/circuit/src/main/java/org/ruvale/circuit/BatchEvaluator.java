@@ -12,6 +12,7 @@ import org.ruvale.circuit.compact.Capacity;
 import org.ruvale.circuit.compact.Route.ShuffleStage;
 import org.ruvale.circuit.record.RecordProgram;
 import org.ruvale.circuit.tally.TallyProgram;
+import org.ruvale.circuit.tally.UnitPlanes;
 import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.compact.FirstMemberCompaction;
 import org.ruvale.mpc.compact.GroupSchedule;
@@ -36,6 +37,7 @@ final class BatchEvaluator {
   private final long maxWordsPerPass;
   private final long[] totals;
   private final ShareChecksum checksum = new ShareChecksum();
+  private final List<UnitPlanes> retainedUnits = new ArrayList<>();
   private int overflowCount;
 
   BatchEvaluator(Party party, ProgramCache.Programs programs, int dealer, long maxWordsPerPass) {
@@ -56,7 +58,7 @@ final class BatchEvaluator {
             .toList());
     tallyShuffledUnits(selectJobs(compacted, ShuffleStage.UNITS));
     checksum.verify(party);
-    return new QueryCircuit.BatchResult(totals, overflowCount);
+    return new QueryCircuit.BatchResult(totals, overflowCount, retainedUnits);
   }
 
   /** A chunk whose compaction overflows goes on with all its persons. */
@@ -120,6 +122,7 @@ final class BatchEvaluator {
         List<SharedPlane> units = allocatePlanes(usedPlanes, wordCount, pool);
         records.evaluate(party, inputs, usedPlanes, units, pool);
         tally.addTotals(party, dealer, usedPlanes, units, wordCount, pool, totals);
+        tally.retainUnits(usedPlanes, units, wordCount).ifPresent(retainedUnits::add);
         units.forEach(pool::release);
       }
     }
@@ -148,6 +151,7 @@ final class BatchEvaluator {
           units.get(plane).copyTo(from, pass.get(plane), 0, length);
         }
         tally.addTotals(party, dealer, usedPlanes, pass, length, pool, totals);
+        tally.retainUnits(usedPlanes, pass, length).ifPresent(retainedUnits::add);
         pass.forEach(pool::release);
       }
     }

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SortedSet;
@@ -19,13 +21,18 @@ import org.ruvale.circuit.record.RecordProgram;
 import org.ruvale.circuit.record.SelectionProgram;
 import org.ruvale.circuit.release.ReleaseProgram;
 import org.ruvale.circuit.tally.TallyProgram;
+import org.ruvale.circuit.tally.UnitPlanes;
 import org.ruvale.mpc.compact.GroupSchedule;
+import org.ruvale.mpc.noise.CubeNoise;
 import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.mpc.party.PairKeys;
 import org.ruvale.mpc.party.Party;
+import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.ShareChecksum;
 import org.ruvale.mpc.party.SharedPlane;
+import org.ruvale.query.fit.FitPass;
+import org.ruvale.query.fit.PlanFits;
 import org.ruvale.query.plan.CapacityNoise;
 import org.ruvale.query.plan.Plan;
 
@@ -41,6 +48,7 @@ public final class QueryCircuit {
   /** Names the mapping from keys to noise. A change gives a repeated query new noise. */
   private static final String NOISE_LABEL = "ruvale noise v1";
 
+  private static final String FIT_NOISE_LABEL = "ruvale fit noise v1";
   private static final String PADDING_LABEL = "ruvale padding v1";
 
   /** 48 MiB. It bounds a batch's memory for any plan, and must be equal on the three parties. */
@@ -58,8 +66,9 @@ public final class QueryCircuit {
    *
    * @param totals additive shares modulo 2^64 of the partial totals
    * @param overflowCount the chunks that fell back from a first-member compaction
+   * @param units the units for the plan's model fits; none without fits
    */
-  public record BatchResult(long[] totals, int overflowCount) {}
+  public record BatchResult(long[] totals, int overflowCount, List<UnitPlanes> units) {}
 
   private final Plan plan;
   private final ProgramCache.Programs programs;
@@ -228,6 +237,43 @@ public final class QueryCircuit {
         getPartialLength());
     PairKeys keys = exchangeNoiseKeys(party, NOISE_LABEL, operatorNoiseKey, epochContentDigest);
     return new ReleaseProgram(plan).evaluate(party, finishTotals(party, partial), keys);
+  }
+
+  /**
+   * Opens the noisy, gated counts that the model fits start from, given the shares of {@link
+   * #release}.
+   */
+  public long[] openFitStart(Party party, SharedPlane released) {
+    long[] own = PlanFits.selectStartWords(plan, released.own());
+    long[] previous = PlanFits.selectStartWords(plan, released.previous());
+    party.send(Peer.NEXT, previous, previous.length);
+    party.flush();
+    long[] words = new long[own.length];
+    party.receive(Peer.PREVIOUS, words, words.length);
+    Arrays.setAll(words, index -> words[index] ^ own[index] ^ previous[index]);
+    return words;
+  }
+
+  /**
+   * Returns additive shares of a pass's noise. It is keyed like that of {@link #release}, and by
+   * the pass.
+   */
+  public long[] sampleFitNoise(
+      Party party, FitPass pass, byte[] operatorNoiseKey, byte[] epochContentDigest) {
+    byte[] dataDigest = Bytes.concat(pass.computeDigest().asBytes(), epochContentDigest);
+    return CubeNoise.sample(
+        party,
+        exchangeNoiseKeys(party, FIT_NOISE_LABEL, operatorNoiseKey, dataDigest),
+        pass.blocks().stream()
+            .map(x -> new CubeNoise.Cube(x.statistics().size(), x.noiseScale()))
+            .toList());
+  }
+
+  /** Opens the noisy statistics of a pass, given additive shares of its totals and its noise. */
+  public static long[] openFitPass(Party party, FitPass pass, long[] totals, long[] noise) {
+    long[] statistics = pass.computeStatistics(totals);
+    Arrays.setAll(statistics, index -> statistics[index] + noise[index]);
+    return party.openSums(statistics);
   }
 
   /** Returns additive shares of the totals, in (group, total) order. */

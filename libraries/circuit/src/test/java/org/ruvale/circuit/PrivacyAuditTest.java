@@ -6,6 +6,7 @@ import static org.ruvale.query.expression.Expressions.FALSE;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -14,11 +15,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.circuit.release.ReleaseProgram;
 import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.mpc.party.PairKeys;
-import org.ruvale.query.expression.RecordExpression;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Release;
 import org.ruvale.query.plan.Release.Statistic;
 import org.ruvale.query.plan.Tabulation;
+import org.ruvale.query.simulation.PlaintextRecord;
 
 /**
  * Estimates each measure's privacy loss from the three parties' outputs on neighbouring data sets.
@@ -73,10 +74,20 @@ class PrivacyAuditTest {
   private static long[] findMostInfluentialPerson(Plan plan, int unitLimit) {
     Random random = new Random(1);
     return Stream.generate(() ->
-            plan.columns().stream()
-                .map(RecordExpression::getRange)
-                .mapToLong(range -> random.nextBoolean() ? range.min() : range.max())
-                .toArray())
+            new PlaintextRecord(
+                    Map.of(
+                        "age",
+                        random.nextBoolean() ? 0L : 90L,
+                        "cost",
+                        random.nextBoolean() ? 0L : Long.MAX_VALUE,
+                        "sex",
+                        random.nextLong(2),
+                        "record_type",
+                        random.nextLong(5),
+                        "start_date",
+                        19_000L),
+                    Map.of())
+                .evaluateColumns(plan))
         .limit(200)
         .map(record -> Stream.generate(record::clone).limit(5L * unitLimit).toList())
         .map(records -> ReferenceEvaluator.computePersonTotals(plan, records))

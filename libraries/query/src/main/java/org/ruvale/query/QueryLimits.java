@@ -18,6 +18,9 @@ public final class QueryLimits {
   public static final int MAX_ATTRITION_STEPS = 32;
   public static final int MAX_STRATA = 256;
 
+  /** Models that are fitted by Newton steps, times the groups. */
+  public static final int MAX_NEWTON_FITS = 16;
+
   /** Characters of a text label of a group or a regression term. */
   public static final int MAX_LABEL_LENGTH = 256;
 

@@ -1,7 +1,6 @@
 package org.ruvale.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.ruvale.query.PlanSimulator.releaseCells;
 import static org.ruvale.query.TestQueries.EXACT_EPSILON;
 import static org.ruvale.query.TestQueries.compileMeasure;
 
@@ -74,11 +73,11 @@ class CoverageTest {
 
     System.out.println(
         outcomes.stream()
-            .map(CoverageTest::formatOutcomes)
+            .map(x -> formatOutcomes(x, getRunCount(query)))
             .collect(Collectors.joining(" | ", "| " + measure + " | ", " |")));
-    assertThat(outcomes.getLast().getFirst().releasedCount).isEqualTo(RUN_COUNT);
+    assertThat(outcomes.getLast().getFirst().releasedCount).isEqualTo(getRunCount(query));
     List<Outcome> all = outcomes.stream().flatMap(List::stream).toList();
-    assertThat(all).allMatch(outcome -> outcome.missCount <= computeMissLimit(RUN_COUNT));
+    assertThat(all).allMatch(outcome -> outcome.missCount <= computeMissLimit(getRunCount(query)));
     // A measure's estimates together detect a smaller deficit than each one does.
     assertThat((double) all.stream().mapToInt(Outcome::missCount).sum())
         .isLessThanOrEqualTo(computeMissLimit(all.stream().mapToInt(Outcome::releasedCount).sum()));
@@ -89,8 +88,8 @@ class CoverageTest {
   @MethodSource("listMeasures")
   void estimatesOfThePopulationItselfEqualR(String measure) {
     CompiledQuery query = compileMeasure(measure, EXACT_EPSILON);
-    long[] totals = new TestPopulation(query.plan()).sumTotals(_ -> 1);
-    JsonNode cell = releaseCells(query, totals, new SplittableRandom(1)).get(0);
+    JsonNode cell =
+        new TestPopulation(query.plan()).releaseCell(query, _ -> 1, new SplittableRandom(1));
     JsonNode expected = populationValues.get(measure).get("values");
 
     for (int index = 0; index < expected.size(); index++) {
@@ -102,12 +101,17 @@ class CoverageTest {
       }
       double width = interval.get(1).asDouble() - interval.get(0).asDouble();
       boolean isBinned =
-          measure.matches("quantiles|.*tail|survival.*|Cox.*|.*a number")
-              && !measure.startsWith("mean");
+          measure.matches("quantiles|.*tail|survival.*|Cox.*") && !measure.startsWith("mean");
       assertThat(Math.abs(estimate.asDouble() - expected.get(index).asDouble()))
           .as("%s of %s", index, cell)
-          .isLessThanOrEqualTo((isBinned ? 0.3 : 1e-4) * width);
+          .isLessThanOrEqualTo(
+              (isBinned ? 0.3 : query.mechanism().fits().isEmpty() ? 1e-4 : 0.01) * width);
     }
+  }
+
+  /** A Newton fit reads the whole cohort in each step, so it gets fewer runs. */
+  private static int getRunCount(CompiledQuery query) {
+    return query.mechanism().fits().isEmpty() ? RUN_COUNT : RUN_COUNT / 10;
   }
 
   /** Returns the misses that reject a coverage of 93%, at three standard deviations. */
@@ -119,9 +123,10 @@ class CoverageTest {
       String measure, CompiledQuery query, TestPopulation population, int cohortSize) {
     var random = new SplittableRandom(cohortSize);
     List<JsonNode> cells =
-        IntStream.range(0, RUN_COUNT)
+        IntStream.range(0, getRunCount(query))
             .mapToObj(_ ->
-                releaseCells(query, population.sampleTotals(cohortSize, random), random).get(0))
+                population.releaseCell(
+                    query, TestPopulation.sampleWeights(cohortSize, random), random))
             .toList();
     JsonNode expected = populationValues.get(measure);
     var outcomes = new ArrayList<Outcome>();
@@ -171,7 +176,7 @@ class CoverageTest {
             .get("confidence_interval");
   }
 
-  private static String formatOutcomes(List<Outcome> outcomes) {
+  private static String formatOutcomes(List<Outcome> outcomes, int runCount) {
     double releasedCount = outcomes.stream().mapToInt(Outcome::releasedCount).sum();
     if (releasedCount == 0) {
       return "none";
@@ -180,7 +185,7 @@ class CoverageTest {
     double width =
         outcomes.stream().mapToDouble(Outcome::meanWidth).filter(Double::isFinite).max().orElse(0);
     return "%.0f%% of %.0f%%"
-            .formatted(100 * coverage, 100 * releasedCount / outcomes.size() / RUN_COUNT)
+            .formatted(100 * coverage, 100 * releasedCount / outcomes.size() / runCount)
         + (width > 0 ? ", %.2f".formatted(width) : "");
   }
 }

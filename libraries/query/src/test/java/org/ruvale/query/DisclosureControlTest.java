@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.expression.Interval;
+import org.ruvale.query.plan.ModelFit;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Release;
 import org.ruvale.query.schema.DataDictionary;
@@ -42,7 +43,8 @@ class DisclosureControlTest {
 
   static Stream<String> listMeasures() {
     return Stream.concat(
-        TestQueries.MEASURES.keySet().stream().filter(name -> !name.contains("rare patterns")),
+        TestQueries.MEASURES.keySet().stream()
+            .filter(name -> !name.matches(".*, (rare patterns|10 covariates|strong effects)")),
         Stream.of(
             BOOLEAN_REGRESSION,
             STUDY,
@@ -66,7 +68,8 @@ class DisclosureControlTest {
         double maxLoss = 0;
         for (int run = 0; run < 300; run++) {
           long[] totals = computeTotals(plan, createPerson(random, 5 * unitLimit));
-          double loss = 0;
+          // NewtonFitTest checks that the steps cost at most their share.
+          double loss = plan.tabulation().fits().stream().mapToDouble(ModelFit::epsilon).sum();
           for (int group = 0; group < plan.tabulation().getGroupCount(); group++) {
             for (Release release : plan.releases()) {
               for (Release.Statistic statistic : release.statistics()) {
@@ -175,8 +178,10 @@ class DisclosureControlTest {
   @ParameterizedTest
   @MethodSource("listMeasures")
   void ninePersonsAreNeverReleased(String measure) {
+    // A Newton fit refuses an epsilon of 0.1 for 20 units.
+    double minEpsilon = measure.matches("Cox regression|.*a number") ? 0.2 : 0.1;
     var random = new Random(2);
-    for (double epsilon : List.of(0.1, 1.0, 25.0, EXACT_EPSILON)) {
+    for (double epsilon : List.of(minEpsilon, 1.0, 25.0, EXACT_EPSILON)) {
       CompiledQuery query = COMPILER.compile(formatQuery(measure, epsilon, 20));
       long[] totals = new long[query.plan().tabulation().getTotalCount()];
       for (int person = 0; person < 9; person++) {

@@ -73,7 +73,7 @@ class EstimatorTest {
             + " b: {value: 2 * age, min: 0, max: 180}}} | 1e15 | collinear",
         "{type: logistic_regression, outcome: event, covariates: {a: male, b: NOT male}} | 1e15 | collinear",
         "{type: logistic_regression, outcome: event, covariates: {a: male, b: NOT male}} | 1 | collinear",
-        "{type: logistic_regression, outcome: event, covariates: {cost: {value: cost, min: 0, max: 3e5}}} | 1 | narrow min and max",
+        "{type: logistic_regression, outcome: event, covariates: {cost: {value: cost, min: 0, max: 1e6}}} | 1 | too small",
         "logistic regression, rare patterns | 0.1 | would be biased"
       })
   void unreliableRegressionSaysWhyAndGivesNoCoefficients(
@@ -185,7 +185,6 @@ class EstimatorTest {
 
   private static JsonNode releaseCell(String measure, double epsilon) {
     CompiledQuery query = compileMeasure(measure, epsilon);
-    long[] totals = new TestPopulation(query.plan()).sumTotals(_ -> 1);
-    return releaseCells(query, totals, new SplittableRandom(1)).get(0);
+    return new TestPopulation(query.plan()).releaseCell(query, _ -> 1, new SplittableRandom(1));
   }
 }

@@ -8,6 +8,7 @@ import org.ruvale.query.result.ResultBuilder;
 import org.ruvale.query.simulation.PlaintextRecord;
 import org.ruvale.query.simulation.PlaintextRelease;
 import org.ruvale.query.simulation.PlaintextTally;
+import org.ruvale.query.simulation.PlaintextUnits;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -28,7 +29,12 @@ final class PlanSimulator {
 
   /** Adds noise, applies the gates and returns the result. */
   static JsonNode releaseResult(CompiledQuery query, long[] totals, RandomGenerator random) {
-    long[] output = PlaintextRelease.releaseTotals(query.plan(), totals, random);
+    return buildResult(
+        query,
+        PlaintextRelease.releaseCohort(query.plan(), totals, PlaintextUnits.of(List.of()), random));
+  }
+
+  static JsonNode buildResult(CompiledQuery query, long[] output) {
     return JsonMapper.shared().readTree(ResultBuilder.buildResult(query, "id", 1, output));
   }
 

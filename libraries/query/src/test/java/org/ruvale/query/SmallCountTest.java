@@ -13,7 +13,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.ruvale.query.simulation.PlaintextTally;
+import org.ruvale.query.simulation.PlaintextRelease;
 import tools.jackson.databind.JsonNode;
 
 /** Without noise, a result does not tell how many persons are in a group of fewer than 10. */
@@ -126,9 +126,11 @@ class SmallCountTest {
     JsonNode many = releaseResult(query, 500, 7);
     JsonNode few = releaseResult(query, 4, 7);
 
-    assertThat(many.get("truncated_share").asDouble()).isCloseTo(2000.0 / 6000, within(1e-9));
+    // The 4,000 units are rounded to a multiple of 60, which hides a suppressed group.
+    assertThat(many.get("truncated_share").asDouble())
+        .isCloseTo(2000.0 / (2000 + 4020), within(1e-9));
     assertThat(many.get("warning").asString())
-        .startsWith("33.3% of the index records are past limit: 3");
+        .startsWith("33.2% of the index records are past limit: 3");
     assertThat(few.get("truncated_share").isNull()).isTrue();
     assertThat(few.at("/truncated_share_interval/1").asDouble()).isBetween(16.0 / 3024, 0.05);
   }
@@ -151,7 +153,7 @@ class SmallCountTest {
           PlanSimulator.evaluateColumns(
               query.plan(), Collections.nCopies(person < rareCount ? rareRecordCount : 1, record)));
     }
-    long[] totals = new PlaintextTally(query.plan()).computeTotals(persons);
-    return PlanSimulator.releaseResult(query, totals, new SplittableRandom(1));
+    return PlanSimulator.buildResult(
+        query, PlaintextRelease.releasePersons(query.plan(), persons, new SplittableRandom(1)));
   }
 }

@@ -16,7 +16,10 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.simulation.PlaintextRecord;
+import org.ruvale.query.simulation.PlaintextRelease;
 import org.ruvale.query.simulation.PlaintextTally;
+import org.ruvale.query.simulation.PlaintextUnits;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Persons with one record each, on which estimators go wrong: diagnoses D1 to D7 that cluster and
@@ -31,6 +34,9 @@ final class TestPopulation {
   /** For each person, pairs of a total's index and the addend. */
   private final List<long[]> contributions = new ArrayList<>();
 
+  /** For each person, the values for a model fit, or null without a counted unit. */
+  private final long[][] fitRows = new long[SIZE][];
+
   private final int totalCount;
 
   TestPopulation(Plan plan) {
@@ -38,7 +44,19 @@ final class TestPopulation {
     totalCount = plan.tabulation().getGroupCount() * plan.tabulation().getTotalCount();
     for (PlaintextRecord record : RECORDS) {
       LongStream.Builder pairs = LongStream.builder();
-      tally.addPerson(List.of(record.evaluateColumns(plan)), (index, x) -> pairs.add(index).add(x));
+      tally.addPerson(
+          List.of(record.evaluateColumns(plan)),
+          new PlaintextTally.Sink() {
+            @Override
+            public void addToTotal(int totalIndex, long addend) {
+              pairs.add(totalIndex).add(addend);
+            }
+
+            @Override
+            public void addUnit(long[] fitColumns) {
+              fitRows[contributions.size()] = fitColumns;
+            }
+          });
       contributions.add(pairs.build().toArray());
     }
   }
@@ -56,17 +74,39 @@ final class TestPopulation {
     return totals;
   }
 
+  PlaintextUnits listUnits(IntToLongFunction weightOfPerson) {
+    int[] persons =
+        IntStream.range(0, SIZE)
+            .filter(x -> fitRows[x] != null && weightOfPerson.applyAsLong(x) > 0)
+            .toArray();
+    return new PlaintextUnits(
+        IntStream.of(persons).mapToObj(x -> fitRows[x]).toList(),
+        IntStream.of(persons).mapToLong(weightOfPerson).toArray());
+  }
+
+  JsonNode releaseCell(
+      CompiledQuery query, IntToLongFunction weightOfPerson, RandomGenerator random) {
+    long[] output =
+        PlaintextRelease.releaseCohort(
+            query.plan(), sumTotals(weightOfPerson), listUnits(weightOfPerson), random);
+    return PlanSimulator.buildResult(query, output).at("/cells/0");
+  }
+
   /** Draws with replacement; a large cohort's weights are normal approximations. */
-  long[] sampleTotals(int cohortSize, RandomGenerator random) {
+  static IntToLongFunction sampleWeights(int cohortSize, RandomGenerator random) {
     double mean = (double) cohortSize / SIZE;
     if (mean >= 25) {
-      return sumTotals(_ -> Math.round(random.nextGaussian(mean, Math.sqrt(mean))));
+      long[] weights =
+          LongStream.generate(() -> Math.round(random.nextGaussian(mean, Math.sqrt(mean))))
+              .limit(SIZE)
+              .toArray();
+      return person -> weights[person];
     }
     int[] weights = new int[SIZE];
     for (int draw = 0; draw < cohortSize; draw++) {
       weights[random.nextInt(SIZE)]++;
     }
-    return sumTotals(person -> weights[person]);
+    return person -> weights[person];
   }
 
   static void writeCsv(Path file) throws IOException {

@@ -65,6 +65,21 @@ final class TestQueries {
     MEASURES.put(
         "Cox regression, rare patterns",
         "{type: cox_regression, time: days, event: died, bins: [0, 60, 180, 365, 730], covariates: {male: male, d1: d1, d2: d2, d3: d3, d4: d4, d5: d5, d6: d6, d7: d7}}");
+    String tenCovariates =
+        "covariates: {age: {value: age, min: 20, max: 89}, bmi: {value: bmi, min: 18, max: 38}, male: male, d1: d1, d2: d2, d3: d3, d4: d4, d5: d5, d6: d6, d7: d7}}";
+    MEASURES.put(
+        "logistic regression, 10 covariates",
+        "{type: logistic_regression, outcome: event, " + tenCovariates);
+    MEASURES.put(
+        "Poisson regression, 10 covariates",
+        "{type: poisson_regression, time: days, event: died, max: 730, " + tenCovariates);
+    MEASURES.put(
+        "Cox regression, 10 covariates",
+        "{type: cox_regression, time: days, event: died, bins: [0, 60, 180, 365, 730], "
+            + tenCovariates);
+    MEASURES.put(
+        "logistic regression, strong effects",
+        "{type: logistic_regression, outcome: pressure >= 165, covariates: {age: {value: age, min: 20, max: 89}, marker: (pressure >= 150) <> d7, male: male}}");
   }
 
   private TestQueries() {}

@@ -64,7 +64,7 @@ public final class ReleaseProgram {
     /** The lanes of (group, release) r's margins are firstMargins[r] to firstMargins[r + 1]. */
     final int[] firstMargins = new int[groupCount * releases.size() + 1];
 
-    final int[] releaseByWord = new int[plan.getOutputLength()];
+    final int[] releaseByWord = new int[plan.getReleasesLength()];
 
     Lanes(long shareOfOne, long[] totals, long[][] noise) {
       int gateCount = releases.stream().mapToInt(release -> release.gates().size()).sum();

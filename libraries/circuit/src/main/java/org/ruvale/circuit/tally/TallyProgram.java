@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -11,6 +12,7 @@ import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.mpc.sum.RingConversion;
+import org.ruvale.query.plan.CostModel;
 import org.ruvale.query.plan.Tabulation;
 import org.ruvale.query.plan.Tabulation.Histogram;
 
@@ -41,7 +43,8 @@ public final class TallyProgram {
 
   /** Returns about how many bits a party sends for each unit. */
   public double estimateSentBitsPerUnit(BitSet usedPlanes) {
-    return getCircuit(usedPlanes).estimateSentBitsPerUnit();
+    return getCircuit(usedPlanes).estimateSentBitsPerUnit()
+        + (double) CostModel.estimateFitGates(tabulation);
   }
 
   /** Returns about how many bits of memory each unit needs, with its planes. */
@@ -63,6 +66,14 @@ public final class TallyProgram {
       PlanePool pool,
       long[] totals) {
     getCircuit(usedPlanes).addTotals(party, dealer, units, wordCount, pool, totals);
+  }
+
+  /** Returns a copy of the inputs of {@link #addTotals} if a model fit needs them. */
+  public Optional<UnitPlanes> retainUnits(
+      BitSet usedPlanes, List<SharedPlane> units, int wordCount) {
+    return tabulation.fits().isEmpty()
+        ? Optional.empty()
+        : Optional.of(UnitPlanes.copyPlanes(fields.getPlaneCount(), usedPlanes, units, wordCount));
   }
 
   /** Returns additive shares modulo 2^64 of the totals, in (group, total) order. */

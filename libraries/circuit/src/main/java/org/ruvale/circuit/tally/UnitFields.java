@@ -39,6 +39,7 @@ public final class UnitFields {
         }
       }
     }
+    distinct.addAll(tabulation.listFitColumns());
     this.tabulation = tabulation;
     this.expressions = List.copyOf(distinct);
   }

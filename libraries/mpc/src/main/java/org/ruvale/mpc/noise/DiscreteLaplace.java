@@ -64,13 +64,29 @@ public final class DiscreteLaplace {
    * @param noiseKeys keys for this one set of statistics; each party lacks one of the three keys
    */
   public static long[][] sample(Party party, PairKeys noiseKeys, double[] scales, int cellCount) {
+    return sumGeometrics(party, noiseKeys, scales, cellCount, 1, -1);
+  }
+
+  /**
+   * Returns additive shares of one non-negative sample with P(x) proportional to {@code exp(-x /
+   * scale)} for each scale.
+   */
+  static long[] sampleGeometric(Party party, PairKeys noiseKeys, double[] scales) {
+    return Arrays.stream(sumGeometrics(party, noiseKeys, scales, 1, 1))
+        .mapToLong(x -> x[0])
+        .toArray();
+  }
+
+  private static long[][] sumGeometrics(
+      Party party, PairKeys noiseKeys, double[] scales, int cellCount, long... signs) {
 
     List<Coin> coins = new ArrayList<>();
     for (int statistic = 0; statistic < scales.length; statistic++) {
       List<BigInteger> thresholds = THRESHOLDS_BY_SCALE.getUnchecked(scales[statistic]);
       for (int digit = 0; digit < thresholds.size(); digit++) {
-        coins.add(new Coin(statistic, 1L << digit, thresholds.get(digit)));
-        coins.add(new Coin(statistic, -(1L << digit), thresholds.get(digit)));
+        for (long sign : signs) {
+          coins.add(new Coin(statistic, sign << digit, thresholds.get(digit)));
+        }
       }
     }
     Prg ownBits = noiseKeys.createPrg(Peer.NEXT);

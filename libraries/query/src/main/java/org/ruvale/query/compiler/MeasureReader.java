@@ -3,6 +3,7 @@ package org.ruvale.query.compiler;
 import static com.google.common.base.Preconditions.checkArgument;
 import static org.ruvale.query.QueryLimits.MAX_BASELINE_INTERVALS;
 import static org.ruvale.query.QueryLimits.MAX_COEFFICIENTS;
+import static org.ruvale.query.QueryLimits.MAX_NEWTON_FITS;
 import static org.ruvale.query.QueryLimits.MAX_PROBABILITIES;
 import static org.ruvale.query.QueryLimits.MAX_STATISTICS;
 import static org.ruvale.query.QueryLimits.MAX_STRATA;
@@ -40,6 +41,9 @@ final class MeasureReader {
 
   /** The widest interval of a Poisson or Cox model, in time steps. */
   private static final long MAX_FOLLOW_UP_WIDTH = 1 << 24;
+
+  /** The largest table of covariate patterns that is preferred to Newton steps. */
+  private static final int MAX_PATTERN_STATISTICS = 2_048;
 
   private final PersonScope scope;
   private final Expression cohort;
@@ -88,7 +92,7 @@ final class MeasureReader {
       case "logistic_regression" -> {
         node.checkFields("type", "outcome", "covariates");
         Expression event = scope.bindCondition(node.getField("outcome")).value();
-        yield readPatternRegression(node, Model.LOGISTIC, event, null);
+        yield readModel(node, Model.LOGISTIC, event, null);
       }
       case "poisson_regression" ->
           readPoisson(node.checkFields("type", "time", "event", "max", "covariates"));
@@ -173,7 +177,7 @@ final class MeasureReader {
             add(days.steps(), constant(days.offset())),
             List.of(days.offset() + days.range()),
             days.getStepSize());
-    return readPatternRegression(node, Model.POISSON, incidence.event(), followUp);
+    return readModel(node, Model.POISSON, incidence.event(), followUp);
   }
 
   private Measure readCox(DocumentNode node) {
@@ -183,27 +187,30 @@ final class MeasureReader {
         "a Cox model has at most %s bins",
         MAX_BASELINE_INTERVALS);
     Expression observed = bins.mapBin(bin -> bin < bins.getCount() ? 1 : 0);
-    return readPatternRegression(
+    return readModel(
         node, Model.COX, and(readEvent(node), observed), Histograms.createFollowUp(bins));
   }
 
-  private Measure readPatternRegression(
+  private Measure readModel(
       DocumentNode node, Model model, Expression event, @Nullable FollowUp followUp) {
     List<RegressionTerm> covariates = readCovariates(node.getField("covariates"));
     double statisticCount =
         covariates.stream()
             .mapToDouble(x -> x.toFactor().levelCount())
             .reduce(followUp == null ? 2 : 4 * followUp.widths().size(), (a, b) -> a * b);
-    checkArgument(
-        statisticCount <= MAX_STATISTICS,
-        "the covariates' levels and the outcome form more than %s cells; use fewer levels or bins"
-            + " (a number counts as up to 16 levels)",
-        MAX_STATISTICS);
+
     checkArgument(
         followUp == null || Collections.max(followUp.widths()) <= MAX_FOLLOW_UP_WIDTH,
         "an interval has more than %s time steps; shorten it, or use fewer decimals",
         MAX_FOLLOW_UP_WIDTH);
-    return new Measure.PatternRegression(model, covariates, event, followUp);
+    boolean usesTable =
+        groupCount > MAX_NEWTON_FITS
+            ? statisticCount <= MAX_STATISTICS
+            : statisticCount <= MAX_PATTERN_STATISTICS
+                && covariates.stream().noneMatch(RegressionTerm::isNumber);
+    return usesTable
+        ? new Measure.PatternRegression(model, covariates, event, followUp)
+        : new Measure.NewtonRegression(model, covariates, event, followUp);
   }
 
   private List<RegressionTerm> readCovariates(DocumentNode node) {

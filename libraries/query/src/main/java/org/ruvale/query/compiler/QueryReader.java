@@ -105,7 +105,7 @@ public final class QueryReader {
     checkResultSize(mechanism, measureNode);
 
     var planner = new Planner(episodes, index, variables, startDate.value());
-    var tabulation = new Tabulation(filter, groups, mechanism.tallies());
+    var tabulation = new Tabulation(filter, groups, mechanism.tallies(), mechanism.fits());
     Planner.Dataflow dataflow =
         Errors.locate(root, () -> planner.planDataflow(tabulation, selection));
     String canonicalText = formatCanonical(codeLists, sites);

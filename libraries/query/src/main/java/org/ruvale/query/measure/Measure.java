@@ -45,14 +45,25 @@ public sealed interface Measure {
   record LinearRegression(List<RegressionTerm> covariates, RegressionTerm outcome)
       implements Measure {}
 
-  /**
-   * A model that is fitted to the table of covariate patterns.
-   *
-   * @param followUp null for a logistic model
-   */
+  /** A logistic, Poisson or Cox model. */
+  sealed interface EventRegression extends Measure {
+    Model model();
+
+    List<RegressionTerm> covariates();
+
+    /** Returns null for a logistic model. */
+    @Nullable FollowUp followUp();
+  }
+
+  /** A model with few covariate patterns. Their table is sufficient, and needs one pass. */
   record PatternRegression(
       Model model, List<RegressionTerm> covariates, Expression event, @Nullable FollowUp followUp)
-      implements Measure {}
+      implements EventRegression {}
+
+  /** A model that the aggregators fit to the units by Newton steps. */
+  record NewtonRegression(
+      Model model, List<RegressionTerm> covariates, Expression event, @Nullable FollowUp followUp)
+      implements EventRegression {}
 
   enum Model {
     LOGISTIC,

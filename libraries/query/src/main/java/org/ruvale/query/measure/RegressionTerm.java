@@ -1,8 +1,6 @@
 package org.ruvale.query.measure;
 
 import java.util.List;
-import java.util.stream.LongStream;
-import org.ruvale.query.expression.Expressions;
 import org.ruvale.query.plan.Tabulation.Factor;
 
 /**
@@ -11,7 +9,6 @@ import org.ruvale.query.plan.Tabulation.Factor;
  * @param levels the labels of a categorical term, whose value is the level's index; else empty
  */
 public record RegressionTerm(String name, BoundedValue value, List<String> levels) {
-  private static final int MAX_GRID_INTERVALS = 15;
 
   /** Whether the term needs several indicator columns; two levels need one, like a Boolean. */
   public boolean isMultilevel() {
@@ -27,21 +24,8 @@ public record RegressionTerm(String name, BoundedValue value, List<String> level
     return levels.isEmpty() && (value.range() > 1 || value.offset() != 0 || value.scale() != 0);
   }
 
-  /** Returns the steps between two levels of {@link #toFactor}; odd, so rounding has no ties. */
-  public long getGridSpacing() {
-    return isDiscrete() ? 1 : Math.ceilDiv(value.range(), MAX_GRID_INTERVALS) | 1;
-  }
-
-  /** Returns the levels of a discrete term, or a number rounded to a grid that starts at min. */
   public Factor toFactor() {
-    long spacing = getGridSpacing();
-    int levelCount = Math.toIntExact((value.range() + spacing / 2) / spacing + 1);
-    if (spacing == 1) {
-      return new Factor(value.steps(), levelCount);
-    }
-    List<Long> levels = LongStream.range(0, levelCount).boxed().toList();
-    List<Long> edges = levels.stream().skip(1).map(x -> x * spacing - spacing / 2).toList();
-    return new Factor(Expressions.step(value.steps(), edges, levels), levelCount);
+    return new Factor(value.steps(), Math.toIntExact(value.range() + 1));
   }
 
   /** Returns the names of the term's coefficients. The first level is the reference. */

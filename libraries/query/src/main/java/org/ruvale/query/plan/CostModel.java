@@ -8,6 +8,9 @@ import org.ruvale.query.expression.RecordExpression;
 /** A rough price of a plan, from its text alone, for limits and for choosing a queue. */
 public final class CostModel {
   private static final int CALENDAR_GATE_COUNT = 600;
+  private static final int LOGISTIC_GATE_COUNT = 2_500;
+  private static final int HAZARD_GATE_COUNT = 8_000;
+  private static final int FIT_GATES_PER_BIT = 200;
 
   /** Sorting and merging one record of a person with four. */
   private static final int EPISODE_GATE_COUNT = 150;
@@ -45,8 +48,20 @@ public final class CostModel {
         + siteGates / PLAINTEXT_GATES_PER_SHARED_GATE;
   }
 
-  private static long estimateTallyGates(Tabulation tabulation, int unitCount) {
+  /** Estimates the AND gates of all Newton steps for one unit. */
+  public static long estimateFitGates(Tabulation tabulation) {
     long gates = 0;
+    for (ModelFit fit : tabulation.fits()) {
+      gates += fit.design().isLogistic() ? LOGISTIC_GATE_COUNT : HAZARD_GATE_COUNT;
+      for (ModelFit.Term term : fit.design().terms()) {
+        gates += FIT_GATES_PER_BIT * (term.isNumber() ? getWidth(term.steps()) : term.range());
+      }
+    }
+    return gates * tabulation.getGroupCount();
+  }
+
+  private static long estimateTallyGates(Tabulation tabulation, int unitCount) {
+    long gates = estimateFitGates(tabulation);
     for (Tabulation.Tally tally : tabulation.tallies()) {
       gates +=
           switch (tally) {

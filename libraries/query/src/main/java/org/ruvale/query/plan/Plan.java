@@ -19,7 +19,7 @@ import org.ruvale.query.expression.RecordExpression;
  * {@code releases} add noise and apply gates.
  *
  * <p>The output is a {@code long[]}: for each group, for each release, 1 and its noisy statistics
- * if it passed, else zeros.
+ * if it passed, else zeros. Then, for each group, the output of each {@link ModelFit}.
  *
  * @param digest SHA-256 of everything that determines the output and its noise, without the epoch
  * @param sites the required sites, in configuration order
@@ -47,8 +47,19 @@ public record Plan(
   public static final int MAX_RECORDS_PER_PERSON = (1 << 20) - 1;
 
   public int getOutputLength() {
-    return tabulation.getGroupCount()
-        * releases.stream().mapToInt(release -> 1 + release.statistics().size()).sum();
+    return getReleasesLength()
+        + tabulation.getGroupCount()
+            * tabulation.fits().stream().mapToInt(ModelFit::getOutputLength).sum();
+  }
+
+  /** Returns the length of the output before the fits. */
+  public int getReleasesLength() {
+    return tabulation.getGroupCount() * getReleaseOffset(releases.size());
+  }
+
+  /** Returns the position of a release in the first group's output. */
+  public int getReleaseOffset(int releaseIndex) {
+    return releases.stream().limit(releaseIndex).mapToInt(x -> 1 + x.statistics().size()).sum();
   }
 
   /**

@@ -4,13 +4,25 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.ruvale.query.expression.Expression;
+import org.ruvale.query.expression.Expressions;
 
 /**
  * Sums over the units that pass {@code filter}, for each group. All expressions are over {@code
  * IndexValue} and {@code VariableValue} inputs. Groups and cells are numbered in row-major order:
  * the first factor is the most significant, and no factors give one group or cell.
  */
-public record Tabulation(Expression filter, List<Factor> groups, List<Tally> tallies) {
+public record Tabulation(
+    Expression filter, List<Factor> groups, List<Tally> tallies, List<ModelFit> fits) {
+  public Tabulation(Expression filter, List<Factor> groups, List<Tally> tallies) {
+    this(filter, groups, tallies, List.of());
+  }
+
+  /** Returns the distinct expressions that the fits read of a unit, without constants. */
+  public List<Expression> listFitColumns() {
+    return new Tabulation(Expressions.TRUE, groups, List.of(), fits)
+        .listExpressions().stream().filter(x -> !x.isConstant()).toList();
+  }
+
   public int getGroupCount() {
     return countCells(groups);
   }
@@ -21,10 +33,10 @@ public record Tabulation(Expression filter, List<Factor> groups, List<Tally> tal
   }
 
   public Tabulation withFilter(Expression newFilter) {
-    return new Tabulation(newFilter, groups, tallies);
+    return new Tabulation(newFilter, groups, tallies, fits);
   }
 
-  /** Returns the distinct expressions of the filter, the groups and the tallies. */
+  /** Returns the distinct expressions of the filter, the groups, the tallies and the fits. */
   public List<Expression> listExpressions() {
     var expressions = new LinkedHashSet<Expression>();
     mapExpressions(expression -> {
@@ -45,7 +57,10 @@ public record Tabulation(Expression filter, List<Factor> groups, List<Tally> tal
               case ProductSum x -> new ProductSum(mapping.apply(x.left), mapping.apply(x.right));
             };
     return new Tabulation(
-        mapping.apply(filter), mapFactors.apply(groups), tallies.stream().map(mapTally).toList());
+        mapping.apply(filter),
+        mapFactors.apply(groups),
+        tallies.stream().map(mapTally).toList(),
+        fits.stream().map(x -> x.mapExpressions(mapping)).toList());
   }
 
   public static int countCells(List<Factor> factors) {

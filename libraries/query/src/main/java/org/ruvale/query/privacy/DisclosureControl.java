@@ -2,6 +2,7 @@ package org.ruvale.query.privacy;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
+import static org.ruvale.query.QueryLimits.MAX_NEWTON_FITS;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableSortedMultiset;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.ruvale.query.measure.Study;
+import org.ruvale.query.plan.ModelFit;
 import org.ruvale.query.plan.Release;
 import org.ruvale.query.plan.Release.Gate;
 import org.ruvale.query.plan.Release.Statistic;
@@ -45,6 +47,12 @@ public final class DisclosureControl {
   /** The part of epsilon for noisy person counts, where those lower the thresholds. */
   private static final double PERSON_COUNT_SHARE = 0.2;
 
+  /** The part of a Newton fit's epsilon for the gated counts that it starts from. */
+  private static final double FIT_START_SHARE = 0.08;
+
+  /** Keeps the noise of a fit's smallest block within 61 bits. */
+  private static final double MIN_FIT_EPSILON = 0.005;
+
   private static final double ROUNDING_FACTOR = 1 + 1e-12;
   private static final double MAX_NOISE_SCALE = 1e15;
 
@@ -68,6 +76,7 @@ public final class DisclosureControl {
   private final Map<Tally, Integer> firstTotalIndexes = new LinkedHashMap<>();
   private final Map<ImmutableSortedMultiset<Double>, long[]> marginsByScales = new HashMap<>();
   private final List<Release> releases = new ArrayList<>();
+  private final List<ModelFit> fits = new ArrayList<>();
   private int totalCount;
   private double maxPersonCount = 0x1p62;
 
@@ -127,12 +136,12 @@ public final class DisclosureControl {
   }
 
   private Mechanism buildMechanism() {
-    double share = noisesPersonCounts ? 1 - PERSON_COUNT_SHARE : 1;
     for (Component component : components) {
+      double share = getShare(component) * (component.design() == null ? 1 : FIT_START_SHARE);
       List<Block> blocks = component.section().rows().stream().map(Row::block).distinct().toList();
       double totalWeight = blocks.stream().mapToDouble(block -> block.weight).sum();
       for (Block block : blocks) {
-        double blockShare = share * component.share() * block.weight / totalWeight;
+        double blockShare = share * block.weight / totalWeight;
         allocateEpsilon(component.prefix(), block, parameters.unitLimit, blockShare);
       }
     }
@@ -144,10 +153,32 @@ public final class DisclosureControl {
         parameters,
         List.copyOf(firstTotalIndexes.keySet()),
         List.copyOf(releases),
+        List.copyOf(fits),
         parts,
         List.copyOf(allocations.values()),
         // A larger population is refused for free, so a finer limit would reveal its exact size.
         Long.highestOneBit((long) Math.max(0, maxPersonCount)));
+  }
+
+  private double getShare(Component component) {
+    return component.share() * (noisesPersonCounts ? 1 - PERSON_COUNT_SHARE : 1);
+  }
+
+  /** Adds a fit that starts from the next release. */
+  private void addFit(ModelFit.Design design, double share) {
+    double epsilon = parameters.epsilon * share;
+    checkArgument(
+        epsilon / parameters.unitLimit >= MIN_FIT_EPSILON,
+        "a model with a number or many levels needs an epsilon of at least %s for each index record",
+        MIN_FIT_EPSILON);
+    fits.add(
+        new ModelFit(
+            design, releases.size(), epsilon, parameters.unitLimit, parameters.minCellSize));
+    checkArgument(
+        fits.size() * parameters.groupCount <= MAX_NEWTON_FITS,
+        "models with a number or many levels, times the groups, must be at most %s",
+        MAX_NEWTON_FITS);
+    limitPopulation((double) ModelFit.UNIT_SENSITIVITY * parameters.unitLimit, 0x1p61);
   }
 
   private void allocateEpsilon(String prefix, Block block, long contributionCount, double share) {
@@ -163,6 +194,9 @@ public final class DisclosureControl {
   }
 
   private Part addReleases(Component component) {
+    if (component.design() != null) {
+      addFit(component.design(), getShare(component) * (1 - FIT_START_SHARE));
+    }
     Section section = component.section();
     var rows = new ArrayList<>(section.rows());
     List<SizedGate> gates = buildGates(section.gatedCounts(), rows);

@@ -51,6 +51,7 @@ public final class MeasureStatistics {
       }
       case Measure.Survival survival -> specifySurvival(survival);
       case Measure.LinearRegression regression -> new RegressionMoments(regression).toSection();
+      case Measure.NewtonRegression regression -> FitStatistics.specifyStart(regression);
       case Measure.PatternRegression(
               var _,
               var covariates,
@@ -196,7 +197,7 @@ public final class MeasureStatistics {
   }
 
   /** Rows: the non-events and the events of each stratum, then {@code extraRows}. */
-  private static Section gateEventAndComplement(
+  static Section gateEventAndComplement(
       List<Factor> strata, Expression event, List<Row> extraRows) {
     List<Row> cells = countCells(LinearForm.appendCondition(strata, event));
     var gates = new ArrayList<GatedCount>();

@@ -1,6 +1,7 @@
 package org.ruvale.query.privacy;
 
 import java.util.List;
+import org.ruvale.query.plan.ModelFit;
 import org.ruvale.query.plan.Release;
 import org.ruvale.query.plan.Tabulation.Tally;
 
@@ -16,6 +17,7 @@ public record Mechanism(
     DisclosureControl.Parameters parameters,
     List<Tally> tallies,
     List<Release> releases,
+    List<ModelFit> fits,
     List<Part> parts,
     List<Allocation> allocations,
     long maxPersonCount) {

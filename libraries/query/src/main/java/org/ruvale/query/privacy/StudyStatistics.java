@@ -9,9 +9,12 @@ import static org.ruvale.query.expression.Expressions.select;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.query.expression.Expression;
+import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.Study;
 import org.ruvale.query.measure.Study.AttritionStep;
+import org.ruvale.query.plan.ModelFit;
 import org.ruvale.query.plan.Tabulation.Factor;
 import org.ruvale.query.privacy.Section.Block;
 import org.ruvale.query.privacy.Section.GatedCount;
@@ -26,8 +29,14 @@ final class StudyStatistics {
    *
    * @param prefix precedes the names of the section's blocks in a dry run
    * @param pooled whether the section covers all groups together
+   * @param design the Newton fit that follows the section, within the same share
    */
-  record Component(String prefix, Section section, double share, boolean pooled) {}
+  record Component(
+      String prefix,
+      Section section,
+      double share,
+      boolean pooled,
+      ModelFit.@Nullable Design design) {}
 
   private StudyStatistics() {}
 
@@ -46,14 +55,22 @@ final class StudyStatistics {
         section = section.appendDisjointCount(and(retained, not(entry.complete())));
       }
       components.add(
-          new Component(study.usesNames() ? entry.name() + ": " : "", section, share, false));
+          new Component(
+              study.usesNames() ? entry.name() + ": " : "",
+              section,
+              share,
+              false,
+              entry.measure() instanceof Measure.NewtonRegression regression
+                  ? FitStatistics.createDesign(regression, and(retained, entry.complete()))
+                  : null));
     }
     if (!study.attrition().isEmpty()) {
       components.add(
-          new Component("attrition: ", specifyAttrition(study.attrition()), share, true));
+          new Component("attrition: ", specifyAttrition(study.attrition()), share, true, null));
     }
     if (truncation != null) {
-      components.add(new Component("", specifyTruncation(truncation), TRUNCATION_SHARE, true));
+      components.add(
+          new Component("", specifyTruncation(truncation), TRUNCATION_SHARE, true, null));
     }
     return components;
   }

@@ -26,6 +26,7 @@ final class CohortTables {
     long unit = hasGroups ? GROUPED_COUNT_ROUNDING : 1;
     int end = steps.size() + 1;
     int nextShown = end;
+    long roundingError = 0;
     for (int row = steps.size(); row >= 0; row--) {
       boolean isAdjacent = nextShown == row + 1;
       boolean isShown =
@@ -34,13 +35,18 @@ final class CohortTables {
                   ? released.flags().get(row)
                   : released.provesMinimum(
                       (double) released.sumValues(row, nextShown), nextShown - row));
+      if (nextShown == end) {
+        // Only the last shown count is rounded: several roundings would narrow the total.
+        long total = released.sumValues(row, end);
+        roundingError = roundCount(total, unit) - total;
+      }
       if (row < steps.size()) {
         boolean showsExcluded = isShown && isAdjacent;
         ((ObjectNode) table.get(0))
             .put("excluded", showsExcluded ? (Long) released.values()[row] : null);
       }
       if (row > 0) {
-        long count = Math.floorDiv(released.sumValues(row, end) + unit / 2, unit) * unit;
+        long count = released.sumValues(row, end) + roundingError;
         table
             .insertObject(0)
             .put("step", steps.get(row - 1).name())
@@ -77,10 +83,20 @@ final class CohortTables {
     }
   }
 
+  private static long roundCount(long count, long unit) {
+    return Math.floorDiv(count + unit / 2, unit) * unit;
+  }
+
   /** Each unit carries its person's excess records, and a person with any has all their units. */
   static void writeTruncation(Study.Truncation truncation, Released released, ObjectNode result) {
     int limit = released.getDesignEffect();
-    double unitCount = Math.max(1, (double) released.sumValues(0, 2) / truncation.maxExcess());
+    double unitCount =
+        (double)
+            Math.max(
+                1,
+                roundCount(
+                    released.sumValues(0, 2) / truncation.maxExcess(),
+                    GROUPED_COUNT_ROUNDING * limit));
     boolean isKnown = released.passed() && released.flags().getFirst();
     double excess = isKnown ? (double) released.values()[1] / limit : 0;
     double error =

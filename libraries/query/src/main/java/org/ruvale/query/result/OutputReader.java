@@ -4,9 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import java.nio.LongBuffer;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Arrays;
 import java.util.List;
+import java.util.ListIterator;
 import org.ruvale.query.CompiledQuery;
+import org.ruvale.query.plan.ModelFit;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Release;
 import org.ruvale.query.privacy.Mechanism;
@@ -28,10 +30,12 @@ final class OutputReader {
     List<List<Released>> released =
         parts.stream().<List<Released>>map(_ -> new ArrayList<>()).toList();
     var thresholds = new NoisyThresholds(query.mechanism().parameters());
-    LongBuffer words = LongBuffer.wrap(output);
+    LongBuffer words = LongBuffer.wrap(output, 0, plan.getReleasesLength());
+    LongBuffer fitWords = LongBuffer.wrap(output).position(plan.getReleasesLength());
     while (words.hasRemaining()) {
-      Iterator<Release> releases = plan.releases().iterator();
+      ListIterator<Release> releases = plan.releases().listIterator();
       for (int index = 0; index < parts.size(); index++) {
+        double[] fit = readFit(plan, releases.nextIndex(), fitWords);
         Release release = releases.next();
         boolean passed = readFlag(words);
         long[] values = new long[release.statistics().size()];
@@ -43,10 +47,21 @@ final class OutputReader {
         }
         released
             .get(index)
-            .add(new Released(release, parts.get(index), thresholds, passed, values, flags));
+            .add(new Released(release, parts.get(index), thresholds, passed, values, flags, fit));
       }
     }
     return released;
+  }
+
+  private static double[] readFit(Plan plan, int releaseIndex, LongBuffer words) {
+    long[] bits =
+        new long
+            [plan.tabulation().fits().stream()
+                .filter(fit -> fit.releaseIndex() == releaseIndex)
+                .mapToInt(ModelFit::getOutputLength)
+                .sum()];
+    words.get(bits);
+    return Arrays.stream(bits).mapToDouble(Double::longBitsToDouble).toArray();
   }
 
   private static boolean readFlag(LongBuffer words) {

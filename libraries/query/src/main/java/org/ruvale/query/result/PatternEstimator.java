@@ -10,7 +10,6 @@ import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.hipparchus.linear.RealMatrix;
-import org.hipparchus.linear.RealVector;
 import org.ruvale.query.measure.BoundedValue;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.Measure.Model;
@@ -31,9 +30,6 @@ final class PatternEstimator {
 
   /** A coefficient's information must exceed its noise by this many standard deviations. */
   private static final double MIN_SIGNAL_TO_NOISE = 4;
-
-  /** The widest grid, in standard deviations of its number given the other terms. */
-  private static final double MAX_GRID_SPACING = 0.6;
 
   private static final int NUMBER = -1;
 
@@ -60,12 +56,7 @@ final class PatternEstimator {
   }
 
   void writeCell(ObjectNode cell) {
-    String ratioField =
-        switch (measure.model()) {
-          case LOGISTIC -> "odds_ratios";
-          case POISSON -> "rate_ratios";
-          case COX -> "hazard_ratios";
-        };
+    String ratioField = RegressionFit.getRatioField(measure.model());
     Support total = measureSupport(0, _ -> true);
     double maxOmittedCount =
         MAX_OMITTED_DEVIATIONS
@@ -95,20 +86,7 @@ final class PatternEstimator {
       RegressionFit.writeNoFit(cell, ratioField, Estimates.UNSTABLE_FIT);
       return;
     }
-    double information = Math.max(1, measureSupport(0, _ -> true).count);
-    for (int index = 1; index <= columns.size(); index++) {
-      Column column = columns.get(index - 1);
-      double variance = solution.get().inverseInformation().getEntry(index, index);
-      if (isRounded(column) && Math.sqrt(variance * information) > MAX_GRID_SPACING) {
-        RegressionFit.writeNoFit(
-            cell,
-            ratioField,
-            "the covariate %s is rounded to 16 values from min to max, too few for its spread; narrow min and max, or use bins"
-                .formatted(measure.covariates().get(column.term).name()));
-        return;
-      }
-    }
-    summarizeFit(model, solution.get(), columns, information).writeFit(cell, ratioField);
+    summarizeFit(model, solution.get(), columns).writeFit(cell, ratioField);
   }
 
   /** Leaves out levels until all others are estimable, and returns the events that they had. */
@@ -165,12 +143,9 @@ final class PatternEstimator {
     return row;
   }
 
-  /**
-   * Adds the noise and the grids' bias to the covariance, and converts grid levels to the numbers'
-   * own units. Rounding adds 1/12 to a number's variance; the bias allows for twice that.
-   */
+  /** Adds the noise to the covariance, and converts levels to the numbers' own units. */
   private RegressionFit summarizeFit(
-      GeneralizedLinearModel model, Solution solution, List<Column> columns, double information) {
+      GeneralizedLinearModel model, Solution solution, List<Column> columns) {
     RealMatrix inverse = solution.inverseInformation();
     double noise = released.getCountVariance(1);
     double dispersion =
@@ -186,18 +161,12 @@ final class PatternEstimator {
     RealMatrix jacobian = createRealIdentityMatrix(1 + columns.size());
     for (int index = 1; index <= columns.size(); index++) {
       Column column = columns.get(index - 1);
-      if (isRounded(column)) {
-        RealVector bias =
-            inverse
-                .getColumnVector(index)
-                .mapMultiply(information * solution.coefficients()[index] / 6);
-        covariance = covariance.add(bias.outerProduct(bias));
-      }
+
       if (column.level == NUMBER) {
         RegressionTerm term = measure.covariates().get(column.term);
         BoundedValue value = term.value();
-        jacobian.setEntry(index, index, 1 / (term.getGridSpacing() * value.getStepSize()));
-        jacobian.setEntry(0, index, (double) -value.offset() / term.getGridSpacing());
+        jacobian.setEntry(index, index, 1 / value.getStepSize());
+        jacobian.setEntry(0, index, (double) -value.offset());
       }
     }
     double[] informationNoise = model.computeInformationNoise(solution);
@@ -281,9 +250,5 @@ final class PatternEstimator {
 
   private boolean isNumber(int term) {
     return term < measure.covariates().size() && measure.covariates().get(term).isNumber();
-  }
-
-  private boolean isRounded(Column column) {
-    return column.level == NUMBER && measure.covariates().get(column.term).getGridSpacing() > 1;
   }
 }

@@ -6,6 +6,7 @@ import static org.ruvale.query.result.Estimates.formatNumbers;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.hipparchus.linear.DiagonalMatrix;
 import org.hipparchus.linear.RealMatrix;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.query.measure.Measure;
@@ -26,7 +27,7 @@ record RegressionFit(double[] coefficients, RealMatrix covariance, int[] shownIn
     if (measure instanceof Measure.LinearRegression regression) {
       covariates = regression.covariates();
       names.add("intercept");
-    } else if (measure instanceof Measure.PatternRegression regression) {
+    } else if (measure instanceof Measure.EventRegression regression) {
       covariates = regression.covariates();
       if (regression.model() != Measure.Model.COX) {
         names.add("intercept");
@@ -34,6 +35,28 @@ record RegressionFit(double[] coefficients, RealMatrix covariance, int[] shownIn
     }
     covariates.forEach(term -> term.listCoefficientNames().forEach(names::add));
     return names;
+  }
+
+  static String getRatioField(Measure.Model model) {
+    return switch (model) {
+      case LOGISTIC -> "odds_ratios";
+      case POISSON -> "rate_ratios";
+      case COX -> "hazard_ratios";
+    };
+  }
+
+  /** Writes a model that the aggregators have fitted. */
+  static void writeNewtonFit(Measure.NewtonRegression measure, Released released, ObjectNode cell) {
+    cell.put("count", released.sumValues(0, 2)).set("terms", formatTerms(measure));
+    int size = released.fit().length / 2;
+    var fit = new RegressionFit(new double[size], new DiagonalMatrix(size), new int[size]);
+    for (int index = 0; index < size; index++) {
+      double error = released.fit()[2 * index + 1];
+      fit.coefficients[index] = released.fit()[2 * index];
+      fit.covariance.setEntry(index, index, error * error);
+      fit.shownIndexes[index] = Double.isNaN(error) ? -1 : index;
+    }
+    fit.writeFit(cell, getRatioField(measure.model()));
   }
 
   /** {@code ratioField} names the exponentials of the coefficients, if the model has them. */

@@ -13,6 +13,8 @@ import org.ruvale.query.privacy.NoisyThresholds;
  * The noisy statistics of one measure in one group, which are 0 unless they {@code passed}, and
  * which of its flags passed. Rows of a table may be small counts: an estimator shows a count only
  * if a gate, a flag or {@link #provesMinimum} vouches for it.
+ *
+ * @param fit the output of the measure's Newton fit, if it has one
  */
 record Released(
     Release release,
@@ -20,7 +22,8 @@ record Released(
     NoisyThresholds thresholds,
     boolean passed,
     long[] values,
-    List<Boolean> flags) {
+    List<Boolean> flags,
+    double[] fit) {
   /** Noise that passes a threshold exceeds it by this many scales in 2.5% of cases: ln(40). */
   private static final double MAX_OVERSHOOT_SCALES = 3.689;
 

@@ -9,10 +9,12 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.ruvale.query.CompiledQuery;
+import org.ruvale.query.fit.PlanFits;
 import org.ruvale.query.measure.Dimension;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.Study;
 import org.ruvale.query.plan.CostModel;
+import org.ruvale.query.plan.ModelFit;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.privacy.LaplaceTail;
 import org.ruvale.query.privacy.MeasureStatistics;
@@ -81,6 +83,11 @@ public final class ResultBuilder {
       entry.set("epsilon", formatNumber(allocation.epsilon()));
       entry.set("standard_deviation", formatNumber(deviation / allocation.unitSensitivity()));
     }
+    for (ModelFit fit : query.mechanism().fits()) {
+      ObjectNode entry = noise.addObject().put("statistic", "score of a Newton fit");
+      entry.set("epsilon", formatNumber(fit.epsilon()));
+      entry.set("standard_deviation", formatNumber(PlanFits.estimateScoreDeviation(fit)));
+    }
     writeCapacity(query, summary);
     summary.put("shared_bits_per_record", CostModel.countSharedPlanes(query.plan()));
     summary.put("estimated_gates_per_record", query.estimatedGatesPerRecord());
@@ -126,11 +133,11 @@ public final class ResultBuilder {
           };
       case Measure.Quantiles _ -> "the persons on each side of some bin edge";
       case Measure.Count _, Measure.Survival _, Measure.LinearRegression _ -> "the persons";
-      case Measure.PatternRegression model when model.followUp() != null -> "the events";
+      case Measure.EventRegression model when model.followUp() != null -> "the events";
       case Measure.Rate _,
           Measure.StandardizedRate _,
           Measure.Incidence _,
-          Measure.PatternRegression _ ->
+          Measure.EventRegression _ ->
           "the events and the non-events";
     };
   }
@@ -171,6 +178,8 @@ public final class ResultBuilder {
       case Measure.Survival survival ->
           (released, cell) -> new SurvivalEstimator(survival, released).writeCell(cell);
       case Measure.LinearRegression regression -> new LinearEstimator(regression)::writeCell;
+      case Measure.NewtonRegression regression ->
+          (released, cell) -> RegressionFit.writeNewtonFit(regression, released, cell);
       case Measure.PatternRegression regression ->
           (released, cell) -> new PatternEstimator(regression, released).writeCell(cell);
     };

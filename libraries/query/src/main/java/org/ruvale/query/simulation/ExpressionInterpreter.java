@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Input;
+import org.ruvale.query.expression.Operator;
 
 /** Evaluates expressions on one assignment of their inputs, each shared subexpression once. */
 public final class ExpressionInterpreter {
@@ -21,23 +22,30 @@ public final class ExpressionInterpreter {
   public long evaluateExpression(Expression node) {
     Long value = values.get(node);
     if (value == null) {
-      value = applyOperator(node);
+      value = computeValue(node);
       values.put(node, value);
     }
     return value;
   }
 
-  private long applyOperator(Expression node) {
+  private long computeValue(Expression node) {
+    if (node.getOperator() == Operator.INPUT) {
+      return Math.clamp(
+          inputs.applyAsLong(node.getInput()), node.getRange().min(), node.getRange().max());
+    }
     long[] x = new long[node.getOperands().size()];
     for (int index = 0; index < x.length; index++) {
       x[index] = evaluateExpression(node.getOperand(index));
     }
+    return applyOperator(node, x);
+  }
+
+  /** Returns the value of a node that is no input, given its operands' values {@code x}. */
+  static long applyOperator(Expression node, long[] x) {
     List<Long> parameters = node.getParameters();
     return switch (node.getOperator()) {
       case CONSTANT -> node.getRange().min();
-      case INPUT ->
-          Math.clamp(
-              inputs.applyAsLong(node.getInput()), node.getRange().min(), node.getRange().max());
+      case INPUT -> throw new IllegalArgumentException("node is an input");
       case NOT -> 1 - x[0];
       case AND, MIN -> Math.min(x[0], x[1]);
       case OR, MAX -> Math.max(x[0], x[1]);
@@ -48,11 +56,12 @@ public final class ExpressionInterpreter {
       case EQUAL -> x[0] == x[1] ? 1 : 0;
       case SELECT -> x[0] == 1 ? x[1] : x[2];
       case STEP -> {
-        int index = 0;
-        while (index + 1 < parameters.size() && parameters.get(index + 1) <= x[0]) {
-          index += 2;
+        int reachedCount = 0;
+        for (int span = Integer.highestOneBit(parameters.size()); span > 0; span /= 2) {
+          int edge = 2 * (reachedCount + span) - 1;
+          reachedCount += edge < parameters.size() && parameters.get(edge) <= x[0] ? span : 0;
         }
-        yield parameters.get(index);
+        yield parameters.get(2 * reachedCount);
       }
       case WRAP ->
           parameters.get(0) + Math.floorMod(x[0] - parameters.get(0), 1L << parameters.get(1));

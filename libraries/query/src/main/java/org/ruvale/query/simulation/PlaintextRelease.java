@@ -1,7 +1,11 @@
 package org.ruvale.query.simulation;
 
+import com.google.common.primitives.Longs;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import org.ruvale.query.fit.PlanFits;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Release;
 
@@ -9,7 +13,43 @@ import org.ruvale.query.plan.Release;
 public final class PlaintextRelease {
   private PlaintextRelease() {}
 
+  /**
+   * Returns the output for persons, each a list of records with the values of the plan's columns.
+   */
+  public static long[] releasePersons(
+      Plan plan, Iterable<List<long[]>> persons, RandomGenerator random) {
+    long[] totals = new long[plan.tabulation().getGroupCount() * plan.tabulation().getTotalCount()];
+    List<long[]> rows = new ArrayList<>();
+    var tally = new PlaintextTally(plan);
+    var sink =
+        new PlaintextTally.Sink() {
+          @Override
+          public void addToTotal(int totalIndex, long addend) {
+            totals[totalIndex] += addend;
+          }
+
+          @Override
+          public void addUnit(long[] fitColumns) {
+            rows.add(fitColumns);
+          }
+        };
+    persons.forEach(records -> tally.addPerson(records, sink));
+    return releaseCohort(plan, totals, PlaintextUnits.of(rows), random);
+  }
+
   /** Returns the output in the layout that {@link Plan} describes. */
+  public static long[] releaseCohort(
+      Plan plan, long[] totals, PlaintextUnits units, RandomGenerator random) {
+    long[] released = releaseTotals(plan, totals, random);
+    return Longs.concat(
+        released,
+        PlanFits.fitModels(
+            plan,
+            PlanFits.selectStartWords(plan, released),
+            pass -> units.evaluatePass(pass, random)));
+  }
+
+  /** Returns the output without the model fits. */
   public static long[] releaseTotals(Plan plan, long[] totals, RandomGenerator random) {
     int totalCount = plan.tabulation().getTotalCount();
     LongStream.Builder output = LongStream.builder();

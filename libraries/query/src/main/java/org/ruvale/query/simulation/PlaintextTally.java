@@ -19,15 +19,20 @@ public final class PlaintextTally {
   /** Receives one addend of the total at {@code totalIndex}, in (group, total) order. */
   public interface Sink {
     void addToTotal(int totalIndex, long addend);
+
+    /** Receives a counted unit's values of {@link Tabulation#listFitColumns}. */
+    default void addUnit(long[] fitColumns) {}
   }
 
   private final Plan plan;
   private final PlaintextEpisodes episodes;
   private final int totalCount;
+  private final List<Expression> fitColumns;
 
   public PlaintextTally(Plan plan) {
     this.plan = plan;
     this.episodes = new PlaintextEpisodes(plan);
+    this.fitColumns = plan.tabulation().listFitColumns();
     this.totalCount = plan.tabulation().getTotalCount();
   }
 
@@ -65,6 +70,7 @@ public final class PlaintextTally {
     if (unit.evaluateExpression(tabulation.filter()) == 0) {
       return;
     }
+    sink.addUnit(fitColumns.stream().mapToLong(unit::evaluateExpression).toArray());
     int total = findCell(tabulation.groups(), unit) * totalCount;
     for (Tabulation.Tally tally : tabulation.tallies()) {
       switch (tally) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.ruvale.aggregator.link.PeerStream;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.protocol.wire.AggregatorFailure.Kind;
@@ -22,6 +23,17 @@ final class PartialSums {
 
   synchronized long[] getSums() {
     return sums.clone();
+  }
+
+  /** Adds all shards' sums to those of shard 0. */
+  void collectAtFirstShard(boolean isFirstShard, List<PeerStream> shardStreams, Task task) {
+    for (PeerStream stream : shardStreams) {
+      if (isFirstShard) {
+        receiveSums(stream, task);
+      } else {
+        sendSums(stream, task);
+      }
+    }
   }
 
   /** Sends the sums to another worker of the same operator. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.column.SiteContribution;
 import org.ruvale.aggregator.layout.Chunk;
+import org.ruvale.aggregator.link.PeerStream;
 import org.ruvale.aggregator.link.SessionLinks;
 import org.ruvale.aggregator.schedule.FairQueue;
 import org.ruvale.aggregator.schedule.PrioritySemaphore;
@@ -25,9 +26,9 @@ import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.QueryCircuit.BatchResult;
 import org.ruvale.circuit.QueryCircuit.SelectedChunk;
 import org.ruvale.circuit.compact.Capacity;
+import org.ruvale.circuit.tally.UnitPlanes;
 import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.SharedPlane;
-import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.wire.AggregatorHello;
 
@@ -114,7 +115,8 @@ final class Session {
             .map(all -> runner.runLane(party -> planner.openCapacities(party, selected, all)))
             .orElse(List.of());
     List<PlannedChunk> chunks = runner.compute(() -> planner.planChunks(selected, capacities));
-    PartialSums sums = evaluateChunks(chunks, agreement);
+    List<UnitPlanes> units = new ArrayList<>();
+    PartialSums sums = evaluateChunks(chunks, agreement, units);
     if (agreement.admission() != null) {
       // Waiting for other shards while holding these could deadlock with their leaders' queues.
       agreement.admission().memory().close();
@@ -123,7 +125,7 @@ final class Session {
     timer.endPhase("evaluate");
     Failpoints.hit("aggregator.evaluated");
 
-    caller.sendOutput(finishShard(sums));
+    caller.sendOutput(finishShard(sums, units));
     timer.endPhase("release");
     timer.logIfSlow(task, plan, chunks);
     buildDerivations(chunks, agreement);
@@ -214,7 +216,8 @@ final class Session {
   }
 
   /** Chunks of one route form batches of their own, so that none waits for others' rounds. */
-  private PartialSums evaluateChunks(List<PlannedChunk> chunks, Agreement agreement) {
+  private PartialSums evaluateChunks(
+      List<PlannedChunk> chunks, Agreement agreement, List<UnitPlanes> retainedUnits) {
     long batchBytes =
         Batches.chooseBatchBytes(chunks.stream().mapToLong(PlannedChunk::getCostBytes).sum());
     List<List<PlannedChunk>> batches = new ArrayList<>();
@@ -237,20 +240,25 @@ final class Session {
                 circuit.evaluateJobs(
                     party, batch.stream().map(PlannedChunk::job).toList(), batchIndex))) {
       sums.addSums(result.totals());
+      retainedUnits.addAll(result.units());
       worker.metrics().counter("ruvale.aggregator.overflows").increment(result.overflowCount());
     }
     return sums;
   }
 
-  /** Shard 0 adds up all shards, and applies noise and thresholds. */
-  private Optional<SharedPlane> finishShard(PartialSums sums) {
-    for (NodeDescriptor peer : assignment.listShardPeers()) {
-      if (assignment.shardIndex() == 0) {
-        sums.receiveSums(links.openStream(peer, 0), task);
-      } else {
-        sums.sendSums(links.openStream(peer, 0), task);
-      }
-    }
+  /** Shard 0 adds up all shards, and has the output. */
+  private Optional<SharedPlane> finishShard(PartialSums sums, List<UnitPlanes> units) {
+    List<PeerStream> shardStreams =
+        assignment.listShardPeers().stream().map(peer -> links.openStream(peer, 0)).toList();
+    sums.collectAtFirstShard(assignment.shardIndex() == 0, shardStreams, task);
+    Optional<SharedPlane> released = releaseSums(sums);
+    return task.query().plan().tabulation().fits().isEmpty()
+        ? released
+        : new FitStage(task, circuit, runner, shardStreams, units).appendFits(released);
+  }
+
+  /** Applies noise and thresholds on shard 0. */
+  private Optional<SharedPlane> releaseSums(PartialSums sums) {
     if (assignment.shardIndex() != 0) {
       return Optional.empty();
     }

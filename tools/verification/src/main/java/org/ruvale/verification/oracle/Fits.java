@@ -47,24 +47,28 @@ final class Fits {
   }
 
   /**
-   * Expects coefficients and standard errors to within a thousandth of a standard error. A person's
-   * units count as fully correlated.
+   * Expects coefficients and standard errors to within {@code tolerance} standard errors. A
+   * person's units count as fully correlated.
    *
    * @param maxDispersion the most by which the result may multiply {@code covariance}
    */
   static void checkEstimates(
-      CellCheck cell, RealVector coefficients, RealMatrix covariance, double maxDispersion) {
+      CellCheck cell,
+      RealVector coefficients,
+      RealMatrix covariance,
+      double maxDispersion,
+      double tolerance) {
     for (int index = 0; index < coefficients.getDimension(); index++) {
       double standardError =
           Math.sqrt(cell.noise().unitLimit() * covariance.getEntry(index, index));
       cell.getField("coefficients")
           .getElement(index)
-          .expectEstimate(coefficients.getEntry(index), 1e-3 * standardError);
+          .expectEstimate(coefficients.getEntry(index), tolerance * standardError);
       cell.getField("standard_errors")
           .getElement(index)
           .expectRange(
-              0.999 * standardError - 1e-9,
-              1.001 * standardError * Math.sqrt(maxDispersion) + 1e-9);
+              (1 - tolerance) * standardError - 1e-9,
+              (1 + tolerance) * standardError * Math.sqrt(maxDispersion) + 1e-9);
     }
   }
 }

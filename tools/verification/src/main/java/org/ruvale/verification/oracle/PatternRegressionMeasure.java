@@ -146,8 +146,18 @@ record PatternRegressionMeasure(
                   cell,
                   expected,
                   inverse.getSubMatrix(first, last, first, last),
-                  bins == null || isCox ? 1 : MAX_POISSON_DISPERSION));
+                  bins == null || bins.getCount() > 1 ? 1 : MAX_POISSON_DISPERSION,
+                  getTolerance(columns)));
     }
+  }
+
+  /** A model with a number or many patterns is fitted in fixed point, on rounded numbers. */
+  private double getTolerance(List<DesignColumn> columns) {
+    double patternCount = bins == null ? 1 : 2 * bins.getCount();
+    for (int keyIndex = 1; keyIndex < terms.size(); keyIndex++) {
+      patternCount *= DesignColumn.listLevels(keyIndex, columns).size();
+    }
+    return patternCount > 1_024 || terms.stream().anyMatch(Term::numeric) ? 0.05 : 1e-3;
   }
 
   private long countSupport(Strata strata) {
@@ -157,7 +167,7 @@ record PatternRegressionMeasure(
         : eventCount;
   }
 
-  /** Then no level is left out and no number is rounded, so the fit must be the exact one. */
+  /** Then no level is left out, so the fit must be the exact one. */
   private boolean hasOnlyCommonLevels(CellCheck cell, List<DesignColumn> columns, Strata strata) {
     var levels = new ArrayList<Strata>();
     for (int keyIndex = 1; keyIndex < terms.size(); keyIndex++) {
@@ -166,7 +176,7 @@ record PatternRegressionMeasure(
     for (int interval = 0; bins != null && interval < bins.getCount(); interval++) {
       levels.add(strata.selectKey(terms.size(), interval));
     }
-    return terms.stream().noneMatch(Term::numeric)
+    return (!cell.node().has("warning") || terms.stream().noneMatch(Term::numeric))
         && levels.stream()
             .allMatch(x -> (double) countSupport(x) >= cell.noise().getCertainCount(1));
   }

@@ -1,0 +1,62 @@
+package org.ruvale.circuit.tally;
+
+import java.util.BitSet;
+import java.util.List;
+import org.ruvale.circuit.expression.ExpressionCompiler;
+import org.ruvale.mpc.circuit.Bit;
+import org.ruvale.mpc.circuit.BitVector;
+import org.ruvale.mpc.circuit.Execution;
+import org.ruvale.mpc.circuit.PlanePool;
+import org.ruvale.mpc.circuit.SharedCircuit;
+import org.ruvale.mpc.party.Party;
+import org.ruvale.mpc.party.ShareChecksum;
+import org.ruvale.query.expression.Expression;
+import org.ruvale.query.expression.Input;
+import org.ruvale.query.fit.FitPass;
+import org.ruvale.query.plan.Tabulation;
+
+/** The circuit of one Newton step, with its public coefficients compiled in. It is thread-safe. */
+public final class FitPassProgram {
+  private final SharedCircuit circuit;
+  private final TallyProgram tally;
+  private final BitSet usedPlanes = new BitSet();
+
+  /** Compiles {@code pass} for the units of the plan's tabulation {@code source}. */
+  public FitPassProgram(Tabulation source, FitPass pass, int partyIndex) {
+    UnitFields sourceFields = new UnitFields(source);
+    List<Expression> columns = source.listFitColumns();
+    List<Bit> inputs = BitVector.input(sourceFields.getPlaneCount()).bits();
+    var compiler =
+        new ExpressionCompiler(input ->
+            sourceFields.getValue(inputs, columns.get(((Input.VariableValue) input).index())));
+    Bit isCounted = inputs.getFirst().and(compiler.compileCondition(pass.tabulation().filter()));
+    UnitFields fields = new UnitFields(pass.tabulation());
+    List<BitVector> values =
+        fields.listExpressions().stream().map(x -> compiler.compile(x).and(isCounted)).toList();
+    circuit =
+        new SharedCircuit(
+            partyIndex,
+            inputs,
+            fields.flattenUnits(List.of(new UnitFields.Unit(isCounted, values))));
+    tally = new TallyProgram(pass.tabulation(), fields, partyIndex);
+    usedPlanes.set(0, fields.getPlaneCount());
+  }
+
+  /** Returns additive shares modulo 2^64 of the pass's totals over {@code parts}. */
+  public long[] computeTotals(Party party, int dealer, List<UnitPlanes> parts) {
+    long[] totals = new long[tally.getResultLength()];
+    ShareChecksum checksum = new ShareChecksum();
+    for (UnitPlanes units : parts) {
+      units.planes().forEach(plane -> checksum.addWords(plane, 0, units.wordCount()));
+      try (PlanePool pool = PlanePool.acquire()) {
+        Execution execution = circuit.prepareExecution(units.planes(), units.wordCount(), pool);
+        Execution.runAll(party, List.of(execution));
+        tally.addTotals(
+            party, dealer, usedPlanes, execution.viewOutputs(), units.wordCount(), pool, totals);
+        execution.releaseOutputs();
+      }
+    }
+    checksum.verify(party);
+    return totals;
+  }
+}

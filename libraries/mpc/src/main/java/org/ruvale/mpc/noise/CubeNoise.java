@@ -1,0 +1,111 @@
+package org.ruvale.mpc.noise;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.DoubleStream;
+import java.util.stream.LongStream;
+import org.ruvale.mpc.circuit.Bit;
+import org.ruvale.mpc.circuit.BitVector;
+import org.ruvale.mpc.circuit.SharedCircuit;
+import org.ruvale.mpc.party.PairKeys;
+import org.ruvale.mpc.party.Party;
+import org.ruvale.mpc.party.Peer;
+import org.ruvale.mpc.party.Prg;
+import org.ruvale.mpc.party.SharedPlane;
+import org.ruvale.mpc.sum.RingConversion;
+
+/**
+ * Samples integer vectors on shares for the K-norm mechanism in the maximum norm.
+ *
+ * <p>In d dimensions, r is the sum of d + 1 geometric variables, so P(r) is proportional to {@code
+ * (r + 1) ... (r + d) exp(-r / scale)}. Coordinate j, from 1, is uniform on the r + j integers
+ * around 0, which cancels that product. So P(x) is proportional to {@code exp(-m / scale)}, where m
+ * is the smallest r whose box contains x. Moving each coordinate by at most s changes m by at most
+ * 2s, which costs an epsilon of {@code 2s / scale}.
+ *
+ * <p>A coordinate's total variation distance from that distribution is below 2^-96.
+ */
+public final class CubeNoise {
+  private static final int UNIFORM_BITS = 160;
+  private static final Map<Integer, SharedCircuit> SCALERS_BY_PARTY = new ConcurrentHashMap<>();
+
+  /** One vector; its coordinates have a variance of {@code (d + 1)(d + 2) scale^2 / 12}. */
+  public record Cube(int dimension, double scale) {}
+
+  private CubeNoise() {}
+
+  /**
+   * Returns additive shares modulo 2^64 of one sample of each cube, concatenated. The samples are a
+   * function of {@code noiseKeys} and {@code cubes} alone.
+   */
+  public static long[] sample(Party party, PairKeys noiseKeys, List<Cube> cubes) {
+    long[] sideShares = sampleSides(party, noiseKeys.deriveKeys("sides"), cubes);
+    List<SharedPlane> sides = RingConversion.convertToPlanes(party, sideShares);
+    int wordCount = Math.ceilDiv(sideShares.length, Long.SIZE);
+    PairKeys uniformKeys = noiseKeys.deriveKeys("coordinates");
+    Prg ownBits = uniformKeys.createPrg(Peer.NEXT);
+    Prg previousBits = uniformKeys.createPrg(Peer.PREVIOUS);
+    List<SharedPlane> inputs = new ArrayList<>(sides);
+    for (int bit = 0; bit < UNIFORM_BITS; bit++) {
+      SharedPlane random = SharedPlane.allocate(wordCount);
+      ownBits.fill(random.own(), 0, wordCount);
+      previousBits.fill(random.previous(), 0, wordCount);
+      inputs.add(random);
+    }
+    List<SharedPlane> positions =
+        SCALERS_BY_PARTY
+            .computeIfAbsent(party.getIndex(), CubeNoise::compileScaler)
+            .evaluate(party, inputs, wordCount);
+    long[] samples = RingConversion.convertToRing(party, 0, positions, sideShares.length);
+    long[] centres =
+        RingConversion.convertToRing(party, 0, sides.subList(1, Long.SIZE), sideShares.length);
+    Arrays.setAll(samples, index -> samples[index] - centres[index]);
+    return samples;
+  }
+
+  /** Returns additive shares of r + j for each coordinate j of each cube. */
+  private static long[] sampleSides(Party party, PairKeys keys, List<Cube> cubes) {
+    double[] scales =
+        cubes.stream()
+            .flatMapToDouble(x -> DoubleStream.generate(x::scale).limit(x.dimension + 1L))
+            .toArray();
+    long[] addends = DiscreteLaplace.sampleGeometric(party, keys, scales);
+    LongStream.Builder sides = LongStream.builder();
+    int offset = 0;
+    for (Cube cube : cubes) {
+      long share = Arrays.stream(addends, offset, offset + cube.dimension + 1).sum();
+      offset += cube.dimension + 1;
+      for (int coordinate = 1; coordinate <= cube.dimension; coordinate++) {
+        sides.add(share + (party.getIndex() == 0 ? coordinate : 0));
+      }
+    }
+    return sides.build().toArray();
+  }
+
+  /** Compiles {@code side * uniform / 2^UNIFORM_BITS} as a Wallace tree, which needs few rounds. */
+  private static SharedCircuit compileScaler(int partyIndex) {
+    int width = Long.SIZE + UNIFORM_BITS;
+    BitVector inputs = BitVector.input(width);
+    Deque<BitVector> addends = new ArrayDeque<>();
+    for (int bit = 0; bit < Long.SIZE; bit++) {
+      addends.add(inputs.shiftRight(Long.SIZE).and(inputs.getBit(bit)).shiftLeft(bit));
+    }
+    while (addends.size() > 2) {
+      BitVector first = addends.remove();
+      BitVector second = addends.remove();
+      BitVector third = addends.remove();
+      addends.add(first.xor(second).xor(third));
+      addends.add(
+          BitVector.generate(
+                  width - 1, i -> Bit.majority(first.getBit(i), second.getBit(i), third.getBit(i)))
+              .shiftLeft(1));
+    }
+    BitVector product = addends.remove().addInFewRounds(addends.remove(), width);
+    return new SharedCircuit(partyIndex, inputs.bits(), product.shiftRight(UNIFORM_BITS).bits());
+  }
+}

@@ -1,0 +1,210 @@
+package org.ruvale.query.fit;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.hipparchus.linear.ArrayRealVector;
+import org.hipparchus.linear.RealMatrix;
+import org.hipparchus.linear.RealVector;
+import org.ruvale.query.fit.PassBuilder.NoisySum;
+import org.ruvale.query.plan.ModelFit;
+
+/**
+ * The last Newton step, and the errors of its result: sampling, the noise of the score and of the
+ * information, the remaining distance to the optimum, and the hazard cap.
+ */
+final class FitSummary {
+  /** A coefficient's information must exceed its noise by this many standard deviations. */
+  private static final double MIN_SIGNAL_TO_NOISE = 3;
+
+  /** A longer last step, as a log ratio across the column's spread, has not converged. */
+  private static final double MAX_LAST_STEP = 0.75;
+
+  /** A rounded number needs a standard deviation of this many steps. */
+  private static final double MIN_DEVIATION_STEPS = 4;
+
+  /** Allowances for the relative error of the information, by its weights. */
+  private static final double EVENT_WEIGHT_ERROR = 0.15;
+
+  private static final double MODEL_WEIGHT_ERROR = 0.05;
+
+  /** The allowance for the share of the censored expected events that would not have occurred. */
+  private static final double CENSORED_HAZARD_ERROR = 0.5;
+
+  private final ModelFit fit;
+  private final List<Column> columns;
+  private final Information information;
+  private final Score score;
+  private final double[] spreads;
+  private final RealMatrix inverse;
+  private final RealVector step;
+  private final double centreStep;
+
+  FitSummary(ModelFit fit, List<Column> columns, Information information, Score score) {
+    this.fit = fit;
+    this.columns = columns;
+    this.information = information;
+    this.score = score;
+    spreads = listSpreads(columns, information);
+    inverse = information.computeInverse(new double[columns.size()]);
+    step = inverse.operate(score.centreColumns(information));
+    centreStep = score.total().value() / information.getTotalWeight();
+  }
+
+  /** Returns each column's spread: 1 for an indicator, two standard deviations for a number. */
+  static double[] listSpreads(List<Column> columns, Information information) {
+    return IntStream.range(0, columns.size())
+        .mapToDouble(i ->
+            columns.get(i).isNumber()
+                ? 2 * Math.sqrt(information.getSumOfSquares(i) / information.getTotalWeight())
+                : 1)
+        .toArray();
+  }
+
+  /**
+   * Returns the output that {@link ModelFit} describes, in the terms' own units.
+   *
+   * @param intercept with {@code slopes}, the point at which the score was measured
+   * @param dispersion the variance of the residuals relative to the model's
+   */
+  double[] summarizeFit(
+      double intercept,
+      double[] slopes,
+      double dispersion,
+      NoisySum censoredHazard,
+      boolean weighsByEvents) {
+    double relativeError = weighsByEvents ? EVENT_WEIGHT_ERROR : MODEL_WEIGHT_ERROR;
+    double censoringBias =
+        CENSORED_HAZARD_ERROR
+            * Math.max(0, censoredHazard.value() - Math.sqrt(censoredHazard.variance()));
+    double samplingFactor = dispersion * fit.unitLimit();
+    double[] errors =
+        IntStream.range(0, columns.size())
+            .mapToDouble(i -> computeScoreError(i, relativeError, censoringBias))
+            .toArray();
+    ModelFit.Design design = fit.design();
+    double[] output = new double[2 + 2 * design.getCovariateCount()];
+    Arrays.fill(output, Double.NaN);
+    // The position, relative to the columns' means, at which the intercept is reported.
+    RealVector origin = new ArrayRealVector(columns.size());
+    double originValue = intercept + centreStep - StrictMath.log(design.yearsPerStep());
+    boolean hasIntercept = true;
+    for (int column = 0; column < design.getCovariateCount(); column++) {
+      ModelFit.Term term = design.terms().get(columns.get(column).termIndex());
+      double width = term.isNumber() ? term.range() * term.stepSize() : 1;
+      origin.setEntry(column, -term.origin() / width - information.getMean(column));
+      originValue -= slopes[column] * term.origin() / width;
+      boolean isShown = hasReference(column) && isSupported(column);
+      hasIntercept &= term.isNumber() ? isShown : hasReference(column);
+      if (isShown) {
+        RealVector direction = new ArrayRealVector(columns.size());
+        direction.setEntry(column, 1 / width);
+        output[2 * column + 2] = (slopes[column] + step.getEntry(column)) / width;
+        output[2 * column + 3] = Math.sqrt(computeVariance(direction, 0, samplingFactor, errors));
+      }
+    }
+    if (hasIntercept && isStable(origin, 1) && Math.abs(centreStep) <= MAX_LAST_STEP) {
+      output[0] = originValue + origin.dotProduct(step);
+      output[1] =
+          Math.sqrt(
+              computeVariance(origin, 1, samplingFactor, errors)
+                  + computeCentreError(relativeError, censoringBias));
+    }
+    return Arrays.copyOfRange(output, design.showsIntercept() ? 0 : 2, output.length);
+  }
+
+  /**
+   * Returns the variance of {@code direction} times the slopes plus {@code centreWeight} times the
+   * predictor at the means.
+   */
+  private double computeVariance(
+      RealVector direction, double centreWeight, double samplingFactor, double[] scoreErrors) {
+    RealVector influence = inverse.operate(direction);
+    double totalInfluence = centreWeight / information.getTotalWeight();
+    double variance =
+        samplingFactor * (influence.dotProduct(direction) + centreWeight * totalInfluence);
+    for (int column = 0; column < columns.size(); column++) {
+      variance += square(influence.getEntry(column)) * scoreErrors[column];
+      totalInfluence += influence.getEntry(column) * (0.5 - information.getMean(column));
+    }
+    return variance + square(totalInfluence) * score.total().variance();
+  }
+
+  /** Returns the mean square of a column's exact score after the last step. */
+  private double computeScoreError(int column, double relativeError, double censoringBias) {
+    double change = Math.abs(step.getEntry(column));
+    double curvature = change * spreads[column] / 2 + Math.abs(centreStep);
+    double variance =
+        score.contrasts().get(column).variance() / 4
+            + square(information.getSumOfSquares(column) * change)
+                * (square(curvature) + square(relativeError))
+            + square(centreStep) * information.getMarginVariance() / 2
+            + square(censoringBias * spreads[column] / 2);
+    for (int other = 0; other < columns.size(); other++) {
+      variance += information.getNoiseVariance(column, other) * square(step.getEntry(other));
+    }
+    return variance;
+  }
+
+  /** Returns the mean squared error that the last step leaves in the predictor at the means. */
+  private double computeCentreError(double relativeError, double censoringBias) {
+    double total = information.getTotalWeight();
+    double curvature = total * square(centreStep) / 2;
+    double variance =
+        square(censoringBias)
+            + square(centreStep)
+                * (square(relativeError * total) + information.getMarginVariance());
+    for (int column = 0; column < columns.size(); column++) {
+      curvature += information.getSumOfSquares(column) * square(step.getEntry(column)) / 2;
+      variance += square(step.getEntry(column)) * information.getMarginVariance() / 2;
+    }
+    return (variance + square(curvature)) / square(total);
+  }
+
+  private boolean isSupported(int column) {
+    RealVector direction = new ArrayRealVector(columns.size());
+    direction.setEntry(column, 1);
+    long range = columns.get(column).range();
+    boolean isTooCoarse =
+        3 * range >= ModelFit.MAX_NUMBER_RANGE && spreads[column] / 2 * range < MIN_DEVIATION_STEPS;
+    return provesMinimum(information.getMean(column), 1)
+        && !isTooCoarse
+        && isStable(direction, 0)
+        && Math.abs(step.getEntry(column)) * spreads[column] <= MAX_LAST_STEP;
+  }
+
+  private boolean isStable(RealVector direction, double centreWeight) {
+    RealVector influence = inverse.operate(direction);
+    return influence.dotProduct(direction) + centreWeight / information.getTotalWeight()
+        > MIN_SIGNAL_TO_NOISE * information.computeNoiseDeviation(influence);
+  }
+
+  /** Whether the term's first level, or a number's distance from its max, has enough weight. */
+  private boolean hasReference(int column) {
+    double share = 1;
+    int levelCount = 0;
+    for (int other = 0; other < columns.size(); other++) {
+      if (columns.get(other).termIndex() == columns.get(column).termIndex()) {
+        share -= information.getMean(other);
+        levelCount++;
+      }
+    }
+    return provesMinimum(share, (levelCount + square(levelCount - 2)) / 2);
+  }
+
+  /**
+   * At the optimum a level's weight is at most its events, and in a logistic model its non-events.
+   *
+   * @param relativeVariance the noise variance relative to that of one level's weight
+   */
+  private boolean provesMinimum(double share, double relativeVariance) {
+    return share * information.getTotalWeight()
+        >= (double) fit.minCellSize() * fit.unitLimit()
+            + MIN_SIGNAL_TO_NOISE
+                * Math.sqrt(relativeVariance * information.getMarginVariance() / 2);
+  }
+
+  private static double square(double value) {
+    return value * value;
+  }
+}

@@ -1,0 +1,210 @@
+package org.ruvale.query.fit;
+
+import static org.hipparchus.linear.MatrixUtils.createRealMatrix;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.hipparchus.linear.EigenDecompositionSymmetric;
+import org.hipparchus.linear.RealMatrix;
+import org.hipparchus.linear.RealVector;
+import org.ruvale.query.fit.PassBuilder.BoundedSum;
+import org.ruvale.query.fit.PassBuilder.NoisySum;
+
+/**
+ * The Fisher information, estimated from noisy sums as the total weight and the columns' weighted
+ * means, sums of squares about the means, and correlations. Correlations change little between
+ * steps, so they are measured less often.
+ */
+final class Information {
+  /** Noisy correlations are shrunk towards 0 under a prior with this variance. */
+  private static final double CORRELATION_PRIOR_VARIANCE = 0.09;
+
+  private static final double ROUNDING_VARIANCE = 1e-12;
+  private static final double MIN_WEIGHT = 0.25;
+
+  private final List<Column> columns;
+  private final int size;
+  private final double[] means;
+  private final double[] squares;
+  private final double[] contrastMeans;
+  private final double[][] correlations;
+
+  /** The noise variance of each entry, on the scale of {@link #correlations}. */
+  private final double[][] noise;
+
+  private double totalWeight;
+  private double marginVariance;
+
+  Information(List<Column> columns) {
+    this.columns = columns;
+    size = columns.size();
+    means = new double[size];
+    squares = new double[size];
+    contrastMeans = new double[size];
+    correlations = new double[size][size];
+    noise = new double[size][size];
+  }
+
+  double getTotalWeight() {
+    return totalWeight;
+  }
+
+  /** Returns the noise variance of the total weight, which is twice that of one level's weight. */
+  double getMarginVariance() {
+    return marginVariance;
+  }
+
+  double getMean(int column) {
+    return means[column];
+  }
+
+  double getSumOfSquares(int column) {
+    return squares[column];
+  }
+
+  /** Returns the noise variance of the sum of products of two centred columns. */
+  double getNoiseVariance(int row, int column) {
+    return noise[row][column] * squares[row] * squares[column];
+  }
+
+  /** Returns the ridge that keeps a step from overshooting if noise has lowered the information. */
+  double computeRowNoise(int row) {
+    return squares[row] * Math.sqrt(Arrays.stream(noise[row]).reduce(0, Double::sum));
+  }
+
+  List<BoundedSum> listMargins(Weight weight) {
+    var sums = new ArrayList<>(List.of(weight.sumContrasts(Column.INTERCEPT, Column.INTERCEPT)));
+    for (Column column : columns) {
+      sums.add(weight.sumContrasts(column, Column.INTERCEPT));
+      if (column.isNumber()) {
+        sums.add(weight.sumContrasts(column, column));
+      }
+    }
+    return sums;
+  }
+
+  /** Takes the sums of {@link #listMargins}. A sum of squares counts as at least its noise. */
+  void readMargins(Iterator<NoisySum> sums) {
+    NoisySum total = sums.next();
+    marginVariance = total.variance();
+    double minWeight = Math.max(MIN_WEIGHT, Math.sqrt(marginVariance / 2));
+    totalWeight = Math.max(total.value(), 2 * minWeight);
+    for (int row = 0; row < size; row++) {
+      double contrast = Math.clamp(sums.next().value() / totalWeight, -1, 1);
+      double square = contrast * contrast;
+      contrastMeans[row] = contrast;
+      means[row] = (1 + contrast) / 2;
+      double variance = marginVariance * (1 + 6 * square + square * square) / 16;
+      if (columns.get(row).isNumber()) {
+        double minimum =
+            Math.max(
+                Math.sqrt(variance),
+                MIN_WEIGHT / columns.get(row).range() / columns.get(row).range());
+        squares[row] = Math.max(minimum, (sums.next().value() - totalWeight * square) / 4);
+      } else {
+        means[row] = Math.clamp(means[row], minWeight / totalWeight, 1 - minWeight / totalWeight);
+        squares[row] = totalWeight * means[row] * (1 - means[row]);
+      }
+      setEntry(row, row, squares[row], variance);
+      for (int column = 0; column < row; column++) {
+        if (isSameTerm(row, column)) {
+          setEntry(
+              row,
+              column,
+              -totalWeight * means[row] * means[column],
+              marginVariance / 2 * (means[row] * means[row] + means[column] * means[column]));
+        }
+      }
+    }
+  }
+
+  List<BoundedSum> listPairs(Weight weight) {
+    var sums = new ArrayList<BoundedSum>();
+    for (int row = 0; row < size; row++) {
+      for (int column = 0; !isSameTerm(row, column); column++) {
+        sums.add(weight.sumContrasts(columns.get(row), columns.get(column)));
+      }
+    }
+    return sums;
+  }
+
+  /** Takes the sums of {@link #listPairs}, after the margins of the same weight. */
+  void readPairs(Iterator<NoisySum> sums) {
+    for (int row = 0; row < size; row++) {
+      for (int column = 0; !isSameTerm(row, column); column++) {
+        NoisySum sum = sums.next();
+        double left = contrastMeans[row];
+        double right = contrastMeans[column];
+        double product = (sum.value() - totalWeight * left * right) / 4;
+        double variance =
+            (sum.variance() + marginVariance * ((1 + left * left) * (1 + right * right) - 1)) / 16;
+        double prior =
+            Math.max(
+                CORRELATION_PRIOR_VARIANCE * squares[row] * squares[column],
+                product * product - 3 * variance);
+        double shrinkage = prior / (prior + variance);
+        setEntry(row, column, shrinkage * product, shrinkage * variance);
+      }
+    }
+  }
+
+  /**
+   * Inverts the information of the centred columns, with {@code ridges} added to its diagonal. An
+   * eigenvalue counts as at least its noise, so the result is positive definite.
+   */
+  RealMatrix computeInverse(double[] ridges) {
+    double[] scales = new double[size];
+    RealMatrix scaled = createRealMatrix(size, size);
+    for (int row = 0; row < size; row++) {
+      scales[row] = 1 / Math.sqrt(squares[row] + ridges[row]);
+      scaled.setEntry(row, row, 1);
+      for (int column = 0; column < row; column++) {
+        double entry =
+            correlations[row][column]
+                * Math.sqrt(squares[row] * squares[column])
+                * scales[row]
+                * scales[column];
+        scaled.setEntry(row, column, entry);
+        scaled.setEntry(/* row= */ column, /* column= */ row, entry);
+      }
+    }
+    var decomposition = new EigenDecompositionSymmetric(scaled);
+    RealMatrix inverse = createRealMatrix(size, size);
+    for (int index = 0; index < size; index++) {
+      RealVector direction = decomposition.getEigenvector(index);
+      for (int row = 0; row < size; row++) {
+        direction.setEntry(row, direction.getEntry(row) * scales[row]);
+      }
+      double eigenvalue =
+          Math.max(decomposition.getEigenvalue(index), computeNoiseDeviation(direction));
+      inverse = inverse.add(direction.outerProduct(direction.mapDivide(eigenvalue)));
+    }
+    return inverse;
+  }
+
+  /** Returns the standard deviation of the noise in the quadratic form of {@code direction}. */
+  double computeNoiseDeviation(RealVector direction) {
+    double variance = 0;
+    for (int row = 0; row < size; row++) {
+      for (int column = 0; column <= row; column++) {
+        double weight =
+            (row == column ? 1 : 2) * direction.getEntry(row) * direction.getEntry(column);
+        variance += weight * weight * getNoiseVariance(row, column);
+      }
+    }
+    return Math.sqrt(variance);
+  }
+
+  private void setEntry(int row, int column, double product, double variance) {
+    double scale = squares[row] * squares[column];
+    correlations[row][column] = Math.clamp(product / Math.sqrt(scale), -1, 1);
+    noise[row][column] = variance / scale + ROUNDING_VARIANCE;
+    noise[column][row] = noise[row][column];
+  }
+
+  private boolean isSameTerm(int row, int column) {
+    return columns.get(row).termIndex() == columns.get(column).termIndex();
+  }
+}

@@ -1,0 +1,203 @@
+package org.ruvale.query.fit;
+
+import static org.ruvale.query.expression.Expressions.FALSE;
+import static org.ruvale.query.expression.Expressions.TRUE;
+import static org.ruvale.query.expression.Expressions.add;
+import static org.ruvale.query.expression.Expressions.and;
+import static org.ruvale.query.expression.Expressions.clamp;
+import static org.ruvale.query.expression.Expressions.constant;
+import static org.ruvale.query.expression.Expressions.less;
+import static org.ruvale.query.expression.Expressions.lessOrEqual;
+import static org.ruvale.query.expression.Expressions.min;
+import static org.ruvale.query.expression.Expressions.multiply;
+import static org.ruvale.query.expression.Expressions.select;
+import static org.ruvale.query.expression.Expressions.subtract;
+import static org.ruvale.query.fit.FixedPoint.ONE;
+import static org.ruvale.query.fit.FixedPoint.PREDICTOR_ONE;
+import static org.ruvale.query.fit.FixedPoint.divideRounded;
+import static org.ruvale.query.fit.FixedPoint.tabulateFunction;
+
+import com.google.common.math.LongMath;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.ruvale.query.expression.Expression;
+import org.ruvale.query.expression.Interval;
+import org.ruvale.query.fit.PassBuilder.BoundedSum;
+import org.ruvale.query.plan.ModelFit;
+import org.ruvale.query.plan.Tabulation.ProductSum;
+
+/**
+ * A unit's observed and expected events at public coefficients, as integer expressions.
+ *
+ * <p>A cumulative hazard has no bound, so follow-up is censored when it reaches a cap. That time
+ * depends on the covariates alone, so the score keeps its mean of zero under the model.
+ */
+final class UnitModel {
+  private static final long NUMBER_PRECISION = ModelFit.MAX_NUMBER_RANGE + 1;
+  private static final long MAX_INFORMATION_WEIGHT = 1 << 13;
+  private static final long LOGISTIC_VARIANCE_ONE = 1 << 12;
+
+  /** Represents 1 in the sums that only adjust standard errors. */
+  private static final long COARSE_ONE = 1 << 7;
+
+  private final ModelFit.Design design;
+  private final Expression predictor;
+  private final Expression uncapped;
+  private final long cap;
+  private final Weight observed;
+  private final Weight expected;
+
+  /**
+   * Builds the expressions.
+   *
+   * @param intercept the log odds, or the log hazard for each time step, where all columns are 0
+   * @param slopes one for each of {@code columns}
+   * @param hazardCap at least 1
+   */
+  UnitModel(
+      ModelFit.Design design,
+      List<Column> columns,
+      double intercept,
+      double[] slopes,
+      double hazardCap) {
+    this.design = design;
+    cap = Math.round(hazardCap * ONE);
+    var cumulative = new ArrayList<Expression>();
+    if (design.isLogistic()) {
+      predictor = buildPredictor(columns, intercept, slopes);
+      uncapped = FixedPoint.applyLogistic(predictor);
+    } else {
+      double[] baseline = accumulateBaseline(design, slopes);
+      double total = baseline[baseline.length - 1];
+      predictor = buildPredictor(columns, intercept + StrictMath.log(total), slopes);
+      Expression fullHazard = FixedPoint.applyExponential(predictor);
+      uncapped = divideRounded(multiply(fullHazard, buildElapsedFraction(design, baseline)), ONE);
+      for (int edge = 1; edge < design.widths().size(); edge++) {
+        Expression fraction = constant(Math.round(ONE * baseline[edge] / total));
+        cumulative.add(
+            min(min(uncapped, constant(cap)), divideRounded(multiply(fullHazard, fraction), ONE)));
+      }
+    }
+    cumulative.add(min(uncapped, constant(cap)));
+    expected = new Weight(cumulative, ONE);
+    observed = weighEvents(design, and(design.event(), lessOrEqual(uncapped, constant(cap))));
+  }
+
+  /** Returns the weight 1, in the interval of exit, for the units with {@code event}. */
+  static Weight weighEvents(ModelFit.Design design, Expression event) {
+    var cumulative = new ArrayList<Expression>();
+    for (int edge = 1; edge < design.widths().size(); edge++) {
+      cumulative.add(and(event, less(design.interval(), constant(edge))));
+    }
+    cumulative.add(event);
+    return new Weight(cumulative, 1);
+  }
+
+  /** Returns the unit's weight in the Fisher information. */
+  Weight weighInformation() {
+    if (design.isLogistic()) {
+      return new Weight(
+          List.of(FixedPoint.applyLogisticVariance(predictor, LOGISTIC_VARIANCE_ONE)),
+          LOGISTIC_VARIANCE_ONE);
+    }
+    long divisor =
+        LongMath.ceilingPowerOfTwo(
+            1 + expected.getTotal().getRange().max() / MAX_INFORMATION_WEIGHT);
+    return new Weight(
+        expected.cumulative().stream().map(x -> divideRounded(x, divisor)).toList(), ONE / divisor);
+  }
+
+  /** Returns the sum of observed minus expected events, times the column's contrast. */
+  BoundedSum sumScore(Column column) {
+    BoundedSum gain = observed.sumContrasts(column, Column.INTERCEPT);
+    BoundedSum loss = expected.sumContrasts(column, Column.INTERCEPT);
+    var coefficients = new LinkedHashMap<ProductSum, Long>();
+    gain.coefficients().forEach((total, value) -> coefficients.put(total, ONE * value));
+    loss.coefficients().forEach((total, value) -> coefficients.merge(total, -value, Long::sum));
+    // The two parts have the same sign, unless the contrast changes during follow-up.
+    long bound =
+        column.interval() > 0
+            ? ONE * gain.bound() + loss.bound()
+            : Math.max(ONE * gain.bound(), loss.bound());
+    return new BoundedSum(coefficients, bound, loss.denominator());
+  }
+
+  BoundedSum countCappedUnits() {
+    return sumValue(less(constant(cap), uncapped), 1);
+  }
+
+  /** Returns the expected events after the cap, counting at most the cap for each unit. */
+  BoundedSum sumCensoredHazard() {
+    Expression excess = clamp(subtract(uncapped, constant(cap)), new Interval(0, cap));
+    return sumValue(divideRounded(excess, ONE / COARSE_ONE), COARSE_ONE);
+  }
+
+  BoundedSum sumSquaredResiduals() {
+    Expression mean = divideRounded(expected.getTotal(), ONE / COARSE_ONE);
+    var coefficients = new LinkedHashMap<ProductSum, Long>();
+    coefficients.put(new ProductSum(observed.getTotal(), TRUE), COARSE_ONE * COARSE_ONE);
+    coefficients.merge(new ProductSum(observed.getTotal(), mean), -2 * COARSE_ONE, Long::sum);
+    coefficients.merge(new ProductSum(mean, mean), 1L, Long::sum);
+    long maxResidual = Math.max(COARSE_ONE, mean.getRange().max());
+    return new BoundedSum(
+        coefficients, maxResidual * maxResidual, (double) COARSE_ONE * COARSE_ONE);
+  }
+
+  private static BoundedSum sumValue(Expression value, long denominator) {
+    return new BoundedSum(
+        Map.of(new ProductSum(value, TRUE), 1L), value.getRange().max(), (double) denominator);
+  }
+
+  private static Expression buildPredictor(
+      List<Column> columns, double intercept, double[] slopes) {
+    var addends = new ArrayDeque<Expression>();
+    for (int index = 0; index < columns.size() && columns.get(index).interval() == 0; index++) {
+      Column column = columns.get(index);
+      double slope = slopes[index] * PREDICTOR_ONE / column.range();
+      addends.add(
+          column.isNumber()
+              ? divideRounded(
+                  multiply(column.steps(), constant(Math.round(slope * NUMBER_PRECISION))),
+                  NUMBER_PRECISION)
+              : select(column.steps(), constant(Math.round(slope)), FALSE));
+    }
+    while (addends.size() > 1) {
+      addends.add(add(addends.remove(), addends.remove()));
+    }
+    return add(addends.remove(), constant(Math.round(intercept * PREDICTOR_ONE)));
+  }
+
+  /** Returns the cumulative hazard at each edge, in multiples of the first time step's. */
+  private static double[] accumulateBaseline(ModelFit.Design design, double[] slopes) {
+    double[] baseline = new double[design.widths().size() + 1];
+    for (int interval = 0; interval < design.widths().size(); interval++) {
+      double logRatio = interval == 0 ? 0 : slopes[design.getCovariateCount() + interval - 1];
+      baseline[interval + 1] =
+          baseline[interval] + design.widths().get(interval) * StrictMath.exp(logRatio);
+    }
+    return baseline;
+  }
+
+  /** Returns the part of the whole baseline hazard that has accrued when follow-up ends. */
+  private static Expression buildElapsedFraction(ModelFit.Design design, double[] baseline) {
+    double scale = ONE / baseline[baseline.length - 1];
+    long precision = LongMath.ceilingPowerOfTwo(Collections.max(design.widths()));
+    Expression start =
+        tabulateFunction(design.interval(), x -> Math.round(scale * baseline[(int) x]));
+    Expression slope =
+        tabulateFunction(
+            design.interval(),
+            x ->
+                Math.round(
+                    precision
+                        * scale
+                        * (baseline[(int) x + 1] - baseline[(int) x])
+                        / design.widths().get((int) x)));
+    return min(
+        add(start, divideRounded(multiply(slope, design.offset()), precision)), constant(ONE - 1));
+  }
+}

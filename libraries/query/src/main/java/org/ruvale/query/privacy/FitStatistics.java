@@ -1,0 +1,82 @@
+package org.ruvale.query.privacy;
+
+import static org.ruvale.query.expression.Expressions.FALSE;
+import static org.ruvale.query.expression.Expressions.TRUE;
+import static org.ruvale.query.expression.Expressions.add;
+import static org.ruvale.query.expression.Expressions.constant;
+import static org.ruvale.query.expression.Expressions.divide;
+import static org.ruvale.query.expression.Expressions.min;
+import static org.ruvale.query.expression.Expressions.step;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.ruvale.query.expression.Expression;
+import org.ruvale.query.measure.BoundedValue;
+import org.ruvale.query.measure.FollowUp;
+import org.ruvale.query.measure.Measure;
+import org.ruvale.query.measure.RegressionTerm;
+import org.ruvale.query.plan.ModelFit;
+import org.ruvale.query.privacy.Section.Block;
+import org.ruvale.query.privacy.Section.Row;
+
+/** The inputs of a Newton fit, and the gated counts that it starts from. */
+final class FitStatistics {
+  private static final double DAYS_PER_YEAR = 365.25;
+
+  private FitStatistics() {}
+
+  /**
+   * Rows: the non-events, the events, and any time steps. With follow-up only the events are gated.
+   */
+  static Section specifyStart(Measure.NewtonRegression regression) {
+    FollowUp followUp = regression.followUp();
+    if (followUp == null) {
+      return MeasureStatistics.gateEventAndComplement(List.of(), regression.event(), List.of());
+    }
+    var starts = new ArrayList<>(List.of(0L));
+    followUp.widths().forEach(width -> starts.add(starts.getLast() + width));
+    long end = starts.removeLast();
+    Expression start =
+        step(
+            followUp.interval().level(),
+            LongStream.range(1, starts.size()).boxed().toList(),
+            starts);
+    var time =
+        new Row(
+            new Block("person time", end, 1),
+            LinearForm.sumProducts(min(add(start, followUp.offset()), constant(end)), TRUE));
+    Section section =
+        MeasureStatistics.gateEventAndComplement(List.of(), regression.event(), List.of(time));
+    return new Section(section.rows(), List.of(section.gatedCounts().getLast()));
+  }
+
+  static ModelFit.Design createDesign(Measure.NewtonRegression regression, Expression included) {
+    List<ModelFit.Term> terms =
+        regression.covariates().stream().map(FitStatistics::createTerm).toList();
+    FollowUp followUp = regression.followUp();
+    return followUp == null
+        ? new ModelFit.Design(included, terms, regression.event(), FALSE, FALSE, List.of(), 1, true)
+        : new ModelFit.Design(
+            included,
+            terms,
+            regression.event(),
+            followUp.interval().level(),
+            followUp.offset(),
+            followUp.widths(),
+            followUp.daysPerStep() / DAYS_PER_YEAR,
+            regression.model() != Measure.Model.COX);
+  }
+
+  /** Rounds a wide number to a multiple of an odd number of steps, so that there are no ties. */
+  private static ModelFit.Term createTerm(RegressionTerm term) {
+    BoundedValue value = term.value();
+    long divisor = Math.ceilDiv(value.range(), ModelFit.MAX_NUMBER_RANGE) | 1;
+    return new ModelFit.Term(
+        divide(add(value.steps(), constant(divisor / 2)), divisor),
+        (value.range() + divisor / 2) / divisor,
+        term.isNumber(),
+        value.offset() * value.getStepSize(),
+        divisor * value.getStepSize());
+  }
+}
