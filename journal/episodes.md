@@ -39,11 +39,14 @@ three parties, in two warm runs on a heavily loaded machine, and its differences
 | **pipelined for all** | **266** | **436** | 2.4-2.6 |
 
 - A comparator that starts at the most significant bit knows the top bits of its outputs after two rounds. The 55
-  layers for 1,024 slots then overlap. At 10 ms round trips, the 1,500 rounds that this saves are 7.5 s, and the
+  layers for 1,024 slots then overlap. At 10 ms round trips, the 1,500 rounds that this saves are about 7.5 s, and the
   39 MB that it adds are 0.3 s at 1 Gbit/s.
 - I expected ripple comparators to pay for small buckets. Those are compacted, so they saved 1 MB, and their
   rounds add to the compaction's. One comparator remains.
 - Most queries need only the index episode's end. Finding it by its start among the sorted rows saves 25 MB.
+
+On a local cluster with 300,000 persons, the study took 0.7 to 0.9 s, and 0.5 to 1.1 s on records (three
+alternating runs). One more person with 4,900 records, in a bucket of 8,192 slots, raised it to 2.6 and 3.4 s.
 
 ## What remains
 
