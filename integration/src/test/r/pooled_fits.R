@@ -21,7 +21,11 @@ records$end <- as.Date(
   ifelse(is.na(records$end_date), records$start_date, records$end_date)
 )
 birth <- as.Date(records$birth_date, format = "%Y-%m-%d")
-birth[birth %in% as.Date(c("1970-01-01", "2000-01-01"))] <- NA
+placeholder_dates <- c(
+  paste0(c(1900:1914, 1970, 2000), "-01-01"),
+  sprintf("19%1$02d-%1$02d-%1$02d", 1:12)
+)
+birth[birth %in% as.Date(placeholder_dates)] <- NA
 years <- as.integer(format(records$start, "%Y")) -
   as.integer(format(birth, "%Y")) -
   (format(records$start, "%m%d") < format(birth, "%m%d"))

@@ -82,7 +82,14 @@ class ObliviousnessTest {
         try {
           var result = researcher.runQuery(query).parseBody().asObject();
           transcript.cells().add(result.remove("cells").toString());
-          transcript.observations().add(result.without("query_id").toString());
+          // The truncated share and its warning are released statistics, like the cells.
+          if (result.has("truncated_share")) {
+            result.remove(List.of("truncated_share", "truncated_share_interval", "warning"));
+          }
+          // The two clusters ingest at different times.
+          transcript
+              .observations()
+              .add(result.without(List.of("query_id", "freshness")).toString());
         } catch (RefusalException refusal) {
           transcript.observations().add(refusal.getProblem().toString());
         }
