@@ -159,7 +159,7 @@ class ConsoleTest {
   void plotsSurvivalWithBandsSuppressionAndWarnings() throws Exception {
     String query =
         """
-        index: {select: first, where: "record_type = 'inpatient'"}
+        index: {select: first, where: "record_type = 'inpatient' AND sex <> 'other'"}
         variables:
           entry: {aggregate: index, value: start_date}
           sex: {aggregate: index, value: sex}

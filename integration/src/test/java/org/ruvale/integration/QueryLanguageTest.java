@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.client.RefusalException;
 import org.ruvale.synthetic.Population;
@@ -98,23 +99,30 @@ class QueryLanguageTest {
         .isEqualTo(1000);
   }
 
+  /** A mean is gated on its distance from each bound, so it needs larger groups than a count. */
   @ParameterizedTest
-  @ValueSource(
-      strings = {"{type: count}", "{type: mean, value: cost + 500000, min: 0, max: 1000000}"})
-  void largestGroupCountEqualsTheOracle(String measure) throws Exception {
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "{type: count} | max | 1",
+        "{type: mean, value: cost, min: 0, max: 1000000} | first | 100"
+      })
+  void largestGroupCountEqualsTheOracle(String measure, String aggregate, int recordCountStep)
+      throws Exception {
     String query =
         """
         variables:
-          pressure: {aggregate: max, value: systolic_bp}
+          pressure: {aggregate: %s, value: systolic_bp}
           n: {aggregate: count}
-          cost: {aggregate: max, value: cost}
+          cost: {aggregate: %s, value: cost}
         group_by:
           pressure: {value: pressure, bins: %s}
           n: {value: n, bins: %s}
         measure: %s
         epsilon: 1e15
         """
-            .formatted(formatEdges(49, 4), formatEdges(1, 1), measure);
+            .formatted(
+                aggregate, aggregate, formatEdges(49, 4), formatEdges(1, recordCountStep), measure);
     JsonNode result = checked.checkQuery(query, epoch);
     assertThat(result.path("cells").size()).isEqualTo(4096);
     assertThat(countReleasedCells(result)).isGreaterThan(50);
