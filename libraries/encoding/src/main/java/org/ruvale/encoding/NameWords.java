@@ -37,6 +37,7 @@ record NameWords(List<String> words, String bareSecondWord, int ordinal, Kind ki
           "(baby)?(boy|girl)[a-c]?|.{2,}s(boy|girl)|baby(of)?|(fe)?male|infant|newborn|neonate"
               + "|twin[a-c]?|triplet|bebe|neugeborene[rs]?|sa?e?ugling|zwilling|gemel[oa]|nacid[oa]");
 
+  private static final Set<String> NEWBORN_CODES = Set.of("bg", "bb", "nb", "rn");
   private static final Set<String> AMBIGUOUS_WORDS =
       WordLists.splitToSet("Null Baby BABY baby Boy BOY boy Male MALE male");
 
@@ -96,7 +97,7 @@ record NameWords(List<String> words, String bareSecondWord, int ordinal, Kind ki
 
   /** Accepts "BG", "BB" and "NB" as the first word, and "RN" (recién nacido). */
   private static boolean isNewbornCode(List<String> pieces) {
-    return !pieces.isEmpty() && Set.of("bg", "bb", "nb", "rn").contains(pieces.getFirst());
+    return !pieces.isEmpty() && NEWBORN_CODES.contains(pieces.getFirst());
   }
 
   private static int findBirthOrder(List<String> pieces) {

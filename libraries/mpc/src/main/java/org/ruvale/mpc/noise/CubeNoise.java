@@ -52,10 +52,7 @@ public final class CubeNoise {
     Prg previousBits = uniformKeys.createPrg(Peer.PREVIOUS);
     List<SharedPlane> inputs = new ArrayList<>(sides);
     for (int bit = 0; bit < UNIFORM_BITS; bit++) {
-      SharedPlane random = SharedPlane.allocate(wordCount);
-      ownBits.fill(random.own(), 0, wordCount);
-      previousBits.fill(random.previous(), 0, wordCount);
-      inputs.add(random);
+      inputs.add(DiscreteLaplace.drawRandomPlane(ownBits, previousBits, wordCount));
     }
     List<SharedPlane> positions =
         SCALERS_BY_PARTY

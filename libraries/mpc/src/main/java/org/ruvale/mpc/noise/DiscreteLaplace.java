@@ -144,16 +144,21 @@ public final class DiscreteLaplace {
         Arrays.fill(thresholds, coin * cellCount, (coin + 1) * cellCount, word);
       }
       for (long[] threshold : BitMatrix.convertToPlanes(thresholds)) {
-        SharedPlane random = SharedPlane.allocate(wordCount);
-        ownBits.fill(random.own(), 0, wordCount);
-        previousBits.fill(random.previous(), 0, wordCount);
-        inputs.add(random);
+        inputs.add(drawRandomPlane(ownBits, previousBits, wordCount));
         inputs.add(SharedPlane.wrapPublic(threshold));
       }
     }
     List<SharedPlane> outcomes =
         COMPARATORS.get(party.getIndex()).evaluate(party, inputs, wordCount);
     return RingConversion.convertToRing(party, 0, outcomes, laneCount);
+  }
+
+  /** Returns replicated shares of uniform bits that no party knows. */
+  static SharedPlane drawRandomPlane(Prg ownBits, Prg previousBits, int wordCount) {
+    SharedPlane random = SharedPlane.allocate(wordCount);
+    ownBits.fill(random.own(), 0, wordCount);
+    previousBits.fill(random.previous(), 0, wordCount);
+    return random;
   }
 
   private static SharedCircuit compileComparator(int partyIndex) {

@@ -71,17 +71,12 @@ record SelectionReader(
         Reduction reduction = variables.getReduction(reductionIndex);
         boolean isZeroWithoutRecords =
             reduction.aggregate() == Aggregate.EXISTS || reduction.aggregate() == Aggregate.COUNT;
-        if (isZeroWithoutRecords && replaceByZero(condition, input).equals(Expressions.FALSE)) {
+        if (isZeroWithoutRecords && Expressions.requiresNonZero(condition, input)) {
           return Optional.of(episodes.findSiteCondition(reduction.filter()));
         }
       }
     }
     return Optional.empty();
-  }
-
-  private static Expression replaceByZero(Expression root, Expression input) {
-    return Expressions.replace(
-        root, node -> Optional.of(Expressions.FALSE).filter(_ -> node.equals(input)));
   }
 
   private static boolean hasCode(Expression expression) {

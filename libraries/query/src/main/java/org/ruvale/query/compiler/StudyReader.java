@@ -2,12 +2,11 @@ package org.ruvale.query.compiler;
 
 import static org.ruvale.query.QueryLimits.MAX_ATTRITION_STEPS;
 import static org.ruvale.query.QueryLimits.MAX_MEASURES;
-import static org.ruvale.query.expression.Expressions.FALSE;
 import static org.ruvale.query.expression.Expressions.TRUE;
 import static org.ruvale.query.expression.Expressions.andAll;
 import static org.ruvale.query.expression.Expressions.clamp;
 import static org.ruvale.query.expression.Expressions.constant;
-import static org.ruvale.query.expression.Expressions.replace;
+import static org.ruvale.query.expression.Expressions.requiresNonZero;
 import static org.ruvale.query.expression.Expressions.subtract;
 
 import java.util.ArrayList;
@@ -96,10 +95,8 @@ final class StudyReader {
     return node.readOrderedFields();
   }
 
-  private static boolean isImplied(Expression condition, Expression fact) {
-    return condition.equals(TRUE)
-        || replace(fact, node -> Optional.of(FALSE).filter(_ -> node.equals(condition)))
-            .equals(FALSE);
+  private static boolean isImplied(Expression consequence, Expression premise) {
+    return consequence.equals(TRUE) || requiresNonZero(premise, consequence);
   }
 
   private static Study.Truncation createTruncation(Variables variables, int limit) {

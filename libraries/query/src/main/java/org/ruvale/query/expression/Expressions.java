@@ -308,6 +308,12 @@ public final class Expressions {
     return result;
   }
 
+  /** Returns whether {@code condition} simplifies to false when {@code part} is zero. */
+  public static boolean requiresNonZero(Expression condition, Expression part) {
+    return replace(condition, node -> Optional.of(FALSE).filter(_ -> node.equals(part)))
+        .equals(FALSE);
+  }
+
   private static Expression connect(
       Operator operator, Expression absorbing, Expression left, Expression right) {
     checkBoolean(left);

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.ruvale.query.expression.Expression;
+import org.ruvale.query.plan.Release;
 import org.ruvale.query.plan.Release.Term;
 import org.ruvale.query.plan.Tabulation;
 import org.ruvale.query.plan.Tabulation.ProductSum;
@@ -17,7 +18,6 @@ import org.ruvale.query.plan.Tabulation.ProductSum;
  * UNIT_SENSITIVITY}. A block's cube noise is then private for that bound in the maximum norm.
  */
 final class PassBuilder {
-  private static final double ROUNDING_FACTOR = 1 + 1e-12;
 
   /**
    * An integer combination of product sums.
@@ -51,7 +51,8 @@ final class PassBuilder {
     }
     if (!sums.isEmpty()) {
       blocks.add(
-          new FitPass.Block(statistics, ROUNDING_FACTOR * 2 * UNIT_SENSITIVITY / unitEpsilon));
+          new FitPass.Block(
+              statistics, Release.SCALE_ROUNDING_FACTOR * 2 * UNIT_SENSITIVITY / unitEpsilon));
     }
   }
 

@@ -11,8 +11,14 @@ import org.ruvale.query.plan.Tabulation.Factor;
  * @param widths the time steps of each interval; {@code offset} is at most its interval's width
  */
 public record FollowUp(Factor interval, Expression offset, List<Long> widths, double daysPerStep) {
+  public static final double DAYS_PER_YEAR = 365.25;
+
   /** Makes each interval's full width worth at least 63/64 of {@link #getUnitWeight}. */
   private static final long RESOLUTION = 64;
+
+  public double getYearsPerStep() {
+    return daysPerStep / DAYS_PER_YEAR;
+  }
 
   /** Returns the sum of one unit's two statistics: its elapsed time, and the rest. */
   public long getUnitWeight() {

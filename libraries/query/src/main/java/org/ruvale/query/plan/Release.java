@@ -11,6 +11,9 @@ import java.util.List;
  *     groups' totals are then zero
  */
 public record Release(List<Statistic> statistics, List<Gate> gates, boolean pooled) {
+  /** Multiplies every noise scale, so that floating-point rounding never makes one too small. */
+  public static final double SCALE_ROUNDING_FACTOR = 1 + 1e-12;
+
   public Release(List<Statistic> statistics, List<Gate> gates) {
     this(statistics, gates, false);
   }

@@ -1,6 +1,7 @@
 package org.ruvale.query.privacy;
 
 import org.ruvale.query.plan.CapacityNoise;
+import org.ruvale.query.plan.Release;
 
 /**
  * The part of a query's epsilon and delta that pays for what the aggregators see of its cohort: one
@@ -43,7 +44,7 @@ public record CapacityBudget(double epsilon, double delta) {
     double endDelta = END_DELTA_SHARE * delta;
     long offset = (long) Math.ceil(StrictMath.log1p(2 * epsilon / endDelta) / epsilon);
     return new CapacityNoise(
-        (1 + 1e-12) / epsilon,
+        Release.SCALE_ROUNDING_FACTOR / epsilon,
         offset,
         Long.SIZE - Long.numberOfLeadingZeros(2 * offset),
         OVERFLOW_DELTA_SHARE * delta / (1 + StrictMath.exp(epsilon)));

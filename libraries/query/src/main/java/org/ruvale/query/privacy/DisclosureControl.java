@@ -53,7 +53,6 @@ public final class DisclosureControl {
   /** Keeps the noise of a fit's smallest block within 61 bits. */
   private static final double MIN_FIT_EPSILON = 0.005;
 
-  private static final double ROUNDING_FACTOR = 1 + 1e-12;
   private static final double MAX_NOISE_SCALE = 1e15;
 
   /** The sampler never exceeds this multiple of its scale. */
@@ -184,7 +183,7 @@ public final class DisclosureControl {
   private void allocateEpsilon(String prefix, Block block, long contributionCount, double share) {
     double epsilon = parameters.epsilon * share;
     double sensitivity = (double) block.sensitivity * contributionCount;
-    double scale = ROUNDING_FACTOR * sensitivity / epsilon;
+    double scale = Release.SCALE_ROUNDING_FACTOR * sensitivity / epsilon;
     checkArgument(
         scale <= MAX_NOISE_SCALE,
         "the noise of '%s' does not fit in 64 bits; narrow min and max, or raise epsilon",

@@ -22,7 +22,6 @@ import org.ruvale.query.privacy.Section.Row;
 
 /** The inputs of a Newton fit, and the gated counts that it starts from. */
 final class FitStatistics {
-  private static final double DAYS_PER_YEAR = 365.25;
 
   private FitStatistics() {}
 
@@ -64,7 +63,7 @@ final class FitStatistics {
             followUp.interval().level(),
             followUp.offset(),
             followUp.widths(),
-            followUp.daysPerStep() / DAYS_PER_YEAR,
+            followUp.getYearsPerStep(),
             regression.model() != Measure.Model.COX);
   }
 

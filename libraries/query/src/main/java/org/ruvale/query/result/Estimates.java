@@ -14,7 +14,6 @@ final class Estimates {
   /** The 97.5% quantile of the Laplace distribution in standard deviations: ln(20) / sqrt(2). */
   static final double LAPLACE_QUANTILE = 2.1183;
 
-  static final double DAYS_PER_YEAR = 365.25;
   static final String UNSTABLE_FIT =
       "the cohort is too small for this epsilon, or the covariates are collinear: the noise hides"
           + " the variation of a covariate";

@@ -1,7 +1,5 @@
 package org.ruvale.query.result;
 
-import static org.ruvale.query.result.Estimates.DAYS_PER_YEAR;
-
 import java.util.ArrayList;
 import java.util.List;
 import org.ruvale.query.measure.FollowUp;
@@ -101,7 +99,7 @@ final class PatternTable {
       double full = 1;
       double exit = 1;
       if (followUp != null) {
-        double yearsPerStep = followUp.daysPerStep() / DAYS_PER_YEAR;
+        double yearsPerStep = followUp.getYearsPerStep();
         full = yearsPerStep * followUp.widths().get(interval);
         exit = yearsPerStep * followUp.getUnitWeight() / followUp.getStepWeight(interval);
       }

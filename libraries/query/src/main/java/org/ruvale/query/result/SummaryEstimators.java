@@ -1,6 +1,6 @@
 package org.ruvale.query.result;
 
-import static org.ruvale.query.result.Estimates.DAYS_PER_YEAR;
+import static org.ruvale.query.measure.FollowUp.DAYS_PER_YEAR;
 import static org.ruvale.query.result.Estimates.LAPLACE_QUANTILE;
 import static org.ruvale.query.result.Estimates.NORMAL_QUANTILE;
 import static org.ruvale.query.result.Estimates.computeHalfWidth;

@@ -2,7 +2,6 @@ package org.ruvale.aggregator.session;
 
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
-import com.google.crypto.tink.InsecureSecretKeyAccess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -78,10 +77,7 @@ final class FitStage {
             ? Optional.of(
                 runner.startLane(party ->
                     circuit.sampleFitNoise(
-                        party,
-                        pass,
-                        runner.worker().noiseKey().toByteArray(InsecureSecretKeyAccess.get()),
-                        contentDigest)))
+                        party, pass, runner.worker().exportNoiseKey(), contentDigest)))
             : Optional.empty();
     PartialSums totals = sumUnits(pass);
     totals.collectAtFirstShard(isFirstShard, shardStreams, task);

@@ -3,7 +3,6 @@ package org.ruvale.aggregator.session;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
-import com.google.crypto.tink.InsecureSecretKeyAccess;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -91,9 +90,7 @@ final class Session {
         Optional.of(planner)
             .filter(CohortPlanner::hasCapacities)
             .map(_ ->
-                runner.startLane(party ->
-                    planner.samplePaddings(
-                        party, worker.noiseKey().toByteArray(InsecureSecretKeyAccess.get()))));
+                runner.startLane(party -> planner.samplePaddings(party, worker.exportNoiseKey())));
     InputPlan plan = runner.compute(() -> InputPlan.create(task, circuit, agreement.inventory()));
     List<SiteContribution> contributions = fetchMissingColumns(plan);
     timer.endPhase("fetch");
@@ -265,11 +262,7 @@ final class Session {
     byte[] contentDigest = task.epoch().getContentDigest().toByteArray();
     return Optional.of(
         runner.runLane(party ->
-            circuit.release(
-                party,
-                sums.getSums(),
-                worker.noiseKey().toByteArray(InsecureSecretKeyAccess.get()),
-                contentDigest)));
+            circuit.release(party, sums.getSums(), worker.exportNoiseKey(), contentDigest)));
   }
 
   private void buildDerivations(List<PlannedChunk> chunks, Agreement agreement) {
