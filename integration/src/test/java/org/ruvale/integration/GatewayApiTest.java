@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
 
 import com.google.protobuf.ByteString;
-import com.networknt.schema.SchemaRegistry;
-import com.networknt.schema.SpecificationVersion;
 import java.math.BigDecimal;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -15,7 +13,6 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -23,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,9 +30,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.client.HttpsClients;
 import org.ruvale.gateway.GatewayNode;
-import org.ruvale.gateway.execution.ExecutionRequest;
-import org.ruvale.gateway.execution.OverloadedException;
-import org.ruvale.gateway.execution.QueryExecutor;
 import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.Credentials;
@@ -59,8 +52,6 @@ import tools.jackson.databind.node.ObjectNode;
 class GatewayApiTest {
   private static final List<String> GATEWAYS = List.of("gateway-1", "gateway-2");
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
-  private static final SchemaRegistry SCHEMAS =
-      SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
 
   private record Reply(HttpResponse<String> response, JsonNode json) {
     String getCode() {
@@ -74,54 +65,6 @@ class GatewayApiTest {
     }
   }
 
-  /** Debits, and returns a different count each time, so that equal results must be stored ones. */
-  private static final class ScriptedExecutor implements QueryExecutor {
-    volatile Runnable beforeDebit = () -> {};
-    volatile Runnable afterDebit = () -> {};
-    volatile boolean overloaded;
-
-    @Override
-    public Reservation reserveCapacity(String project, long weight, Duration timeout) {
-      if (overloaded) {
-        throw new OverloadedException("scripted", Duration.ofSeconds(7));
-      }
-      return () -> {};
-    }
-
-    @Override
-    public Execution startExecution(ExecutionRequest request, boolean alreadyDebited) {
-      return new Execution() {
-        private final CompletableFuture<Void> cancellation = new CompletableFuture<>();
-
-        @Override
-        public void awaitInputs() {
-          runStep(beforeDebit);
-        }
-
-        @Override
-        public long[] computeOutput() {
-          runStep(afterDebit);
-          return new long[] {1, 1000 + EXECUTION_COUNT.incrementAndGet()};
-        }
-
-        @Override
-        public void close() {
-          cancellation.cancel(false);
-        }
-
-        private void runStep(Runnable step) {
-          CompletableFuture.anyOf(
-                  cancellation, CompletableFuture.runAsync(step, Thread::startVirtualThread))
-              .join();
-        }
-      };
-    }
-
-    @Override
-    public void close() {}
-  }
-
-  private static final AtomicInteger EXECUTION_COUNT = new AtomicInteger();
   private static final Node[] NODES = new Node[2];
   private static final ScriptedExecutor[] EXECUTORS = new ScriptedExecutor[2];
 
@@ -511,35 +454,7 @@ class GatewayApiTest {
     HttpResponse<String> response =
         http.send(request.build(), HttpResponse.BodyHandlers.ofString());
     Reply reply = new Reply(response, JsonMapper.shared().readTree(response.body()));
-    if (response.statusCode() != 204) {
-      String mediaType = reply.getHeader("Content-Type").split(";", 2)[0];
-      ObjectNode schema =
-          (ObjectNode)
-              findResponse(response)
-                  .path("content")
-                  .required(mediaType)
-                  .required("schema")
-                  .deepCopy();
-      schema.putObject("components").set("schemas", openApi.at("/components/schemas"));
-      assertThat(SCHEMAS.getSchema(schema).validate(reply.json())).as(response.body()).isEmpty();
-    }
+    new OpenApiValidator(openApi).validateResponse(response, reply.json());
     return reply;
-  }
-
-  private static JsonNode findResponse(HttpResponse<?> response) {
-    if (response.statusCode() >= 400) {
-      return openApi.at("/components/responses/Problem");
-    }
-    String template =
-        openApi.path("paths").propertyNames().stream()
-            .filter(path -> response.uri().getPath().matches(path.replaceAll("\\{\\w+}", "[^/]+")))
-            .findFirst()
-            .orElseThrow();
-    return openApi
-        .path("paths")
-        .path(template)
-        .path(response.request().method().toLowerCase(Locale.ROOT))
-        .path("responses")
-        .required(Integer.toString(response.statusCode()));
   }
 }

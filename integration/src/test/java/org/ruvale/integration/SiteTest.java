@@ -3,29 +3,22 @@ package org.ruvale.integration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
-import static org.ruvale.integration.CommandResult.runCommand;
 import static org.ruvale.integration.CommandResult.runProgram;
 import static org.ruvale.integration.CommandResult.runSuccessfully;
 
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
-import com.google.crypto.tink.InsecureSecretKeyAccess;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,65 +28,19 @@ import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
-import org.ruvale.client.GatewayClient;
-import org.ruvale.client.HttpsClients;
-import org.ruvale.client.IngestOptions;
-import org.ruvale.client.Profile;
-import org.ruvale.client.RefusalException;
-import org.ruvale.client.SiteClient;
-import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
-import org.ruvale.cluster.NodeState;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.security.OrganizationKeys;
-import org.ruvale.protocol.wire.SiteKeyRing;
-import org.ruvale.protocol.wire.SiteKeyVersion;
 import org.ruvale.site.SiteDirectory;
-import org.ruvale.verification.NodeConnection;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A site as its staff use it, on real processes. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class SiteTest {
-  private static final String SITE = "hospital-01";
-  private static final String OTHER_SITE = "registry-death";
-  private static final int PERSON_COUNT = 2000;
-  private static final Duration TIMEOUT = Duration.ofMinutes(3);
-
-  private static TestCluster cluster;
-  private static GatewayClient researcher;
-  private static HttpClient http;
-  private static int queryCount;
-
-  @BeforeAll
-  static void loadCluster() throws Exception {
-    cluster =
-        TestCluster.start(
-            "site",
-            TestCluster.createOptions()
-                .setSites(List.of(SITE, OTHER_SITE))
-                .setNodeSetting(OTHER_SITE, "column_names", Map.of("Fall", "record_id"))
-                .setNodeSetting(OTHER_SITE, "date_format", "dd.MM.yyyy")
-                .setNodeSetting(OTHER_SITE, "charset", "windows-1252"));
-    cluster.loadPopulation(PERSON_COUNT, 5);
-    researcher = cluster.createProject("site-test");
-    http = HttpsClients.create(cluster.local.getProfile());
-  }
-
-  @AfterAll
-  static void stopCluster() throws Exception {
-    cluster.close();
-  }
-
-  /** Runs first, because a key rotation briefly leaves two generations in the linkers' files. */
+class SiteTest extends SiteFixture {
+  /** Runs first, while the linkers' files hold only the generated population. */
   @Test
   @Order(1)
   void privacyEvaluationReadsTheLinkersFiles() throws Exception {
@@ -330,198 +277,17 @@ class SiteTest {
     assertThat(countBatches()).isEqualTo(batchCount + 1);
   }
 
-  @Test
-  void wrongTokenIsRefused() throws Exception {
-    var profile = cluster.local.getProfile();
-    var client =
-        new SiteClient(http, profile.getSiteReplicas(SITE), profile.readSiteToken(OTHER_SITE));
-    assertThatExceptionOfType(RefusalException.class)
-        .isThrownBy(client::fetchPolicy)
-        .satisfies(refusal -> assertThat(refusal.getHttpStatus()).isEqualTo(401));
-  }
-
-  @Test
-  void rotationKeepsAnswersAndWrapsTheKeyForSitesOnly() throws Exception {
-    long personCount = countPersons("record_type IS NOT NULL");
-    JsonNode rotation =
-        runSuccessfully(
-                "site",
-                "rotate-key",
-                "--cluster",
-                cluster.local.getDirectory(),
-                "--site",
-                OTHER_SITE,
-                "--json")
-            .parseOutput();
-    assertThat(rotation.get("key_version").asInt()).isEqualTo(2);
-    ingestText("record_id\nduring-rotation\n");
-    TestCluster.waitUntil(
-        "an epoch under key version 2",
-        TIMEOUT,
-        () -> {
-          boolean rotated = isPublishedWithKeyVersion(2);
-          // Ties break by record token, which no rotation changes; sketch collisions do change.
-          assertThat(countPersons("record_type IS NOT NULL"))
-              .isBetween(personCount - 5, personCount + 5);
-          return rotated;
-        });
-
-    SiteKeyRing ring = SiteKeyRing.parseFrom(readKeyRing());
-    SiteKeyVersion version = ring.getVersions(1);
-    assertThat(version.getWrappedLinkageKeysMap()).containsOnlyKeys(SITE, OTHER_SITE);
-    assertThat(unwrapLinkageKey(ring, 2, SITE, SITE))
-        .isEqualTo(unwrapLinkageKey(ring, 2, OTHER_SITE, OTHER_SITE))
-        .isNotEqualTo(unwrapLinkageKey(ring, 1, SITE, SITE));
-    String linker = cluster.local.getNodes(Role.LINKER).getFirst().getDescriptor().organization();
-    assertThatThrownBy(() -> unwrapLinkageKey(ring, 2, SITE, linker))
-        .hasRootCauseInstanceOf(GeneralSecurityException.class);
-
-    assertRepeatedRotationAddsOnlyVersion(3);
-  }
-
-  /** Sends one request to each replica, as a client does that fails over. */
-  private static void assertRepeatedRotationAddsOnlyVersion(int version) throws Exception {
-    Profile profile = cluster.local.getProfile();
-    for (URI replica : profile.getSiteReplicas(OTHER_SITE)) {
-      HttpRequest request =
-          HttpRequest.newBuilder(replica.resolve("/v1/keys/rotate"))
-              .header("Authorization", "Bearer " + profile.readSiteToken(OTHER_SITE))
-              .header("Idempotency-Key", "repeated")
-              .POST(HttpRequest.BodyPublishers.noBody())
-              .build();
-      assertThat(http.send(request, HttpResponse.BodyHandlers.ofString()).body())
-          .isEqualTo("{\"key_version\":" + version + "}");
-    }
-    assertThat(SiteKeyRing.parseFrom(readKeyRing()).getVersionsCount()).isEqualTo(version);
-    TestCluster.waitUntil(
-        "an epoch under key version " + version, TIMEOUT, () -> isPublishedWithKeyVersion(version));
-  }
-
-  @Test
-  void replacedTokenIsRefusedAndItsSuccessorAccepted() throws Exception {
-    SiteClient formerClient = cluster.createSiteClient(OTHER_SITE);
-    for (NodeDescriptor node : cluster.local.getNetwork().getNodes(Role.SITE, OTHER_SITE)) {
-      NodeProcess replica = cluster.local.getNode(node.name());
-      replaceText(
-          replica.getDirectory().getConfigFile(),
-          "\nsettings:\n",
-          "\nsettings:\n  ingest_token_version: 2\n");
-      replica.kill();
-      cluster.startNodes(node.name());
-    }
-    assertThatExceptionOfType(RefusalException.class)
-        .isThrownBy(formerClient::fetchPolicy)
-        .satisfies(refusal -> assertThat(refusal.getHttpStatus()).isEqualTo(401));
-
-    Path keyFile = cluster.local.getOrganizationKeyFile(OTHER_SITE);
-    String token =
-        runSuccessfully("organization", "ingest-token", keyFile, "--token-version", 2).output();
-    CommandResult.runWithInput(
-        token, "profile", "token", "--profile", cluster.local.getDirectory(), "--site", OTHER_SITE);
-
-    assertThat(runIngest(OTHER_SITE, writeFile("token.csv", "record_id\ntoken\n", UTF_8)).output())
-        .contains("published");
-  }
-
-  @Test
-  @Order(Order.DEFAULT + 1) // It adds a key version.
-  void changedEncoderEncodesNothingUntilAKeyRotationReplacesAllEncodings() throws Exception {
-    ingestText(formatTwelvePersons("EA"));
-    replaceText(
-        cluster.local.getDirectory().resolve("network.yaml"),
-        "expected_people: 100000",
-        "expected_people: 5000");
-    cluster.local.stop(cluster.local.getNodes(Role.SITE));
-    cluster.local.start();
-
-    assertThat(
-            runIngest(SITE, writeFile("encoder.csv", formatTwelvePersons("EB"), UTF_8), "--no-wait")
-                .output())
-        .contains("committed");
-    NodeProcess shuffler =
-        NodeMonitor.findLeader(cluster.local.getNodes(Role.SHUFFLER)).orElseThrow();
-    TestCluster.waitUntil(
-        "the site refuses the shuffler",
-        TIMEOUT,
-        () -> Files.readString(shuffler.getLogFile()).contains("has the encoder"));
-    assertThat(NodeState.fetch(getReplica(0)).details().get("failures").toString())
-        .contains("linkage settings", "rotate-key");
-    assertThat(countPersons("has_code(procedures, 'EB')")).isZero();
-
-    runSuccessfully(
-        "site", "rotate-key", "--cluster", cluster.local.getDirectory(), "--site", SITE);
-
-    cluster.admin.waitUntilPublished(TIMEOUT);
-    assertThat(countPersons("has_code(procedures, 'EB')")).isEqualTo(12);
-    assertThat(countPersons("has_code(procedures, 'EA', 'EB')")).isEqualTo(12);
-  }
-
-  private static String formatTwelvePersons(String procedure) {
-    StringBuilder csv =
-        new StringBuilder("record_id,given_name,family_name,birth_date,procedures\n");
-    for (int day = 1; day <= 12; day++) {
-      csv.append(
-          "%1$s%2$d,Ilka%3$s,Varga%3$s,19%4$d-07-%2$02d,%1$s\n"
-              .formatted(procedure, day, "bdfghjklmprt".substring(day - 1), 41 + 3 * day));
-    }
-    return csv.toString();
-  }
-
-  private static void replaceText(Path file, String expected, String replacement)
-      throws IOException {
-    assertThat(file).content().contains(expected);
-    Files.writeString(file, Files.readString(file).replace(expected, replacement));
-  }
-
-  private static ByteString readKeyRing() {
-    try (var connection = new NodeConnection(cluster.local, Role.SITE)) {
-      return connection.getControl().readRegister("sites/keys").getValue();
-    }
-  }
-
-  private static byte[] unwrapLinkageKey(
-      SiteKeyRing ring, int version, String recipient, String organization) {
-    return OrganizationKeys.read(cluster.local.getOrganizationKeyFile(organization))
-        .unwrapKey(
-            ring.getVersions(version - 1).getWrappedLinkageKeysOrThrow(recipient).toByteArray(),
-            "linkage key " + version)
-        .toByteArray(InsecureSecretKeyAccess.get());
-  }
-
-  private static boolean isPublishedWithKeyVersion(int version) throws InterruptedException {
-    for (NodeProcess shuffler : cluster.local.getNodes(Role.SHUFFLER)) {
-      JsonNode details = NodeState.fetch(shuffler).details();
-      if (details != null && details.path("key_version").asInt(0) == version) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Returns 0 for a suppressed cell. Each call is a new query, and so uses the newest epoch. */
-  private static long countPersons(String condition) throws Exception {
-    String query =
-        """
-        variables: {found: {aggregate: exists, where: "%s"}}
-        cohort: found
-        measure: {type: count}
-        epsilon: %d
-        """
-            .formatted(condition, 1_000_000 + queryCount++);
-    return researcher.runQuery(query).parseBody().at("/cells/0/count").asLong(0);
-  }
-
-  private static long countBatches() {
+  private long countBatches() {
     return cluster.admin.getControl().readState().getHead(SITE).getBatchCount();
   }
 
-  private static void restartReplica(NodeProcess replica, Map<String, Long> expectedSegments)
+  private void restartReplica(NodeProcess replica, Map<String, Long> expectedSegments)
       throws Exception {
     cluster.startNodes(replica.getDescriptor().name());
     assertThat(listSegments(replica)).isEqualTo(expectedSegments);
   }
 
-  private static Map<String, Long> listSegments(NodeProcess replica) throws IOException {
+  private Map<String, Long> listSegments(NodeProcess replica) throws IOException {
     Map<String, Long> sizes = new TreeMap<>();
     try (Stream<Path> files = Files.list(getSegmentDirectory(replica))) {
       for (Path file : files.toList()) {
@@ -531,28 +297,11 @@ class SiteTest {
     return sizes;
   }
 
-  private static Path getSegmentDirectory(NodeProcess replica) {
+  private Path getSegmentDirectory(NodeProcess replica) {
     return new SiteDirectory(replica.getDirectory().getDataDirectory()).getSegmentDirectory();
   }
 
-  private static NodeProcess getReplica(int index) {
-    return cluster.local.getNode(
-        cluster.local.getNetwork().getNodes(Role.SITE, SITE).get(index).name());
-  }
-
-  private static void ingestText(String csv) throws Exception {
-    cluster.createSiteClient(SITE).ingestBatch(BodyPublishers.ofString(csv), IngestOptions.DEFAULT);
-  }
-
-  private static CommandResult runIngest(String site, Object... arguments) throws Exception {
-    return runCommand(
-        Stream.concat(
-                Stream.of("ingest", "--cluster", cluster.local.getDirectory(), "--site", site),
-                Stream.of(arguments))
-            .toArray());
-  }
-
-  private static HttpResponse<String> postBatch(int replica, String csv, String... headers)
+  private HttpResponse<String> postBatch(int replica, String csv, String... headers)
       throws Exception {
     URI address = cluster.local.getProfile().getSiteReplicas(SITE).get(replica);
     HttpRequest.Builder request =
@@ -566,12 +315,7 @@ class SiteTest {
     return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
   }
 
-  private static JsonNode parseBody(HttpResponse<String> response) {
+  private JsonNode parseBody(HttpResponse<String> response) {
     return JsonMapper.shared().readTree(response.body());
-  }
-
-  private static Path writeFile(String name, CharSequence text, Charset charset)
-      throws IOException {
-    return Files.writeString(cluster.directory.resolve(name), text, charset);
   }
 }
