@@ -52,6 +52,16 @@ large tables over large cohorts.
 An independent reading of the privacy argument found that reruns with other cache states could try all three
 schedules while one overflow was charged. All three are charged now.
 
+## On a cluster
+
+At 4.2M records, three alternating runs against commit f122a1f gave a p99 of 1.08-1.31 s against 2.02-2.09 s at
+5 queries/s, and 29-30 MB against 74-81 MB. The `dense` load's median rose from 0.15-0.16 s to 0.17-0.18 s.
+
+At 42M records the bytes fell to 154-203 MB, but the CPU only to 7.5-8 core-s, of which the workers take 6. The
+profile at 10M records had suggested about 3, so it was a poor guide; none was taken at 42M. The machine answers
+about 3 queries/s. At 5 queries/s both workers of one operator stopped answering in two of three runs. The
+cause is unconfirmed. The first suspect is the heap, since a query's shares now live until its evaluation.
+
 ## The floor, and what is left
 
 A median query needs about 12 MB to replicate two new planes, 5 MB to select and count, and some 10 MB for
