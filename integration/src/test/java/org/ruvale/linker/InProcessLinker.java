@@ -2,6 +2,7 @@ package org.ruvale.linker;
 
 import com.google.crypto.tink.InsecureSecretKeyAccess;
 import com.google.crypto.tink.util.SecretBytes;
+import java.util.concurrent.atomic.AtomicInteger;
 import io.grpc.Channel;
 import io.grpc.Server;
 import io.grpc.inprocess.InProcessServerBuilder;
@@ -24,6 +25,7 @@ public final class InProcessLinker implements AutoCloseable {
   private final MeterRegistry metrics = new SimpleMeterRegistry();
   private final ShardStore store;
   private final Server server;
+ private final AtomicInteger decryptedMixCount = new AtomicInteger();
 
   /** Starts a linker whose in-process server name is its data directory. */
   public InProcessLinker(String name, Path dataDirectory, Function<String, Channel> peers)
@@ -31,19 +33,14 @@ public final class InProcessLinker implements AutoCloseable {
     store = new ShardStore(dataDirectory);
     store.loadShards();
     LinkWorker worker = new LinkWorker(2, () -> 1_000_000, metrics);
-    server =
+    LinkerService service = new LinkerService(name, store, peers, mix -> {
+  decryptedMixCount.incrementAndGet();
+  return SecretBytes.copyFrom(mix.getWrappedKeysOrThrow(ORGANIZATION).toByteArray(), InsecureSecretKeyAccess.get());
+}, worker);
+server =
         InProcessServerBuilder.forName(dataDirectory.toString())
-            .addService(
-                new LinkerService(
-                    name,
-                    store,
-                    peers,
-                    mix ->
-                        SecretBytes.copyFrom(
-                            mix.getWrappedKeysOrThrow(ORGANIZATION).toByteArray(),
-                            InsecureSecretKeyAccess.get()),
-                    worker))
-            .addService(new LinkerPeerService(store))
+            .addService(service)
+            .addService(new LinkerPeerService(store, service::getStagedMix))
             .addService(
                 new NodeServiceGrpc.NodeServiceImplBase() {
                   @Override
@@ -57,7 +54,11 @@ public final class InProcessLinker implements AutoCloseable {
             .start();
   }
 
-  public double getComparisonCount() {
+  public int getDecryptedMixCount() {
+ return decryptedMixCount.get();
+}
+
+public double getComparisonCount() {
     return metrics.counter("ruvale.linker.comparisons").count();
   }
 

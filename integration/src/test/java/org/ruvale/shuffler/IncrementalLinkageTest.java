@@ -1,5 +1,6 @@
 package org.ruvale.shuffler;
 
+import org.ruvale.linker.InProcessLinker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.shuffler.TestEncodings.createEncoding;
@@ -95,6 +96,17 @@ class IncrementalLinkageTest {
         linkage.publishDraft(linkage.linkNewRows());
         assertThat(linkage.readPersons().keySet()).isEqualTo(relinkFromScratch(linkage));
       }
+    }
+  }
+
+  @Test
+  void eachLinkerDecryptsOnlyItsShareOfTheMixes() throws Exception {
+    try (TestLinkage linkage = new TestLinkage(directory, sites, 5, 50)) {
+      appendRows(new Random(1), 1000, 600, 0);
+      linkage.publishDraft(linkage.linkNewRows());
+      assertThat(linkage.generation.getPosition().getMixCount()).isEqualTo(20);
+      assertThat(linkage.linkers.values()).extracting(InProcessLinker::getDecryptedMixCount).containsExactly(4, 4, 4, 4, 4);
+      assertThat(linkage.readPersons().keySet()).isEqualTo(linkAllPairs(linkage.generation.state().getModel()));
     }
   }
 

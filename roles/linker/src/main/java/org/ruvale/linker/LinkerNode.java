@@ -68,7 +68,7 @@ public final class LinkerNode implements RoleServer {
     context
         .rpcServer()
         .register(
-            new LinkerPeerService(store),
+            new LinkerPeerService(store, service::getStagedMix),
             allowRole(LinkerPeerServiceGrpc.getServiceDescriptor(), Role.LINKER));
     context.metrics().gauge("ruvale.linker.shards", store, ShardStore::countShards);
     ready = true;

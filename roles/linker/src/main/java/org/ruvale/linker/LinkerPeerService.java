@@ -1,5 +1,8 @@
 package org.ruvale.linker;
 
+import org.ruvale.protocol.wire.LinkerStagedFramesRequest;
+import java.util.function.LongFunction;
+import org.ruvale.linker.shard.StagedMix;
 import static org.ruvale.linker.UnaryCalls.sendResponse;
 
 import com.google.protobuf.UnsafeByteOperations;
@@ -22,8 +25,10 @@ final class LinkerPeerService extends LinkerPeerServiceGrpc.LinkerPeerServiceImp
   private static final int FRAME_BATCH_BYTES = 8 << 20;
 
   private final ShardStore store;
+  private final LongFunction<StagedMix> getStagedMix;
 
-  LinkerPeerService(ShardStore store) {
+  LinkerPeerService(ShardStore store, LongFunction<StagedMix> getStagedMix) {
+ this.getStagedMix = getStagedMix;
     this.store = store;
   }
 
@@ -60,6 +65,11 @@ final class LinkerPeerService extends LinkerPeerServiceGrpc.LinkerPeerServiceImp
           }
           return response.build();
         });
+  }
+
+  @Override
+  public void readStagedFrames(LinkerStagedFramesRequest request, StreamObserver<LinkerFrames> observer) {
+    sendResponse(observer, () -> getStagedMix.apply(request.getMixId()).selectFrames(request.getShardMask()));
   }
 
   @Override

@@ -78,7 +78,7 @@ final class LinkerService extends LinkerServiceGrpc.LinkerServiceImplBase {
         () -> {
           stagedMixes.put(
               mix.getPosition().getMixId(),
-              StagedMix.decryptMix(mix, unwrapTransportKey.apply(mix)));
+              mix.getSource().isEmpty() ? StagedMix.decryptMix(mix, unwrapTransportKey.apply(mix)) : StagedMix.fetchMix(mix, peers.apply(mix.getSource())));
           Failpoints.hit("linker.mix-staged");
           return EMPTY;
         });
@@ -158,6 +158,10 @@ final class LinkerService extends LinkerServiceGrpc.LinkerServiceImplBase {
           store.retainShards(request.getShardMasksMap());
           return EMPTY;
         });
+  }
+
+  StagedMix getStagedMix(long mixId) {
+    return requireFound(stagedMixes.getIfPresent(mixId), "staged mix");
   }
 
   /** Refuses a shuffler that has lost the lease, such as one that wakes from a pause. */

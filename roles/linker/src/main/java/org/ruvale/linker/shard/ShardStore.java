@@ -105,9 +105,7 @@ public final class ShardStore implements Closeable {
 
   /** Applies an operation to shards in parallel, and returns the mask of those that succeeded. */
   static long applyToShards(long mask, ShardOperation operation) {
-    return IntStream.range(0, Sharding.SHARD_COUNT)
-        .filter(shard -> Sharding.containsShard(mask, shard))
-        .boxed()
+    return Sharding.listShards(mask).stream()
         .gather(
             Gatherers.mapConcurrent(
                 MAX_CONCURRENT_SHARDS,

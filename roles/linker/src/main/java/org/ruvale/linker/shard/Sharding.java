@@ -1,5 +1,7 @@
 package org.ruvale.linker.shard;
 
+import java.util.stream.IntStream;
+import java.util.List;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.function.IntUnaryOperator;
 import org.ruvale.linkage.Encodings;
@@ -31,6 +33,10 @@ public final class Sharding {
 
   public static boolean containsShard(long mask, int shard) {
     return (mask >>> shard & 1) != 0;
+  }
+
+  static List<Integer> listShards(long mask) {
+    return IntStream.range(0, SHARD_COUNT).filter(shard -> containsShard(mask, shard)).boxed().toList();
   }
 
   /** Divides the indexes from 0 to {@code indexCount} into ascending lists, one for each group. */

@@ -1,6 +1,16 @@
 package org.ruvale.linker.shard;
 
 import com.google.crypto.tink.util.SecretBytes;
+import io.grpc.Channel;
+import java.util.HashMap;
+import java.io.IOException;
+import org.ruvale.protocol.wire.LinkerFrames;
+import org.ruvale.protocol.wire.LinkerPeerServiceGrpc;
+import org.ruvale.protocol.wire.LinkerStagedFramesRequest;
+import java.util.Map;
+import com.google.common.collect.Maps;
+import com.google.protobuf.UnsafeByteOperations;
+import static java.util.Objects.requireNonNull;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.List;
@@ -12,18 +22,19 @@ import org.ruvale.protocol.wire.LinkerMix;
 import org.ruvale.protocol.wire.LinkerPosition;
 
 /**
- * A decrypted mix, divided among this linker's shards.
+ * A decrypted mix, divided among the shards.
  *
- * @param frames by shard; empty for a shard outside {@code shardMask}
+ * @param shardMask the shards of this linker
+ * @param frames by shard; those of all shards on the linker that has decrypted the mix
  */
-public record StagedMix(LinkerPosition previousPosition, long shardMask, List<Frame> frames) {
+public record StagedMix(LinkerPosition previousPosition, long shardMask, Map<Integer, Frame> frames) {
   private static final int TOKEN_BYTES = TransportCipher.RECORD_TOKEN_BYTES;
 
   public static StagedMix decryptMix(LinkerMix mix, SecretBytes transportKey)
       throws GeneralSecurityException {
     int firstSerial = mix.getPreviousPosition().getSerialCount();
     int endSerial = mix.getPosition().getSerialCount();
-    long mask = mix.getShardMask();
+    
     byte[] tokens = mix.getRecordTokens().toByteArray();
     byte[] ciphertext = new byte[mix.getCiphertexts().size() / (endSerial - firstSerial)];
     byte[] encoding = new byte[ciphertext.length - TransportCipher.OVERHEAD_BYTES];
@@ -31,32 +42,51 @@ public record StagedMix(LinkerPosition previousPosition, long shardMask, List<Fr
     TransportCipher cipher = new TransportCipher(transportKey);
     Frame.Builder[] builders = new Frame.Builder[Sharding.SHARD_COUNT];
     int maxRecordCount = Math.ceilDiv(endSerial - firstSerial, Sharding.SHARD_COUNT);
-    Arrays.setAll(
-        builders,
-        shard ->
-            new Frame.Builder(
-                Sharding.containsShard(mask, shard) ? maxRecordCount : 0, encoding.length));
+    Arrays.setAll(builders, _ -> new Frame.Builder(maxRecordCount, encoding.length));
     for (int serial = firstSerial; serial < endSerial; serial++) {
       ciphertexts.get(ciphertext);
       int tokenOffset = (serial - firstSerial) * TOKEN_BYTES;
       cipher.decrypt(tokens, tokenOffset, ciphertext, 0, ciphertext.length, encoding, 0);
       int entryCount = Encodings.countEntries(encoding);
-      if (Sharding.containsShard(mask, Sharding.getShard(serial))) {
-        builders[Sharding.getShard(serial)].addRecord(
-            encoding, entryCount * EncodingLayout.ENTRY_BYTES);
-      }
+      builders[Sharding.getShard(serial)].addRecord(encoding, entryCount * EncodingLayout.ENTRY_BYTES);
       for (int slot = 0; slot < entryCount; slot++) {
         long blockKey = Sharding.getBlockKey(encoding, slot);
-        if (Sharding.containsShard(mask, Sharding.getShard(blockKey))) {
-          builders[Sharding.getShard(blockKey)].addEntry(Sharding.getKeyInShard(blockKey), serial);
-        }
+        builders[Sharding.getShard(blockKey)].addEntry(Sharding.getKeyInShard(blockKey), serial);
       }
     }
     long mixId = mix.getPosition().getMixId();
     return new StagedMix(
         mix.getPreviousPosition(),
-        mask,
-        Stream.of(builders).map(builder -> builder.buildFrame(mixId, endSerial)).toList());
+        mix.getShardMask(),
+        Maps.toMap(Sharding.listShards(-1), shard -> builders[shard].buildFrame(mixId, endSerial)));
+  }
+
+  /** Reads this linker's frames from {@code source}, which has decrypted the mix. */
+  public static StagedMix fetchMix(LinkerMix mix, Channel source) throws IOException {
+    LinkerFrames response =
+        LinkerPeerServiceGrpc.newBlockingStub(source)
+            .readStagedFrames(
+                LinkerStagedFramesRequest.newBuilder()
+                    .setMixId(mix.getPosition().getMixId())
+                    .setShardMask(mix.getShardMask())
+                    .build());
+    Map<Integer, Frame> frames = new HashMap<>();
+    for (int shard : Sharding.listShards(mix.getShardMask())) {
+      frames.put(
+          shard,
+          Frame.verifyFrame(response.getFrames(frames.size()).toByteArray())
+              .orElseThrow(() -> new IOException(mix.getSource() + " sent a corrupt frame")));
+    }
+    return new StagedMix(mix.getPreviousPosition(), mix.getShardMask(), frames);
+  }
+
+  /** Returns the frames of the shards in {@code mask}, in ascending order. */
+  public LinkerFrames selectFrames(long mask) {
+    LinkerFrames.Builder message = LinkerFrames.newBuilder();
+    for (int shard : Sharding.listShards(mask)) {
+      message.addFrames(UnsafeByteOperations.unsafeWrap(requireNonNull(frames.get(shard)).bytes()));
+    }
+    return message.build();
   }
 
   /** Appends the mix to the shards that have its predecessor, and returns their mask. */
@@ -66,6 +96,6 @@ public record StagedMix(LinkerPosition previousPosition, long shardMask, List<Fr
         shard ->
             store
                 .getOrCreateShard(previousPosition.getGeneration(), shard)
-                .appendFrame(previousPosition, frames.get(shard)));
+                .appendFrame(previousPosition, requireNonNull(frames.get(shard))));
   }
 }

@@ -99,7 +99,8 @@ public record LinkerClient(
 
   public void stageMix(String linker, LinkerMix mix, long shardMask) {
     LinkerMix message = mix.toBuilder().setLeaseToken(leaseToken).setShardMask(shardMask).build();
-    callLinker(linker, stub -> stub.stageMix(message));
+    Set<String> requiredLinkers = mix.getSource().isEmpty() ? Set.of(linker) : Set.of(linker, mix.getSource());
+    callLinker(linker, requiredLinkers, stub -> stub.stageMix(message));
   }
 
   /** Commits a staged mix, and returns the linker's shards that have it. */

@@ -1,5 +1,13 @@
 package org.ruvale.shuffler.mix;
 
+import java.util.concurrent.ConcurrentHashMap;
+import com.google.common.collect.Iterables;
+import java.util.List;
+import com.google.common.collect.Maps;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import java.util.TreeMap;
+import static java.util.Objects.requireNonNull;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -16,12 +24,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Sends consecutive mixes to all linkers that are up to date. Several mixes are staged at once and
- * committed in order. A linker that fails drops out, as long as each shard keeps one copy.
+ * Sends consecutive mixes to all linkers that are up to date. The linkers take turns to receive and
+ * decrypt a mix, and the others read only their shards' frames from that one. Several mixes are
+ * staged at once and committed in order. A linker that fails drops out, as long as each shard keeps
+ * one copy.
  */
 final class MixPipeline {
   private static final Logger LOGGER = LoggerFactory.getLogger(MixPipeline.class);
-  private static final int MAX_IN_FLIGHT_MIX_COUNT = 4;
+  private static final int MAX_IN_FLIGHT_MIX_COUNT = 8;
 
   private final LinkerClient linkers;
   private final TaskGroup tasks;
@@ -30,6 +40,7 @@ final class MixPipeline {
   private final Queue<Map<String, Future<Long>>> inFlightCommits = new ArrayDeque<>();
 
   private final Map<String, Long> initialMasks;
+  private final Set<String> failedLinkers = ConcurrentHashMap.newKeySet();
   private Map<String, Future<Long>> lastCommits = Map.of();
 
   MixPipeline(LinkerClient linkers, LinkerPosition position, TaskGroup tasks)
@@ -48,9 +59,11 @@ final class MixPipeline {
       awaitOldestMix();
     }
     Map<String, Future<Long>> previousCommits = lastCommits;
+    Map<String, Future<Boolean>> stagings = startStagings(mix, listCurrentMasks());
     lastCommits = new HashMap<>();
-    for (String linker : initialMasks.keySet()) {
-      lastCommits.put(linker, tasks.startTask(() -> sendToLinker(linker, mix, previousCommits)));
+    for (String linker : stagings.keySet()) {
+      Future<Long> previousCommit = previousCommits.get(linker);
+      lastCommits.put(linker, tasks.startTask(() -> commitMix(linker, mix.getPosition(), stagings, previousCommit)));
     }
     inFlightCommits.add(lastCommits);
   }
@@ -69,25 +82,67 @@ final class MixPipeline {
     Shards.requireAllShards(masks.values());
   }
 
-  private long sendToLinker(String linker, LinkerMix mix, Map<String, Future<Long>> previousCommits)
-      throws IOException, InterruptedException {
-    Future<Long> previousCommit = previousCommits.get(linker);
-    long mask =
-        previousCommit != null && previousCommit.isDone()
-            ? TaskGroup.awaitResult(previousCommit)
-            : initialMasks.getOrDefault(linker, 0L);
-    if (mask == 0) {
-      return 0;
-    }
+  private Map<String, Long> listCurrentMasks() throws IOException {
+    Map<String, Long> masks = new TreeMap<>(Maps.filterValues(initialMasks, mask -> mask != 0));
+    masks.keySet().removeAll(failedLinkers);
+    Shards.requireAllShards(masks.values());
+    return masks;
+  }
+
+  /** Returns for each linker of {@code masks} whether it has staged the mix. */
+  private Map<String, Future<Boolean>> startStagings(LinkerMix mix, Map<String, Long> masks) {
+    String source = Iterables.get(masks.keySet(), mix.getPosition().getMixCount() % masks.size());
+    LinkerMix reference =
+        LinkerMix.newBuilder()
+            .setPreviousPosition(mix.getPreviousPosition())
+            .setPosition(mix.getPosition())
+            .setSource(source)
+            .build();
+    Future<Boolean> decryption =
+        tasks.startTask(() -> stageMix(source, mix, masks.getOrDefault(source, 0L)));
+    Map<String, Future<Boolean>> stagings = new HashMap<>();
+    // If the source fails, each other linker decrypts the mix itself.
+    masks.forEach((linker, mask) -> stagings.put(linker, linker.equals(source) ? decryption :
+        tasks.startTask(() ->
+            (TaskGroup.awaitResult(decryption) && stageMix(linker, reference, mask))
+                || stageMix(linker, mix, mask))));
+    return stagings;
+  }
+
+  private boolean stageMix(String linker, LinkerMix mix, long mask) {
     try {
       linkers.stageMix(linker, mix, mask);
-      if (previousCommit != null && TaskGroup.awaitResult(previousCommit) == 0) {
-        return 0;
-      }
-      return linkers.commitMix(linker, mix.getPosition());
+      return true;
     } catch (StatusRuntimeException e) {
-      LOGGER.warn("{} missed mix {}: {}", linker, mix.getPosition().getMixCount(), e.getMessage());
-      return 0;
+      logFailure(linker, mix.getPosition(), e);
+      return false;
     }
+  }
+
+  /** Waits for all stagings, because the source's commit frees the frames that the others read. */
+  private long commitMix(
+      String linker,
+      LinkerPosition position,
+      Map<String, Future<Boolean>> stagings,
+      @Nullable Future<Long> previousCommit)
+      throws IOException, InterruptedException {
+    TaskGroup.awaitResults(List.copyOf(stagings.values()));
+    long mask = 0;
+    try {
+      if (TaskGroup.awaitResult(requireNonNull(stagings.get(linker)))
+          && (previousCommit == null || TaskGroup.awaitResult(previousCommit) != 0)) {
+        mask = linkers.commitMix(linker, position);
+      }
+    } catch (StatusRuntimeException e) {
+      logFailure(linker, position, e);
+    }
+    if (mask == 0) {
+      failedLinkers.add(linker);
+    }
+    return mask;
+  }
+
+  private static void logFailure(String linker, LinkerPosition position, StatusRuntimeException e) {
+    LOGGER.warn("{} failed on mix {}: {}", linker, position.getMixCount(), e.getMessage());
   }
 }
