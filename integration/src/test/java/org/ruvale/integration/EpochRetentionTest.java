@@ -1,5 +1,7 @@
 package org.ruvale.integration;
 
+import java.util.BitSet;
+import org.ruvale.protocol.layout.SegmentFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.integration.TestCluster.waitUntil;
@@ -160,13 +162,13 @@ class EpochRetentionTest {
     }
   }
 
-  /** Each bucket of this small layout is one slice. */
+  /** Each bucket of this small layout that has a live person is one slice. */
   private static void assertHeapHoldsOnly(NodeProcess worker, Layout layout) throws Exception {
     ClassHistogram heap = ClassHistogram.captureHistogram(worker.findProcess().orElseThrow());
-    assertThat(heap.countInstances(Segment.class)).isEqualTo(layout.segments().size());
+    assertThat(heap.countInstances(SegmentFile.class)).isEqualTo(layout.segments().size());
     assertThat(heap.countInstances(Slice.class))
         .isEqualTo(
-            layout.segments().stream().mapToInt(masked -> masked.segment().buckets().size()).sum());
+            layout.segments().stream().flatMap(masked -> masked.segment().buckets().stream().map(masked::getLiveWords)).filter(liveWords -> !BitSet.valueOf(liveWords).isEmpty()).count());
   }
 
   private static double countRunningQueries(NodeProcess gateway) throws Exception {

@@ -1,5 +1,8 @@
 package org.ruvale.aggregator;
 
+import org.ruvale.protocol.config.NetworkConfig;
+import org.ruvale.aggregator.session.RowForwarding;
+import org.ruvale.aggregator.layout.Shard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -84,7 +87,8 @@ public final class AggregatorNode implements RoleServer {
     var layouts = new LayoutCache(new LayoutReader(shufflers), batchSlotCount, computeThreads);
     rowShares =
         new RowShareStore(context, AggregatorSettings.computeHeapBytes(settings.rowCachePercent()));
-    follower = new EpochFollower(control, layouts, this::connectToSites);
+    follower = new EpochFollower(control, layouts, this::getHomeShard, this::connectToSites);
+context.metrics().gauge("ruvale.aggregator.indexed.slots", layouts, LayoutCache::countIndexedSlots);
     var sliceShares =
         new SliceShareCache(AggregatorSettings.computeHeapBytes(settings.sliceCachePercent()));
     evictor = new CacheEvictor(control, layouts, sliceShares);
@@ -100,6 +104,7 @@ public final class AggregatorNode implements RoleServer {
             new ContributionSource(
                 new LiveContributions(rowShares),
                 new StandbyContributions(context, standby, computeThreads)),
+new RowForwarding(context, rowShares),
             sliceShares,
             new CachePolicy(),
             new DebitVerifier(control, debits),
@@ -133,6 +138,13 @@ public final class AggregatorNode implements RoleServer {
   public Map<String, Object> getStatusDetails() {
     return Map.of(
         "loaded_epoch", follower.getLoadedEpoch(), "standby_rows", standby.countStoredRows());
+  }
+
+  private Shard getHomeShard() {
+    NetworkConfig config = context.network();
+    return Shard.createHome(
+        config.getNodes(Role.AGGREGATOR, config.aggregatorOperators().getFirst()).size(),
+        config.getNodes(Role.AGGREGATOR, context.self().organization()).indexOf(context.self()));
   }
 
   /** Keeps the TLS handshakes off the first query's path. */

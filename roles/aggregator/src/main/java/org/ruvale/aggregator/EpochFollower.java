@@ -1,5 +1,7 @@
 package org.ruvale.aggregator;
 
+import org.ruvale.aggregator.layout.Shard;
+import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import org.ruvale.aggregator.layout.LayoutCache;
@@ -16,11 +18,13 @@ final class EpochFollower implements AutoCloseable {
 
   private final ControlClient control;
   private final LayoutCache layouts;
-  private final Runnable onEpoch;
+  private final Supplier<Shard> homeShard;
+private final Runnable onEpoch;
   private final Thread thread;
   private volatile long loadedEpoch = -1;
 
-  EpochFollower(ControlClient control, LayoutCache layouts, Runnable onEpoch) {
+  EpochFollower(ControlClient control, LayoutCache layouts, Supplier<Shard> homeShard, Runnable onEpoch) {
+this.homeShard = homeShard;
     this.onEpoch = onEpoch;
     this.control = control;
     this.layouts = layouts;
@@ -60,7 +64,7 @@ final class EpochFollower implements AutoCloseable {
     try {
       if (epoch.getNumber() > 0) {
         onEpoch.run();
-        layouts.loadLatest(epoch);
+        layouts.loadLatest(epoch, homeShard.get());
       }
       loadedEpoch = epoch.getNumber();
       return true;

@@ -1,5 +1,8 @@
 package org.ruvale.protocol.layout;
 
+import java.util.HashMap;
+import com.google.common.collect.Maps;
+import static java.util.Objects.requireNonNull;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableList;
@@ -25,7 +28,8 @@ public final class LayoutReader {
   private final LayoutFileSource source;
   private final Cache<ByteString, Segment> segments =
       CacheBuilder.newBuilder().weakValues().build();
-  private final Cache<ByteString, LayoutTombstones> tombstoneFiles =
+  private final Cache<ByteString, SegmentFile> segmentFiles = CacheBuilder.newBuilder().weakValues().build();
+private final Cache<ByteString, LayoutTombstones> tombstoneFiles =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumSize(CACHED_TOMBSTONE_FILE_COUNT)
@@ -37,24 +41,38 @@ public final class LayoutReader {
   }
 
   public Layout readLayout(ControlEpoch epoch) throws IOException {
-    LayoutManifest manifest = parseManifest(epoch);
-    Map<ByteString, MaskedSegment> maskedSegments = new LinkedHashMap<>();
-    for (ByteString digest : manifest.getSegmentDigestsList()) {
-      Segment segment =
-          loadCached(
-              segments, digest, () -> Segment.decodeSegment(digest, source.readFile(digest)));
-      BitSet liveMask = new BitSet(segment.getPersonCount());
-      liveMask.set(0, segment.getPersonCount());
-      maskedSegments.put(digest, new MaskedSegment(segment, liveMask));
+    Map<ByteString, Segment> segmentsByDigest = new LinkedHashMap<>();
+    for (ByteString digest : parseManifest(epoch).getSegmentDigestsList()) {
+      segmentsByDigest.put(digest, loadCached(segments, digest, () -> Segment.decodeSegment(digest, source.readFile(digest))));
     }
+    Map<ByteString, BitSet> liveMasks = readLiveMasks(epoch, Maps.transformValues(segmentsByDigest, Segment::getPersonCount));
+    return new Layout(epoch.getLayoutDigest(), segmentsByDigest.values().stream()
+        .map(segment -> new MaskedSegment(segment, requireNonNull(liveMasks.get(segment.digest()))))
+        .collect(ImmutableList.toImmutableList()));
+  }
+
+  /** Returns the segments of a layout in order, each with its live mask, without reading rows. */
+  public Map<SegmentFile, BitSet> openSegments(ControlEpoch epoch) throws IOException {
+    Map<ByteString, SegmentFile> filesByDigest = new LinkedHashMap<>();
+    for (ByteString digest : parseManifest(epoch).getSegmentDigestsList()) {
+      filesByDigest.put(digest, loadCached(segmentFiles, digest, () -> new SegmentFile(digest, source)));
+    }
+    Map<ByteString, BitSet> liveMasks = readLiveMasks(epoch, Maps.transformValues(filesByDigest, SegmentFile::countPersons));
+    return Maps.toMap(filesByDigest.values(), file -> requireNonNull(liveMasks.get(file.getDigest())));
+  }
+
+  private Map<ByteString, BitSet> readLiveMasks(ControlEpoch epoch, Map<ByteString, Integer> personCounts) throws IOException {
+    LayoutManifest manifest = parseManifest(epoch);
+    Map<ByteString, BitSet> liveMasks = new HashMap<>();
+    personCounts.forEach((digest, personCount) -> liveMasks.computeIfAbsent(digest, _ -> new BitSet(personCount)).set(0, personCount));
     for (ByteString digest : manifest.getTombstoneDigestsList()) {
       for (LayoutTombstones.Entry entry : readTombstones(digest).getEntriesList()) {
-        MaskedSegment maskedSegment = maskedSegments.get(entry.getSegmentDigest());
-        if (maskedSegment != null) {
+        BitSet liveMask = liveMasks.get(entry.getSegmentDigest());
+if (liveMask != null) {
           int personIndex = 0;
           for (int i = 0; i < entry.getPersonIndexDeltasCount(); i++) {
             personIndex += entry.getPersonIndexDeltas(i);
-            maskedSegment.liveMask().clear(personIndex);
+            liveMask.clear(personIndex);
           }
         }
       }
@@ -63,7 +81,7 @@ public final class LayoutReader {
     if (highestEpochNumber.getAndAccumulate(epoch.getNumber(), Math::max) < epoch.getNumber()) {
       tombstoneFiles.asMap().keySet().retainAll(manifest.getTombstoneDigestsList());
     }
-    return new Layout(epoch.getLayoutDigest(), ImmutableList.copyOf(maskedSegments.values()));
+    return liveMasks;
   }
 
   public static LayoutManifest parseManifest(ControlEpoch epoch) throws IOException {

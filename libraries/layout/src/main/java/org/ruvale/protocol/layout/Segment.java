@@ -56,14 +56,17 @@ public record Segment(ByteString digest, ImmutableList<Bucket> buckets) {
     return buffer.array();
   }
 
+  static void checkFormatVersion(int formatVersion) throws IOException {
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IOException("Unsupported segment format version " + formatVersion);
+    }
+  }
+
   /** Parses a segment file whose digest the caller has verified. */
   public static Segment decodeSegment(ByteString digest, byte[] content) throws IOException {
     ByteBuffer buffer = ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN);
     try {
-      int formatVersion = buffer.getInt();
-      if (formatVersion != FORMAT_VERSION) {
-        throw new IOException("Unsupported segment format version " + formatVersion);
-      }
+      checkFormatVersion(buffer.getInt());
       ImmutableList.Builder<Bucket> buckets = ImmutableList.builder();
       int firstPersonIndex = 0;
       for (int remainingCount = buffer.getInt(); remainingCount > 0; remainingCount--) {

@@ -1,5 +1,8 @@
 package org.ruvale.protocol.layout;
 
+import java.util.function.Predicate;
+import org.ruvale.protocol.wire.ShufflerRangesRequest;
+import java.util.concurrent.ThreadLocalRandom;
 import com.google.protobuf.ByteString;
 import io.grpc.Channel;
 import io.grpc.Context;
@@ -30,7 +33,13 @@ public final class ShufflerFileClient implements LayoutFileSource {
       List.of(Duration.ofMillis(500), Duration.ofSeconds(5));
 
   private final Supplier<? extends List<? extends Channel>> shufflerChannels;
-  private volatile int preferredIndex;
+  
+  /** Starts at random, so that the clients spread over the shufflers. */
+  private volatile int preferredIndex = ThreadLocalRandom.current().nextInt(1 << 16);
+
+  private interface FileCall {
+    BlockingClientCall<?, ShufflerFileChunk> startCall(LayoutServiceGrpc.LayoutServiceBlockingV2Stub stub);
+  }
 
   public ShufflerFileClient(Supplier<? extends List<? extends Channel>> shufflerChannels) {
     this.shufflerChannels = shufflerChannels;
@@ -39,6 +48,17 @@ public final class ShufflerFileClient implements LayoutFileSource {
   /** Throws {@link NoSuchFileException} if every shuffler answers that it lacks the file. */
   @Override
   public byte[] readFile(ByteString digest) throws IOException {
+    ShufflerFileRequest request = ShufflerFileRequest.newBuilder().setDigest(digest).build();
+    return readFromAnyShuffler(digest, stub -> stub.fetchLayoutFile(request), content -> LayoutFileSource.computeDigest(content).equals(digest));
+  }
+
+  /** The shuffler verifies the file, since a range has no digest. Throws like {@link #readFile}. */
+  @Override
+  public byte[] readRanges(ShufflerRangesRequest request) throws IOException {
+    return readFromAnyShuffler(request.getDigest(), stub -> stub.fetchLayoutRanges(request), _ -> true);
+  }
+
+  private byte[] readFromAnyShuffler(ByteString digest, FileCall fileCall, Predicate<byte[]> isIntact) throws IOException {
     List<? extends Channel> channels = shufflerChannels.get();
     IOException failure =
         new IOException(
@@ -49,8 +69,8 @@ public final class ShufflerFileClient implements LayoutFileSource {
       for (int attempt = 0; attempt < channels.size(); attempt++) {
         int index = (firstIndex + attempt) % channels.size();
         try {
-          byte[] content = fetchFile(channels.get(index), digest, idleTimeout);
-          if (LayoutFileSource.computeDigest(content).equals(digest)) {
+          byte[] content = fetchFile(channels.get(index), fileCall, idleTimeout);
+if (isIntact.test(content)) {
             preferredIndex = index;
             return content;
           }
@@ -69,15 +89,13 @@ public final class ShufflerFileClient implements LayoutFileSource {
         : failure;
   }
 
-  private static byte[] fetchFile(Channel channel, ByteString digest, Duration idleTimeout)
+  private static byte[] fetchFile(Channel channel, FileCall fileCall, Duration idleTimeout)
       throws StatusException, TimeoutException, InterruptedException {
     // Several requests can wait for one cached file, so the first one's deadline must not apply.
     Context previousContext = Context.ROOT.attach();
     BlockingClientCall<?, ShufflerFileChunk> call;
     try {
-      call =
-          LayoutServiceGrpc.newBlockingV2Stub(channel)
-              .fetchLayoutFile(ShufflerFileRequest.newBuilder().setDigest(digest).build());
+      call = fileCall.startCall(LayoutServiceGrpc.newBlockingV2Stub(channel));
     } finally {
       Context.ROOT.detach(previousContext);
     }

@@ -1,5 +1,8 @@
 package org.ruvale.aggregator.column;
 
+import org.ruvale.aggregator.layout.BlockRows;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import org.ruvale.aggregator.layout.PlaneView;
 import org.ruvale.mpc.party.ShareChecksum;
@@ -11,8 +14,13 @@ import org.ruvale.protocol.sharing.ColumnSharing;
  * @param chunkId equal at the two operators whose shares belong together
  * @param words plane after plane
  * @param checksum the sum of the words where they were made
+ * @param packedRows the only rows that {@code words} have, or null for all
  */
-public record ChunkShare(ByteString chunkId, int rowCount, long[] words, long checksum) {
+public record ChunkShare(ByteString chunkId, int rowCount, long[] words, long checksum, @Nullable List<BlockRows> packedRows) {
+  public ChunkShare(ByteString chunkId, int rowCount, long[] words, long checksum) {
+    this(chunkId, rowCount, words, checksum, null);
+  }
+
   /** Creates a share that this worker has computed itself. */
   public ChunkShare(ByteString chunkId, int rowCount, long[] words) {
     this(chunkId, rowCount, words, ShareChecksum.sumWords(words, 0, words.length));
@@ -23,7 +31,17 @@ public record ChunkShare(ByteString chunkId, int rowCount, long[] words, long ch
   }
 
   public PlaneView getPlane(int plane) {
-    int wordCount = ColumnSharing.getWordCount(rowCount);
-    return new PlaneView(words, plane * wordCount, wordCount);
+    int wordCount = packedRows == null ? ColumnSharing.getWordCount(rowCount) : BlockRows.countPackedWords(packedRows);
+    return new PlaneView(words, plane * wordCount, wordCount, packedRows);
+  }
+
+  /** Returns a share with only {@code rows} of this one, which must have all rows. */
+  public ChunkShare packRows(List<BlockRows> rows, int planeCount) {
+    int wordCount = BlockRows.countPackedWords(rows);
+    long[] packed = new long[planeCount * wordCount];
+    for (int plane = 0; plane < planeCount; plane++) {
+      BlockRows.packPlane(rows, getPlane(plane), packed, plane * wordCount);
+    }
+    return new ChunkShare(chunkId, rowCount, packed, ShareChecksum.sumWords(packed, 0, packed.length), rows);
   }
 }

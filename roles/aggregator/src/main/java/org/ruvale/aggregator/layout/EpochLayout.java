@@ -1,91 +1,128 @@
 package org.ruvale.aggregator.layout;
 
-import com.google.common.primitives.Longs;
+import com.google.common.hash.Hasher;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
+import com.google.protobuf.ByteString;
 import java.util.Comparator;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Function;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import org.ruvale.protocol.layout.Layout;
-import org.ruvale.protocol.layout.MaskedSegment;
-import org.ruvale.protocol.layout.Segment;
-
+import java.util.List;
+import com.google.common.primitives.Longs;
+import java.util.Map;
+import org.ruvale.protocol.layout.SegmentFile;
+import java.util.TreeMap;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.groupingBy;
 /**
  * A layout cut into chunks, which cover each live person exactly once. Every worker derives the
- * same chunks in the same order: the largest slot count first, because it needs the most rounds.
- *
- * @param source keeps the segments in memory, for the next layout to share
- * @param slicesBySegment does the same for their slices
+ * same chunks in the same order: the largest slot count first, because it needs the most rounds. It
+ * reads and indexes only the slices of the shards that it is asked for. Thread-safe.
  */
-public record EpochLayout(
-    Layout source,
-    List<List<Slice>> slicesBySegment,
-    long personCount,
-    List<Chunk> chunks,
-    int batchSlotCount) {
+public final class EpochLayout {
   /** A slice with less than this fraction of a batch's slots is joined with others. */
   private static final int SMALL_SLICE_DIVISOR = 32;
 
-  /** Cuts {@code layout} into chunks of up to twice {@code maxSlotCount} slots, with new slices. */
-  public static EpochLayout create(Layout layout, int maxSlotCount) {
-    return create(layout, maxSlotCount, segment -> Slice.indexSegment(segment, maxSlotCount));
-  }
+  /** Segments of this many batches seldom change, so their slices form one row set. */
+  private static final long LARGE_SEGMENT_BATCH_COUNT = 4;
 
-  static EpochLayout create(
-      Layout layout, int maxSlotCount, Function<Segment, List<Slice>> getSlices) {
-    List<List<Slice>> slicesBySegment = new ArrayList<>();
-    List<Chunk> chunks = new ArrayList<>();
-    Map<Integer, List<Chunk>> smallChunksBySlotCount = new TreeMap<>();
-    for (MaskedSegment segment : layout.segments()) {
-      slicesBySegment.add(getSlices.apply(segment.segment()));
-      for (Slice slice : slicesBySegment.getLast()) {
-        Chunk chunk = new Chunk(0, List.of(slice), slice.getLiveWords(segment));
-        if (Arrays.stream(chunk.liveWords()).allMatch(word -> word == 0)) {
+  private final Map<SegmentFile, BitSet> liveMasks;
+  private final int batchSlotCount;
+  private final long personCount;
+  private final SliceLoader loader;
+  private final List<List<SliceRange>> rangesByChunk = new ArrayList<>();
+  private final Map<Slice.Id, Slice> loadedSlices = new ConcurrentHashMap<>();
+  private final Map<Integer, Chunk> loadedChunks = new ConcurrentHashMap<>();
+  private final Map<List<Integer>, ShardLayout> shardsByChunkIndexes = new ConcurrentHashMap<>();
+
+  /** Cuts the segments into chunks of up to twice {@code batchSlotCount} slots. */
+  EpochLayout(Map<SegmentFile, BitSet> liveMasks, int batchSlotCount, SliceLoader loader) {
+    this.liveMasks = liveMasks;
+    this.batchSlotCount = batchSlotCount;
+    this.loader = loader;
+    personCount = liveMasks.values().stream().mapToLong(BitSet::cardinality).sum();
+    Map<Integer, List<SliceRange>> smallRangesBySlotCount = new TreeMap<>();
+    liveMasks.forEach((segment, liveMask) -> {
+      for (SliceRange range : SliceRange.divideSegment(segment, batchSlotCount)) {
+        if (!range.hasLivePerson(liveMask)) {
           continue;
         }
-        if (chunk.getPlaneBitCount() >= maxSlotCount / SMALL_SLICE_DIVISOR
-            && slice.getWordCount() > 1) {
-          chunks.add(chunk);
+        if (range.getPlaneBitCount() >= batchSlotCount / SMALL_SLICE_DIVISOR && range.getWordCount() > 1) {
+          rangesByChunk.add(List.of(range));
         } else {
-          smallChunksBySlotCount
-              .computeIfAbsent(slice.getSlotCount(), _ -> new ArrayList<>())
-              .add(chunk);
+          smallRangesBySlotCount.computeIfAbsent(range.bucket().slotCount(), _ -> new ArrayList<>()).add(range);
         }
       }
+    });
+    rangesByChunk.addAll(smallRangesBySlotCount.values());
+    rangesByChunk.sort(Comparator.comparingInt(ranges -> -ranges.getFirst().bucket().slotCount()));
+  }
+
+  public long getPersonCount() {
+    return personCount;
+  }
+
+  public int getBatchSlotCount() {
+    return batchSlotCount;
+  }
+
+  /** Returns the number of chunks of all shards. */
+  public int getChunkCount() {
+    return rangesByChunk.size();
+  }
+
+  /** Adds what determines the persons of each chunk, of all shards, to {@code hasher}. */
+  public void hashChunks(Hasher hasher) {
+    for (List<SliceRange> ranges : rangesByChunk) {
+      hasher.putInt(ranges.size());
+      for (SliceRange range : ranges) {
+        Slice.Id id = range.getId();
+        hasher.putBytes(id.segmentDigest().toByteArray()).putInt(id.firstPersonIndex()).putInt(range.personCount());
+      }
     }
-    smallChunksBySlotCount.values().forEach(smallChunks -> chunks.add(joinChunks(smallChunks)));
-    chunks.sort(Comparator.comparingInt(Chunk::getSlotCount).reversed());
-    return new EpochLayout(
-        layout,
-        List.copyOf(slicesBySegment),
-        layout.countPersons(),
-        IntStream.range(0, chunks.size())
-            .mapToObj(i -> new Chunk(i, chunks.get(i).slices(), chunks.get(i).liveWords()))
-            .toList(),
-        maxSlotCount);
+  }
+
+  long countSlots() {
+    return rangesByChunk.stream().flatMap(List::stream).mapToLong(SliceRange::getPlaneBitCount).sum();
+  }
+
+  long countLoadedSlots() {
+    return loadedChunks.values().stream().mapToLong(Chunk::getPlaneBitCount).sum();
   }
 
   /**
-   * Returns the chunks of one of {@code shardCount} disjoint shards. A large slice stays in its
+   * Returns a shard, after loading the slices that this worker lacks. A large slice stays in its
    * shard, and so in its triple's cache, across epochs.
    */
-  public List<Chunk> getShard(int shardIndex, int shardCount) {
-    return chunks.stream()
-        .filter(chunk -> chunk.slices().getFirst().getShardIndex(shardCount) == shardIndex)
+  ShardLayout loadShard(Shard shard) {
+    List<Integer> chunkIndexes = IntStream.range(0, rangesByChunk.size())
+        .filter(index -> shard.containsKey(rangesByChunk.get(index).getFirst().shardKey()))
+        .boxed()
         .toList();
+    loader.loadSlices(
+        chunkIndexes.stream()
+            .flatMap(index -> rangesByChunk.get(index).stream())
+            .filter(range -> !loadedSlices.containsKey(range.getId()))
+            .toList(),
+        slice -> loadedSlices.put(slice.getId(), slice));
+    return shardsByChunkIndexes.computeIfAbsent(chunkIndexes, this::createShard);
   }
 
-  public long countSlots() {
-    return chunks.stream().mapToLong(Chunk::getPlaneBitCount).sum();
+  private ShardLayout createShard(List<Integer> chunkIndexes) {
+    List<Chunk> chunks = chunkIndexes.stream().map(index -> loadedChunks.computeIfAbsent(index, this::createChunk)).toList();
+    Map<ByteString, List<Slice>> slicesByRowSet = chunks.stream()
+        .flatMap(chunk -> chunk.slices().stream())
+        .collect(groupingBy(slice ->
+            slice.getSegment().countSlots() >= LARGE_SEGMENT_BATCH_COUNT * batchSlotCount
+                ? ByteString.EMPTY
+                : slice.getId().segmentDigest()));
+    return new ShardLayout(this, chunks, slicesByRowSet.values().stream().map(loader::getRowSet).toList());
   }
 
-  private static Chunk joinChunks(List<Chunk> chunks) {
-    return new Chunk(
-        0,
-        chunks.stream().flatMap(chunk -> chunk.slices().stream()).toList(),
-        Longs.concat(chunks.stream().map(Chunk::liveWords).toArray(long[][]::new)));
+  private Chunk createChunk(int index) {
+    List<Slice> slices = rangesByChunk.get(index).stream().map(range -> requireNonNull(loadedSlices.get(range.getId()))).toList();
+    return new Chunk(index, slices, Longs.concat(slices.stream()
+        .map(slice -> slice.getLiveWords(requireNonNull(liveMasks.get(slice.getSegment()))))
+        .toArray(long[][]::new)));
   }
 }

@@ -19,7 +19,7 @@ import org.ruvale.protocol.wire.ControlEpoch;
 
 /**
  * The indexed layouts of the latest epoch and of recently used ones. A new epoch indexes only its
- * new segments. A segment and its slices are unreachable as soon as their last layout is; see
+ * new segments, and of a large layout only this worker's shards. A segment and its slices are unreachable as soon as their last layout is; see
  * journal/layouts.md.
  */
 public final class LayoutCache {
@@ -31,13 +31,19 @@ public final class LayoutCache {
   /** For a series of queries that name an older epoch. */
   private static final Duration REQUESTED_IDLE_TIMEOUT = Duration.ofMinutes(10);
 
+  /** Up to this size a worker indexes all slices, so that it can take any shard at once. */
+  private static final long MAX_WHOLE_LAYOUT_BATCH_COUNT = 64;
+
+  private static final int MAX_RECENT_SHARD_COUNT = 2;
+
   private record Entry(ControlEpoch epoch, EpochLayout layout, Duration idleTimeout) {}
 
   private final LayoutReader reader;
   private final int maxSlotCount;
   private final Duration supersededIdleTimeout;
-  private final Cache<ByteString, List<Slice>> slicesBySegment =
-      Caffeine.newBuilder().weakValues().build();
+  private final Executor executor;
+  private final SliceLoader sliceLoader;
+  private final Cache<Shard, Shard> recentShards = Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_RECENT_SHARD_COUNT).expireAfterWrite(REQUESTED_IDLE_TIMEOUT).build();
   private final AsyncLoadingCache<ControlEpoch, Entry> entries;
 
   /** Is not in {@code entries}, and never expires. */
@@ -50,6 +56,8 @@ public final class LayoutCache {
   LayoutCache(
       LayoutReader reader, int maxSlotCount, Executor executor, Duration supersededIdleTimeout) {
     this.reader = reader;
+this.executor = executor;
+sliceLoader = new SliceLoader(executor);
     this.maxSlotCount = maxSlotCount;
     this.supersededIdleTimeout = supersededIdleTimeout;
     entries =
@@ -62,16 +70,29 @@ public final class LayoutCache {
             .buildAsync(this::readEntry);
   }
 
-  public CompletableFuture<EpochLayout> getLayout(ControlEpoch epoch) {
+  public CompletableFuture<ShardLayout> getShard(ControlEpoch epoch, Shard shard) {
+    recentShards.put(shard, shard);
+    return getLayout(epoch).thenApplyAsync(layout -> layout.loadShard(shard), executor);
+  }
+
+  private CompletableFuture<EpochLayout> getLayout(ControlEpoch epoch) {
     Entry latest = latestEntry;
     return latest != null && latest.epoch().getLayoutDigest().equals(epoch.getLayoutDigest())
         ? CompletableFuture.completedFuture(latest.layout())
         : entries.get(epoch).thenApply(Entry::layout);
   }
 
-  /** Loads the newest epoch's layout, and keeps it until the next call. */
-  public void loadLatest(ControlEpoch epoch) {
-    Entry next = new Entry(epoch, getLayout(epoch).join(), supersededIdleTimeout);
+  /**
+   * Loads the newest epoch's layout, and keeps it until the next call.
+   *
+   * @param homeShard is indexed, like the shards of recent queries
+   */
+  public void loadLatest(ControlEpoch epoch, Shard homeShard) {
+    EpochLayout layout = getLayout(epoch).join();
+    boolean isSmall = layout.countSlots() <= MAX_WHOLE_LAYOUT_BATCH_COUNT * maxSlotCount;
+    var _ = layout.loadShard(isSmall ? Shard.WHOLE : homeShard);
+    recentShards.asMap().keySet().forEach(layout::loadShard);
+    Entry next = new Entry(epoch, layout, supersededIdleTimeout);
     Entry previous = latestEntry;
     if (previous != null) {
       entries.synchronous().put(previous.epoch(), previous);
@@ -91,13 +112,17 @@ public final class LayoutCache {
     return latest == null ? 0 : latest.layout().countSlots();
   }
 
+  /** Returns the number of those slots that this worker has indexed. */
+  public long countIndexedSlots() {
+    Entry latest = latestEntry;
+    return latest == null ? 0 : latest.layout().countLoadedSlots();
+  }
+
   private Entry readEntry(ControlEpoch epoch) throws IOException {
     EpochLayout layout =
-        EpochLayout.create(reader.readLayout(epoch), maxSlotCount, this::getSlices);
+        new EpochLayout(reader.openSegments(epoch), maxSlotCount, sliceLoader);
     return new Entry(epoch, layout, REQUESTED_IDLE_TIMEOUT);
   }
 
-  private List<Slice> getSlices(Segment segment) {
-    return slicesBySegment.get(segment.digest(), _ -> Slice.indexSegment(segment, maxSlotCount));
-  }
+  
 }

@@ -89,14 +89,17 @@ public final class Permutation {
       for (StagingIndex index : indexes) {
         rowCount += index.countRows(block.site(), block.blockIndex());
       }
-      List<PlaneView> planes = Lists.partition(block.planes(), Byte.SIZE).get(group);
+      if (rowCount == 0) {
+        continue;
+      }
+      List<PlaneView> planes = Lists.partition(block.planes(), Byte.SIZE).get(group).stream().map(PlaneView::unpackRows).toList();
       if (rowCount >= SPARSE_ROW_COUNT) {
         denseBlocks.add(block);
         blockBytes.add(allocateZeros(SourceBlocks.BLOCK_ROWS));
         for (int bit = 0; bit < planes.size(); bit++) {
           BitTransposer.insertPlane(planes.get(bit), bit, blockBytes.getLast());
         }
-      } else if (rowCount > 0) {
+      } else {
         for (int i = 0; i < indexes.size(); i++) {
           indexes.get(i).stageBits(block.site(), block.blockIndex(), planes, buffers.get(i)[group]);
         }

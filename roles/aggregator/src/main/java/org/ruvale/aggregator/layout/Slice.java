@@ -1,5 +1,8 @@
 package org.ruvale.aggregator.layout;
 
+import java.io.IOException;
+import org.ruvale.protocol.layout.SegmentFile;
+import org.ruvale.protocol.layout.SegmentFile.SlotRows;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
@@ -33,29 +36,32 @@ public final class Slice {
     }
   }
 
-  private record Range(Bucket bucket, int firstPerson, int personCount, int position) {}
+  
 
   private final Id id;
-  private final int shardKey;
-  private final Range range;
+  private final SliceRange range;
+private final short[] sites;
+private final SourceBlocks blocks;
   private final int[] laneByPerson;
   private final long[] occupiedSlots;
   private final boolean hasPadding;
   private final List<StagingIndex> stagingIndexes = new ArrayList<>();
 
-  private Slice(Segment segment, SourceBlocks blocks, Range range) {
+  /** Reads and indexes the rows of {@code range}. */
+  Slice(SliceRange range) throws IOException {
     this.range = range;
-    shardKey = Byte.toUnsignedInt(segment.digest().byteAt(0)) + range.position;
-    id = new Id(segment.digest(), range.bucket.firstPersonIndex() + range.firstPerson);
-    laneByPerson = new Prg(id.deriveSeed(new byte[0]).asBytes()).drawPermutation(range.personCount);
+    id = range.getId();
+    SlotRows slotRows = range.segment().readRows(range.bucket(), range.firstPerson(), range.personCount());
+    blocks = new SourceBlocks(slotRows);
+    laneByPerson = new Prg(id.deriveSeed(new byte[0]).asBytes()).drawPermutation(range.personCount());
     occupiedSlots = new long[getPlaneWordCount()];
     long[] rowNumbers = new long[getPlaneWordCount() * Long.SIZE];
     Arrays.fill(rowNumbers, -1);
-    short[] sites = range.bucket.siteIndexes();
-    int[] rows = range.bucket.rowIndexes();
+    sites = slotRows.siteIndexes();
+int[] rows = slotRows.rowIndexes();
     long rowCount = 0;
     for (int slot = 0; slot < getSlotCount(); slot++) {
-      for (int person = 0, i = getFirstElement(slot); person < range.personCount; person++, i++) {
+      for (int person = 0, i = getFirstElement(slot); person < range.personCount(); person++, i++) {
         if (sites[i] >= 0) {
           int position = getPosition(slot, person);
           rowNumbers[position] = blocks.getRowNumber(sites[i], rows[i]);
@@ -64,50 +70,36 @@ public final class Slice {
         }
       }
     }
-    hasPadding = rowCount < (long) getSlotCount() * range.personCount;
-    int step = divideEvenly(getPlaneWordCount(), StagingIndex.MAX_POSITION_COUNT / Long.SIZE);
+    hasPadding = rowCount < (long) getSlotCount() * range.personCount();
+    int step = SliceRange.divideEvenly(getPlaneWordCount(), StagingIndex.MAX_POSITION_COUNT / Long.SIZE);
     for (int from = 0; from < rowNumbers.length; from += step * Long.SIZE) {
       int to = Math.min(rowNumbers.length, from + step * Long.SIZE);
       stagingIndexes.add(new StagingIndex(blocks, rowNumbers, from, to));
     }
   }
 
-  /**
-   * Cuts each bucket into equal slices of at most {@code maxPersonCount} persons and twice as many
-   * slots, or of 64 persons.
-   */
-  static List<Slice> indexSegment(Segment segment, int maxPersonCount) {
-    List<Range> ranges = new ArrayList<>();
-    for (Bucket bucket : segment.buckets()) {
-      int maxWordCount = Math.max(1, 2 * maxPersonCount / Math.max(2, bucket.slotCount()) / 64);
-      int step =
-          divideEvenly(Math.ceilDiv(bucket.getPersonCount(), Long.SIZE), maxWordCount) * Long.SIZE;
-      for (int first = 0; first < bucket.getPersonCount(); first += step) {
-        ranges.add(
-            new Range(
-                bucket, first, Math.min(step, bucket.getPersonCount() - first), ranges.size()));
-      }
-    }
-    SourceBlocks blocks = new SourceBlocks(segment);
-    return ranges.parallelStream().map(range -> new Slice(segment, blocks, range)).toList();
-  }
+  
 
   public Id getId() {
     return id;
   }
 
-  /** Deals a segment's slices to the shards in turn. */
-  int getShardIndex(int shardCount) {
-    return shardKey % shardCount;
+  SegmentFile getSegment() {
+    return range.segment();
+  }
+
+  /** Returns the number of a site's blocks up to the last that has a row of this slice. */
+  int countBlocks(int site) {
+    return blocks.countBlocks(site);
   }
 
   public int getSlotCount() {
-    return range.bucket.slotCount();
+    return range.bucket().slotCount();
   }
 
   /** Returns the number of words that hold one slot of every person. */
   public int getWordCount() {
-    return Math.ceilDiv(range.personCount, Long.SIZE);
+    return range.getWordCount();
   }
 
   public int getPlaneWordCount() {
@@ -123,14 +115,14 @@ public final class Slice {
     return stagingIndexes;
   }
 
-  /** Returns one bit for each lane whose person is live in {@code segment}. */
-  long[] getLiveWords(MaskedSegment segment) {
+  /** Returns one bit for each lane whose person is set in {@code segmentLiveMask}. */
+long[] getLiveWords(BitSet segmentLiveMask) {
     int start = id.firstPersonIndex();
-    BitSet livePersons = segment.liveMask().get(start, start + range.personCount);
+    BitSet livePersons = segmentLiveMask.get(start, start + range.personCount());
     BitSet liveLanes = new BitSet();
-    liveLanes.set(0, range.personCount);
+    liveLanes.set(0, range.personCount());
     for (int person = livePersons.nextClearBit(0);
-        person < range.personCount;
+        person < range.personCount();
         person = livePersons.nextClearBit(person + 1)) {
       liveLanes.clear(laneByPerson[person]);
     }
@@ -143,9 +135,8 @@ public final class Slice {
       return occupiedSlots;
     }
     long[] plane = occupiedSlots.clone();
-    short[] sites = range.bucket.siteIndexes();
     for (int slot = 0; slot < getSlotCount(); slot++) {
-      for (int person = 0, i = getFirstElement(slot); person < range.personCount; person++, i++) {
+      for (int person = 0, i = getFirstElement(slot); person < range.personCount(); person++, i++) {
         if (sites[i] >= 0 && excludedSites.get(sites[i])) {
           int position = getPosition(slot, person);
           plane[position / Long.SIZE] &= ~(1L << position);
@@ -160,11 +151,6 @@ public final class Slice {
   }
 
   private int getFirstElement(int slot) {
-    return slot * range.bucket.getPersonCount() + range.firstPerson;
-  }
-
-  /** Returns the size of the fewest equal parts of at most {@code maxSize}. */
-  private static int divideEvenly(int total, int maxSize) {
-    return Math.ceilDiv(total, Math.max(1, Math.ceilDiv(total, maxSize)));
-  }
+    return slot * range.personCount();
+}
 }

@@ -1,22 +1,22 @@
 package org.ruvale.aggregator.layout;
 
+import org.ruvale.protocol.layout.SegmentFile.SlotRows;
 import java.util.Arrays;
 import org.ruvale.protocol.layout.Bucket;
 import org.ruvale.protocol.layout.Segment;
 import org.ruvale.protocol.sharing.ColumnSharing;
 
-/** Numbers the blocks of consecutive site rows that one segment can refer to. */
+/** Numbers the blocks of consecutive site rows that one slice can refer to. */
 final class SourceBlocks {
   static final int BLOCK_ROWS = ColumnSharing.CHUNK_ROWS;
 
   /** Site s has the block numbers from element s up to element s + 1. */
   private final int[] firstBlockBySite;
 
-  SourceBlocks(Segment segment) {
+  SourceBlocks(SlotRows slotRows) {
     int[] blockCounts = new int[0];
-    for (Bucket bucket : segment.buckets()) {
-      short[] sites = bucket.siteIndexes();
-      int[] rows = bucket.rowIndexes();
+    short[] sites = slotRows.siteIndexes();
+int[] rows = slotRows.rowIndexes();
       for (int i = 0; i < sites.length; i++) {
         int site = sites[i];
         if (site >= blockCounts.length) {
@@ -26,7 +26,6 @@ final class SourceBlocks {
           blockCounts[site] = rows[i] / BLOCK_ROWS + 1;
         }
       }
-    }
     firstBlockBySite = new int[blockCounts.length + 1];
     for (int site = 0; site < blockCounts.length; site++) {
       firstBlockBySite[site + 1] = firstBlockBySite[site] + blockCounts[site];
@@ -42,12 +41,12 @@ final class SourceBlocks {
     return (long) firstBlockBySite[site] * BLOCK_ROWS + row;
   }
 
-  /** Returns the number of a site's block, or -1 if the segment has no row in it. */
+  /** Returns the number of a site's block, or -1 if the slice has no row in it. */
   int findBlockNumber(int site, int blockIndex) {
-    if (site + 1 >= firstBlockBySite.length) {
-      return -1;
-    }
-    int number = firstBlockBySite[site] + blockIndex;
-    return number < firstBlockBySite[site + 1] ? number : -1;
+    return blockIndex < countBlocks(site) ? firstBlockBySite[site] + blockIndex : -1;
+  }
+
+  int countBlocks(int site) {
+    return site + 1 < firstBlockBySite.length ? firstBlockBySite[site + 1] - firstBlockBySite[site] : 0;
   }
 }

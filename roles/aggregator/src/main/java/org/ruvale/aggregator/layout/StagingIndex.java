@@ -70,6 +70,16 @@ final class StagingIndex {
     return block < 0 ? 0 : stagingOffsets[block + 1] - stagingOffsets[block];
   }
 
+  /** Sets the bit of each of the range's rows in a block. */
+  void markRows(int site, int blockIndex, long[] mask) {
+    int block = blocks.findBlockNumber(site, blockIndex);
+    if (block >= 0) {
+      for (int i = stagingOffsets[block], end = stagingOffsets[block + 1]; i < end; i++) {
+        mask[blockRows[i] / Long.SIZE] |= 1L << blockRows[i];
+      }
+    }
+  }
+
   /** First pass: copies the range's rows from a block that has one byte for each row. */
   void stageBytes(int site, int blockIndex, byte[] blockBytes, byte[] staging) {
     int block = blocks.findBlockNumber(site, blockIndex);

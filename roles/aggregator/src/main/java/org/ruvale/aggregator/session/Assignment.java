@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.session;
 
+import org.ruvale.aggregator.layout.Shard;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -17,7 +18,7 @@ import org.ruvale.protocol.wire.AggregatorShard;
  *
  * @param triples the workers of each shard, in party order
  */
-record Assignment(List<List<NodeDescriptor>> triples, int shardIndex, int partyIndex) {
+record Assignment(List<List<NodeDescriptor>> triples, Shard shard, int partyIndex) {
 
   /**
    * Checks that each shard has one worker of each operator, so that no request can route two shares
@@ -45,8 +46,18 @@ record Assignment(List<List<NodeDescriptor>> triples, int shardIndex, int partyI
       triples.add(triple);
     }
     checkRequest(shardIndex >= 0, "no shard names " + self.name());
-    return new Assignment(
-        triples, shardIndex, network.aggregatorOperators().indexOf(self.organization()));
+    List<NodeDescriptor> leaders = network.getNodes(Role.AGGREGATOR, network.aggregatorOperators().getFirst());
+    List<Integer> positions = triples.stream().map(triple -> leaders.indexOf(triple.getFirst())).toList();
+    return new Assignment(triples, new Shard(leaders.size(), positions, shardIndex), network.aggregatorOperators().indexOf(self.organization()));
+  }
+
+  int shardIndex() {
+    return shard.index();
+  }
+
+  /** Returns this operator's worker of each shard. */
+  List<NodeDescriptor> listOperatorWorkers() {
+    return triples.stream().map(triple -> triple.get(partyIndex)).toList();
   }
 
   /** Returns whether this worker schedules its triple. */
@@ -60,7 +71,7 @@ record Assignment(List<List<NodeDescriptor>> triples, int shardIndex, int partyI
   }
 
   NodeDescriptor getPeer(Peer peer) {
-    return triples.get(shardIndex).get(peer.getIndex(partyIndex));
+    return triples.get(shardIndex()).get(peer.getIndex(partyIndex));
   }
 
   /**
@@ -68,12 +79,12 @@ record Assignment(List<List<NodeDescriptor>> triples, int shardIndex, int partyI
    * them up, those of the other shards, and for the other shards that of shard 0.
    */
   List<NodeDescriptor> listShardPeers() {
-    return (shardIndex == 0 ? triples.subList(1, triples.size()) : triples.subList(0, 1))
-        .stream().map(triple -> triple.get(partyIndex)).toList();
+    return shardIndex() == 0 ? listOperatorWorkers().subList(1, triples.size()) : listOperatorWorkers().subList(0, 1);
   }
 
   List<NodeDescriptor> listAllPeers() {
-    List<NodeDescriptor> peers = new ArrayList<>(listShardPeers());
+    List<NodeDescriptor> peers = new ArrayList<>(listOperatorWorkers());
+peers.remove(shardIndex());
     peers.addAll(List.of(getPeer(Peer.NEXT), getPeer(Peer.PREVIOUS)));
     return peers;
   }

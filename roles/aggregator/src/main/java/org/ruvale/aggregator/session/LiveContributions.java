@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.session;
 
+import org.ruvale.protocol.wire.AggregatorFailure;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.Arrays;
@@ -61,7 +62,7 @@ public record LiveContributions(RowShareStore store) {
       byte[] peerDigest = channel.getControlLink().getStream(peer).receiveMessage();
       if (!Arrays.equals(digests[peer.ordinal()], peerDigest)) {
         heldColumns.forEach(store::invalidateColumn);
-        throw new SessionFailure(Kind.TRANSIENT, "Two operators hold unrelated shares of a chunk");
+        throw new SessionFailure(AggregatorFailure.newBuilder().setMessage("Two operators hold unrelated shares of a chunk").setHasUnrelatedShares(true).build());
       }
     }
   }

@@ -44,7 +44,8 @@ final class Session {
   private final QueryCircuit circuit;
   private final TripleChannel channel;
   private final BatchRunner runner;
-  private final PhaseTimer timer;
+  private final RowExchange rowExchange;
+private final PhaseTimer timer;
 
   /** The gateway's side of a session. */
   interface Caller {
@@ -75,10 +76,12 @@ final class Session {
     circuit = new QueryCircuit(task.query().plan(), assignment.partyIndex());
     channel = new TripleChannel(assignment, links);
     runner = new BatchRunner(worker, assignment, links, channel);
+rowExchange = new RowExchange(worker, assignment, links, task);
   }
 
   /** Evaluates the shard, and then improves the caches for later queries. */
   void run(Caller caller) {
+CompletableFuture<?> forwarding = rowExchange.startForwarding();
     // This also compiles the circuit, which the three workers thus do at the same time.
     InputPlan estimate = runner.compute(() -> InputPlan.create(task, circuit, createInventory()));
     timer.endPhase("load");
@@ -119,7 +122,8 @@ final class Session {
       agreement.admission().memory().close();
       agreement.admission().ticket().close();
     }
-    timer.endPhase("evaluate");
+    var _ = channel.awaitResult(forwarding);
+timer.endPhase("evaluate");
     Failpoints.hit("aggregator.evaluated");
 
     caller.sendOutput(finishShard(sums, units));
@@ -170,13 +174,8 @@ final class Session {
         .metrics()
         .counter("ruvale.aggregator.replicated.bytes")
         .increment((double) plan.missingBytes());
-    List<Column> missingColumns =
-        plan.missingSlicesByColumn().keySet().stream().map(task.columns()::get).toList();
-    List<SiteContribution> contributions =
-        missingColumns.isEmpty()
-            ? List.of()
-            : worker.contributions().collectContributions(task, missingColumns, channel);
-    Failpoints.hit("aggregator.fetched");
+    List<SiteContribution> contributions = worker.contributions().collectContributions(task, plan, rowExchange, channel);
+Failpoints.hit("aggregator.fetched");
     return contributions;
   }
 

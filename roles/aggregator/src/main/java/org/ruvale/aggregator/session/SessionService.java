@@ -152,7 +152,7 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
       GatewayCall call) {
     PhaseTimer timer = new PhaseTimer(worker.metrics());
     try {
-      Task task = worker.taskLoader().loadTask(request, assignment.shardIndex(), links);
+      Task task = worker.taskLoader().loadTask(request, assignment.shard(), links);
       new Session(worker, assignment, links, task, timer).run(call);
     } catch (RuntimeException | Error e) {
       call.sendFailure(links.abort(worker.handleFailure(e)));

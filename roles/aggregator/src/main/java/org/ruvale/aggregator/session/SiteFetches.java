@@ -41,7 +41,10 @@ public final class SiteFetches {
   }
 
   private void startFetches(List<ControlWatermark> sites, Runnable checkActive) {
-    var futures = live.requestContributions(task, sites, heldColumns, checkActive);
+    addFetches(sites, live.requestContributions(task, sites, heldColumns, checkActive));
+  }
+
+  void addFetches(List<ControlWatermark> sites, List<CompletableFuture<SiteContribution>> futures) {
     for (int i = 0; i < sites.size(); i++) {
       fetches.put(sites.get(i), futures.get(i));
     }

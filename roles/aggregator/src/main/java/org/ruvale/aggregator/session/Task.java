@@ -1,5 +1,7 @@
 package org.ruvale.aggregator.session;
 
+import org.ruvale.aggregator.layout.RowSet;
+import org.ruvale.aggregator.layout.ShardLayout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashCode;
@@ -22,6 +24,7 @@ import org.ruvale.query.CompiledQuery;
  * What a session computes, as this worker has derived it from the query's text and from control.
  *
  * @param chunks those of this worker's shard
+ * @param rowSets the site rows of those chunks
  * @param chunkingDigest determines the persons and the records of each chunk of the layout
  * @param watermarks of the required sites that have rows
  * @param excludedSites the positions of the other sites that have rows
@@ -32,6 +35,7 @@ public record Task(
     CompiledQuery query,
     ControlEpoch epoch,
     List<Chunk> chunks,
+List<RowSet> rowSets,
     int layoutChunkCount,
     HashCode chunkingDigest,
     List<Column> columns,
@@ -41,11 +45,11 @@ public record Task(
 
   static Task create(
       AggregatorEvaluateRequest request,
-      int shardIndex,
+      
       CompiledQuery query,
       ControlEpoch epoch,
-      EpochLayout layout,
-      NetworkConfig network) {
+      ShardLayout shard, NetworkConfig network) {
+
     List<ControlWatermark> sitesWithRows =
         epoch.getWatermarksList().stream().filter(site -> site.getRowCount() > 0).toList();
     List<ControlWatermark> watermarks =
@@ -61,8 +65,8 @@ public record Task(
             .newHasher()
             .putBytes(epoch.getContentDigest().toByteArray())
             .putBytes(epoch.getLayoutDigest().toByteArray())
-            .putInt(layout.batchSlotCount());
-    layout.chunks().forEach(chunk -> chunking.putLong(chunk.getPlaneBitCount()));
+            .putInt(shard.layout().getBatchSlotCount());
+    shard.layout().hashChunks(chunking);
     HashCode chunkingDigest = chunking.hash();
     var hasher =
         Hashing.sha256()
@@ -76,8 +80,7 @@ public record Task(
         request,
         query,
         epoch,
-        layout.getShard(shardIndex, request.getShardsCount()),
-        layout.chunks().size(),
+        shard.chunks(), shard.rowSets(), shard.layout().getChunkCount(),
         chunkingDigest,
         query.plan().columns().stream().map(Column::create).toList(),
         watermarks,

@@ -1,5 +1,7 @@
 package org.ruvale.aggregator.session;
 
+import org.ruvale.aggregator.layout.Shard;
+import org.ruvale.aggregator.layout.ShardLayout;
 import com.google.common.base.Throwables;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
@@ -22,7 +24,7 @@ import org.ruvale.query.InvalidQueryException;
 
 /** Turns a gateway's request into a task. It trusts the gateway for nothing but the query text. */
 public record TaskLoader(NodeContext context, ControlClient control, LayoutCache layouts) {
-  Task loadTask(AggregatorEvaluateRequest request, int shardIndex, SessionLinks links) {
+  Task loadTask(AggregatorEvaluateRequest request, Shard shard, SessionLinks links) {
     NetworkConfig network = context.network();
     CompiledQuery query = compileQuery(request, network);
     // Cached shares can answer without the site, so its policy must be applied here too.
@@ -34,14 +36,14 @@ public record TaskLoader(NodeContext context, ControlClient control, LayoutCache
       }
     }
     ControlEpoch epoch = readEpoch(request.getEpoch());
-    EpochLayout layout = loadLayout(epoch, links);
-    if (layout.personCount() > query.plan().maxPersonCount()) {
+    ShardLayout shardLayout = loadShard(epoch, shard, links);
+if (shardLayout.layout().getPersonCount() > query.plan().maxPersonCount()) {
       throw new SessionFailure(
           Kind.INVALID_QUERY,
           "The query's sums can overflow with more than %d persons; narrow its min and max"
               .formatted(query.plan().maxPersonCount()));
     }
-    return Task.create(request, shardIndex, query, epoch, layout, network);
+    return Task.create(request, query, epoch, shardLayout, network);
   }
 
   private static CompiledQuery compileQuery(
@@ -57,9 +59,9 @@ public record TaskLoader(NodeContext context, ControlClient control, LayoutCache
   }
 
   /** Shufflers that have lost their files relink into a new epoch; earlier ones stay lost. */
-  private EpochLayout loadLayout(ControlEpoch epoch, SessionLinks links) {
+  private ShardLayout loadShard(ControlEpoch epoch, Shard shard, SessionLinks links) {
     try {
-      return links.awaitResult(layouts.getLayout(epoch));
+      return links.awaitResult(layouts.getShard(epoch, shard));
     } catch (CompletionException e) {
       if (Throwables.getRootCause(e) instanceof NoSuchFileException
           && control.getState().latestEpoch().getNumber() > epoch.getNumber()) {

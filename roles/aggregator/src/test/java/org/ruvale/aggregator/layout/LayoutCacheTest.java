@@ -1,5 +1,9 @@
 package org.ruvale.aggregator.layout;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.BitSet;
+import java.lang.foreign.MemorySegment;
+import org.ruvale.protocol.wire.ShufflerRangesRequest;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,9 +41,9 @@ class LayoutCacheTest {
   void supersededSlicesAreFreedWithoutAnotherEpoch() throws InterruptedException {
     LayoutCache cache = createCache(Duration.ofMillis(50));
     ControlEpoch first = createEpoch(1, List.of(writeSegment(1)), List.of());
-    cache.loadLatest(first);
+    cache.loadLatest(first, Shard.WHOLE);
     WeakReference<Slice> slice = referenceSlice(cache, first);
-    cache.loadLatest(createEpoch(2, List.of(writeSegment(2)), List.of()));
+    cache.loadLatest(createEpoch(2, List.of(writeSegment(2)), List.of()), Shard.WHOLE);
 
     long deadline = System.nanoTime() + Duration.ofSeconds(20).toNanos();
     while (!isCollectable(slice) && System.nanoTime() < deadline) {
@@ -53,9 +57,9 @@ class LayoutCacheTest {
   void supersededLayoutStaysUntilItsEpochIsEvicted() {
     LayoutCache cache = createCache(Duration.ofHours(1));
     ControlEpoch first = createEpoch(1, List.of(writeSegment(1)), List.of());
-    cache.loadLatest(first);
+    cache.loadLatest(first, Shard.WHOLE);
     WeakReference<Slice> slice = referenceSlice(cache, first);
-    cache.loadLatest(createEpoch(2, List.of(writeSegment(2)), List.of()));
+    cache.loadLatest(createEpoch(2, List.of(writeSegment(2)), List.of()), Shard.WHOLE);
     assertThat(isCollectable(slice)).isFalse();
 
     cache.evictEpochs(Set.of(1L));
@@ -68,16 +72,59 @@ class LayoutCacheTest {
     LayoutCache cache = createCache(Duration.ofHours(1));
     ByteString remaining = writeSegment(0);
     ControlEpoch first = createEpoch(1, List.of(remaining), List.of());
-    cache.loadLatest(first);
+    cache.loadLatest(first, Shard.WHOLE);
     WeakReference<Slice> slice = referenceSlice(cache, first);
     for (int number = 2; number <= 4; number++) {
       System.gc();
       ControlEpoch epoch = createEpoch(number, List.of(remaining, writeSegment(number)), List.of());
-      cache.loadLatest(epoch);
+      cache.loadLatest(epoch, Shard.WHOLE);
       cache.evictEpochs(Set.of(number - 1L));
       assertThat(referenceSlice(cache, epoch).get()).isNotNull().isSameAs(slice.get());
     }
     assertThat(fileReads.count(remaining)).isEqualTo(1);
+  }
+
+  @Test
+  void workerReadsAndIndexesOnlyItsShardOfALargeLayout() {
+    int personCount = 1_000_000;
+    SegmentBuilder builder = new SegmentBuilder();
+    for (int row = 0; row < personCount; row++) {
+      builder.addPerson(row, new long[] {RowIds.packRowId(0, row), RowIds.packRowId(1, row)});
+    }
+    byte[] content = Segment.encodeBuckets(builder.buildBuckets());
+    ControlEpoch epoch = createEpoch(1, List.of(writeFile(content)), List.of());
+    long[] coveredWords = new long[Math.ceilDiv(personCount, Long.SIZE)];
+    for (int position = 0; position < 5; position++) {
+      AtomicLong readBytes = new AtomicLong();
+      LayoutFileSource source = new LayoutFileSource() {
+        @Override
+        public byte[] readFile(ByteString digest) {
+          throw new AssertionError("the whole segment was requested");
+        }
+
+        @Override
+        public byte[] readRanges(ShufflerRangesRequest request) {
+          byte[] ranges = LayoutFileSource.copyRanges(MemorySegment.ofArray(content), request);
+          readBytes.addAndGet(ranges.length);
+          return ranges;
+        }
+      };
+      LayoutCache cache = new LayoutCache(new LayoutReader(source), 8192, Runnable::run);
+      Shard shard = Shard.createHome(5, position);
+      cache.loadLatest(epoch, shard);
+      assertThat(cache.countIndexedSlots()).isBetween(360_000L, 440_000L);
+      assertThat(readBytes.get()).as("the file's head, and 6 bytes a slot").isLessThan((4 << 20) + 6 * 440_000);
+      for (RowSet rowSet : cache.getShard(epoch, shard).join().rowSets()) {
+        List<BlockRows> blocks = rowSet.getBlocks(1);
+        for (int block = 0; block < blocks.size(); block++) {
+          BlockRows rows = blocks.get(block);
+          for (int entry = 0; entry < rows.masks().length; entry++) {
+            coveredWords[block * BlockRows.BLOCK_WORDS + rows.wordIndexes()[entry]] ^= rows.masks()[entry];
+          }
+        }
+      }
+    }
+    assertThat(BitSet.valueOf(coveredWords).cardinality()).isEqualTo(personCount);
   }
 
   @Test
@@ -101,7 +148,7 @@ class LayoutCacheTest {
   /** Returns the first slice of the first segment. */
   private static WeakReference<Slice> referenceSlice(LayoutCache cache, ControlEpoch epoch) {
     return new WeakReference<>(
-        cache.getLayout(epoch).join().chunks().getFirst().slices().getFirst());
+        cache.getShard(epoch, Shard.WHOLE).join().chunks().getFirst().slices().getFirst());
   }
 
   private static boolean isCollectable(WeakReference<Slice> slice) {
@@ -132,7 +179,7 @@ class LayoutCacheTest {
     return digest;
   }
 
-  private static ControlEpoch createEpoch(
+  static ControlEpoch createEpoch(
       long number, List<ByteString> segmentDigests, List<ByteString> tombstoneDigests) {
     LayoutManifest manifest =
         LayoutManifest.newBuilder()

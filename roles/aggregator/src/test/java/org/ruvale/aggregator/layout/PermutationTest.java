@@ -1,5 +1,11 @@
 package org.ruvale.aggregator.layout;
 
+import java.io.IOException;
+import org.ruvale.protocol.layout.LayoutFileSource;
+import org.ruvale.protocol.layout.LayoutReader;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.ruvale.protocol.layout.SegmentFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
@@ -26,26 +32,49 @@ class PermutationTest {
   @ParameterizedTest
   @CsvSource({"1, 20, 1, 64", "2, 300, 8, 4096", "3, 9000, 11, 4096", "4, 9000, 17, 1048576"})
   void movesEveryRowOfEveryLivePersonIntoItsSlot(
-      long seed, int maxPersonCount, int planeCount, int maxSlotCount) {
+      long seed, int maxPersonCount, int planeCount, int maxSlotCount) throws IOException {
     Random random = new Random(seed);
     List<MaskedSegment> segments =
         IntStream.range(0, 3).mapToObj(i -> createSegment(i, maxPersonCount, random)).toList();
-    EpochLayout layout =
-        EpochLayout.create(
-            new Layout(ByteString.EMPTY, ImmutableList.copyOf(segments)), maxSlotCount);
-    List<Chunk> chunks =
-        IntStream.range(0, 3)
-            .mapToObj(shardIndex -> layout.getShard(shardIndex, 3))
-            .flatMap(List::stream)
-            .toList();
-    List<Slice> slices = chunks.stream().flatMap(chunk -> chunk.slices().stream()).toList();
-    var permutation = new Permutation(slices, createBlocks(planeCount), planeCount);
+    EpochLayout layout = createLayout(segments, maxSlotCount);
+    List<SourceBlock> blocks = createBlocks(planeCount);
+    for (boolean isPacked : List.of(false, true)) {
+      List<List<Integer>> actualPersons = new ArrayList<>();
+      for (int position = 0; position < 3; position++) {
+        ShardLayout shard = layout.loadShard(Shard.createHome(3, position));
+        var permutation = new Permutation(
+            shard.chunks().stream().flatMap(chunk -> chunk.slices().stream()).toList(),
+            isPacked ? blocks.stream().map(block -> packBlock(block, shard)).toList() : blocks,
+            planeCount);
+        shard.chunks().forEach(chunk -> readPersons(chunk, permutation, planeCount, actualPersons));
+      }
+      assertThat(actualPersons.stream().map(List::toString).sorted().toList()).isEqualTo(listExpectedPersons(segments, planeCount));
+    }
+  }
 
-    List<List<Integer>> actualPersons = new ArrayList<>();
-    chunks.forEach(chunk -> readPersons(chunk, permutation, planeCount, actualPersons));
+  private static EpochLayout createLayout(List<MaskedSegment> segments, int maxSlotCount) throws IOException {
+    Map<SegmentFile, BitSet> liveMasks = new LinkedHashMap<>();
+    for (MaskedSegment segment : segments) {
+      byte[] content = Segment.encodeBuckets(segment.segment().buckets());
+      var epoch = LayoutCacheTest.createEpoch(1, List.of(LayoutFileSource.computeDigest(content)), List.of());
+      new LayoutReader(_ -> content).openSegments(epoch).keySet().forEach(file -> liveMasks.put(file, segment.liveMask()));
+    }
+    return new EpochLayout(liveMasks, maxSlotCount, new SliceLoader(Runnable::run));
+  }
 
-    assertThat(actualPersons.stream().map(List::toString).sorted().toList())
-        .isEqualTo(listExpectedPersons(segments, planeCount));
+  /** Keeps only the rows of {@code shard}, as the worker that forwards the block does. */
+  private static SourceBlock packBlock(SourceBlock block, ShardLayout shard) {
+    List<BlockRows> rows = shard.rowSets().stream()
+        .flatMap(rowSet -> rowSet.getBlocks(block.site()).stream().skip(block.blockIndex()).limit(1))
+        .map(part -> BlockRows.decodeRows(part.encodeRows()))
+        .toList();
+    List<PlaneView> planes = new ArrayList<>();
+    for (PlaneView plane : block.planes()) {
+      long[] packed = new long[1 + BlockRows.countPackedWords(rows)];
+      BlockRows.packPlane(rows, plane, packed, 1);
+      planes.add(new PlaneView(packed, 1, packed.length - 1, rows));
+    }
+    return new SourceBlock(block.site(), block.blockIndex(), planes);
   }
 
   private static int computeValue(int site, int row, int planeCount) {

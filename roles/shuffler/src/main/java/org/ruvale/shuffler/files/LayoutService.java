@@ -1,5 +1,15 @@
 package org.ruvale.shuffler.files;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import org.ruvale.protocol.layout.LayoutFileSource;
+import java.util.concurrent.locks.Lock;
+import java.util.Map;
+import org.ruvale.protocol.wire.ShufflerRangesRequest;
+import com.google.common.util.concurrent.Striped;
+import java.util.concurrent.TimeUnit;
+import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -13,9 +23,15 @@ import org.ruvale.storage.MappedFile;
 
 /** Streams verified files to aggregators, which learn the digests of layout files only. */
 public final class LayoutService extends LayoutServiceGrpc.LayoutServiceImplBase {
-  private static final int CHUNK_BYTES = 1 << 20;
+  /** Small enough to arrive within a client's idle timeout while many clients share a link. */
+  private static final int CHUNK_BYTES = 128 << 10;
+
+  /** Mapping a file verifies all of it, so the requests for its ranges share one mapping. */
+  private static final Executor MAPPING_EXPIRY = CompletableFuture.delayedExecutor(10, TimeUnit.SECONDS, Thread::startVirtualThread);
 
   private final ShufflerFiles files;
+  private final Map<ByteString, MappedFile> recentMappings = new ConcurrentHashMap<>();
+  private final Striped<Lock> mappingLocks = Striped.lazyWeakLock(1024);
 
   public LayoutService(ShufflerFiles files) {
     this.files = files;
@@ -25,32 +41,75 @@ public final class LayoutService extends LayoutServiceGrpc.LayoutServiceImplBase
   public void fetchLayoutFile(
       ShufflerFileRequest request, StreamObserver<ShufflerFileChunk> observer) {
     try {
-      FileStream stream =
-          new FileStream(
-              files.mapFile(request.getDigest()),
-              (ServerCallStreamObserver<ShufflerFileChunk>) observer);
-      stream.observer.setOnCancelHandler(stream::closeFile);
-      stream.observer.setOnReadyHandler(stream::sendChunks);
+      MappedFile file = files.mapFile(request.getDigest());
+      new FileStream(file.getPayload(), file::close, observer).startSending();
     } catch (IOException | IllegalArgumentException e) {
-      observer.onError(Status.NOT_FOUND.withDescription(e.getMessage()).asRuntimeException());
+      sendNotFound(observer, e);
     }
+  }
+
+  @Override
+  public void fetchLayoutRanges(ShufflerRangesRequest request, StreamObserver<ShufflerFileChunk> observer) {
+    try {
+      new FileStream(MemorySegment.ofArray(readRanges(request)), () -> {}, observer).startSending();
+    } catch (IOException | IllegalArgumentException e) {
+      sendNotFound(observer, e);
+    }
+  }
+
+  private byte[] readRanges(ShufflerRangesRequest request) throws IOException {
+    ByteString digest = request.getDigest();
+    Lock lock = mappingLocks.get(digest);
+    lock.lock();
+    try {
+      MappedFile file = recentMappings.get(digest);
+      if (file == null) {
+        file = files.mapFile(digest);
+        recentMappings.put(digest, file);
+        MAPPING_EXPIRY.execute(() -> closeMapping(digest));
+      }
+      return LayoutFileSource.copyRanges(file.getPayload(), request);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void closeMapping(ByteString digest) {
+    Lock lock = mappingLocks.get(digest);
+    lock.lock();
+    try {
+      requireNonNull(recentMappings.remove(digest)).close();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private static void sendNotFound(StreamObserver<?> observer, Exception cause) {
+    observer.onError(Status.NOT_FOUND.withDescription(cause.getMessage()).asRuntimeException());
   }
 
   /** Sends a file as fast as the client reads it. gRPC serializes the calls to its methods. */
   private static final class FileStream {
-    private final MappedFile file;
+    private final MemorySegment payload;
+private final Runnable releasePayload;
     private final ServerCallStreamObserver<ShufflerFileChunk> observer;
     private long offset;
     private boolean closed;
 
-    FileStream(MappedFile file, ServerCallStreamObserver<ShufflerFileChunk> observer) {
-      this.file = file;
-      this.observer = observer;
+    FileStream(MemorySegment payload, Runnable releasePayload, StreamObserver<ShufflerFileChunk> observer) {
+      this.payload = payload;
+      this.releasePayload = releasePayload;
+      this.observer = (ServerCallStreamObserver<ShufflerFileChunk>) observer;
+    }
+
+    void startSending() {
+      observer.setOnCancelHandler(this::closeFile);
+      observer.setOnReadyHandler(this::sendChunks);
     }
 
     void sendChunks() {
       while (!closed && observer.isReady()) {
-        MemorySegment payload = file.getPayload();
+        
         long size = Math.min(CHUNK_BYTES, payload.byteSize() - offset);
         ByteString content = ByteString.copyFrom(payload.asSlice(offset, size).asByteBuffer());
         observer.onNext(ShufflerFileChunk.newBuilder().setContent(content).build());
@@ -65,7 +124,7 @@ public final class LayoutService extends LayoutServiceGrpc.LayoutServiceImplBase
     void closeFile() {
       if (!closed) {
         closed = true;
-        file.close();
+releasePayload.run();
       }
     }
   }

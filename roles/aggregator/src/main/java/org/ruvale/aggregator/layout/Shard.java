@@ -1,0 +1,60 @@
+package org.ruvale.aggregator.layout;
+
+import java.util.Arrays;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.List;
+/**
+ * One triple's part of a query. Slices and sites are dealt to the triples by consecutive keys. The
+ * parts are even, and adding or losing a triple moves only the keys of that triple.
+ *
+ * @param tripleCount the triples that the network describes
+ * @param triplePositions for each shard of the query, the position of its triple among those
+ * @param index this shard's index in {@code triplePositions}
+ */
+public record Shard(int tripleCount, List<Integer> triplePositions, int index) {
+  private static final int KEY_COUNT = 4096;
+  private static final Map<Integer, int[]> HOME_POSITIONS = new ConcurrentHashMap<>();
+
+  /** The only shard of a query. */
+  public static final Shard WHOLE = new Shard(1, List.of(0), 0);
+
+  /** Returns the shard of the triple at {@code position} in a query on all triples. */
+  public static Shard createHome(int tripleCount, int position) {
+    return new Shard(tripleCount, IntStream.range(0, tripleCount).boxed().toList(), position);
+  }
+
+  /** Returns the index of the shard that has the non-negative {@code key}. */
+  public int getOwnerIndex(int key) {
+    int[] homePositions = HOME_POSITIONS.computeIfAbsent(tripleCount, Shard::dealKeys);
+    int position = homePositions[key % KEY_COUNT];
+    if (triplePositions.contains(position)) {
+      return triplePositions.indexOf(position);
+    }
+    long rank = Arrays.stream(homePositions, 0, key % KEY_COUNT).filter(other -> other == position).count();
+    return (int) ((rank + position) % triplePositions.size());
+  }
+
+  /** The n-th triple takes one of every n consecutive keys, from the triple that has most so far. */
+  private static int[] dealKeys(int tripleCount) {
+    int[] positions = new int[KEY_COUNT];
+    for (int added = 1; added < tripleCount; added++) {
+      int[] keyCounts = new int[added];
+      for (int start = 0; start + added < KEY_COUNT; start += added + 1) {
+        int takenKey = start;
+        for (int key = start; key <= start + added; key++) {
+          keyCounts[positions[key]]++;
+          takenKey = keyCounts[positions[key]] >= keyCounts[positions[takenKey]] ? key : takenKey;
+        }
+        keyCounts[positions[takenKey]]--;
+        positions[takenKey] = added;
+      }
+    }
+    return positions;
+  }
+
+  public boolean containsKey(int key) {
+    return getOwnerIndex(key) == index;
+  }
+}

@@ -1,0 +1,9 @@
+package org.ruvale.aggregator.layout;
+
+import java.util.List;
+/**
+ * The indexed part of a layout that one triple evaluates.
+ *
+ * @param rowSets each slice of {@code chunks} is in exactly one
+ */
+public record ShardLayout(EpochLayout layout, List<Chunk> chunks, List<RowSet> rowSets) {}

@@ -1,0 +1,47 @@
+package org.ruvale.aggregator.layout;
+
+import com.google.protobuf.ByteString;
+import com.google.common.cache.CacheBuilder;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.stream.Gatherers;
+import java.util.List;
+import com.google.common.cache.Cache;
+/** Loads slices, and shares them and their row sets among the layouts that reference them. */
+final class SliceLoader {
+  private static final int MAX_CONCURRENT_LOADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
+
+  private final Executor executor;
+  private final Cache<Slice.Id, Slice> slices = CacheBuilder.newBuilder().weakValues().build();
+  private final Cache<ByteString, RowSet> rowSets = CacheBuilder.newBuilder().weakValues().build();
+
+  SliceLoader(Executor executor) {
+    this.executor = executor;
+  }
+
+  /** Passes each slice to {@code consumer} as soon as it is loaded, on any thread. */
+  void loadSlices(List<SliceRange> ranges, Consumer<Slice> consumer) {
+    var _ = ranges.stream()
+        .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_LOADS, range -> {
+          consumer.accept(CompletableFuture.supplyAsync(() -> loadSlice(range), executor).join());
+          return range;
+        }))
+        .toList();
+  }
+
+  RowSet getRowSet(List<Slice> members) {
+    RowSet rowSet = new RowSet(members);
+    return rowSets.asMap().computeIfAbsent(rowSet.getId(), _ -> rowSet);
+  }
+
+  private Slice loadSlice(SliceRange range) {
+    try {
+      return slices.get(range.getId(), () -> new Slice(range));
+    } catch (ExecutionException e) {
+      throw new CompletionException(e.getCause());
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package org.ruvale.aggregator.session;
+
+import org.ruvale.protocol.wire.AggregatorPackedColumn;
+import java.util.ArrayList;
+import org.ruvale.aggregator.layout.BlockRows;
+import org.ruvale.aggregator.column.ChunkShare;
+import org.ruvale.protocol.wire.AggregatorRowRequest.ColumnRows;
+import org.ruvale.protocol.sharing.ColumnSharing;
+import java.util.stream.IntStream;
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.List;
+import java.lang.foreign.MemorySegment;
+import org.ruvale.aggregator.link.PeerStream;
+/**
+ * The transfer of some rows of one site's column to another shard.
+ *
+ * @param rowSets for each row set that lacks the column, the site's rows by block
+ */
+record PackedColumn(int planeCount, List<List<BlockRows>> rowSets) {
+  PackedColumn(Task task, ColumnRows column, List<List<BlockRows>> allRowSets) {
+    this(task.columns().get(column.getColumnIndex()).getPlaneCount(), column.getRowSetIndexesList().stream().map(allRowSets::get).toList());
+  }
+
+  /** Packs and sends all chunks of the column, and returns the packed size in bytes. */
+  long sendChunks(PeerStream stream, List<ChunkShare> chunks) {
+    List<ChunkShare> packed = IntStream.range(0, chunks.size()).mapToObj(index -> chunks.get(index).packRows(listBlockRows(index), planeCount)).toList();
+    var header = AggregatorPackedColumn.newBuilder();
+    packed.forEach(chunk -> header.addChunkIds(chunk.chunkId()).addChecksums(chunk.checksum()));
+    stream.sendMessage(header.build().toByteArray());
+    packed.forEach(chunk -> stream.send(MemorySegment.ofArray(chunk.words())));
+    return packed.stream().mapToLong(chunk -> (long) chunk.words().length * Long.BYTES).sum();
+  }
+
+  List<ChunkShare> receiveChunks(PeerStream stream, long watermark) throws InvalidProtocolBufferException {
+    AggregatorPackedColumn header = AggregatorPackedColumn.parseFrom(stream.receiveMessage());
+    List<ChunkShare> chunks = new ArrayList<>();
+    for (int index = 0; index < ColumnSharing.getChunkCount(watermark); index++) {
+      List<BlockRows> rows = listBlockRows(index);
+      long[] words = new long[planeCount * BlockRows.countPackedWords(rows)];
+      stream.receive(MemorySegment.ofArray(words));
+      chunks.add(new ChunkShare(header.getChunkIds(index), ColumnSharing.getRowCount(index, watermark), words, header.getChecksums(index), rows));
+    }
+    return chunks;
+  }
+
+  private List<BlockRows> listBlockRows(int blockIndex) {
+    return rowSets.stream().filter(blocks -> blockIndex < blocks.size()).map(blocks -> blocks.get(blockIndex)).toList();
+  }
+}

@@ -1,0 +1,46 @@
+package org.ruvale.aggregator.layout;
+
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+class ShardTest {
+  private static final int KEY_COUNT = 1000;
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 7, 20})
+  void addedTripleTakesAnEvenShareAndNoOtherKeyMoves(int tripleCount) {
+    Shard before = Shard.createHome(tripleCount - 1, 0);
+    Shard after = Shard.createHome(tripleCount, 0);
+    for (int key = 0; key < KEY_COUNT; key++) {
+      assertThat(after.getOwnerIndex(key)).isIn(before.getOwnerIndex(key), tripleCount - 1);
+    }
+    assertBalanced(after);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 7, 20})
+  void onlyTheKeysOfALostTripleMove(int tripleCount) {
+    Shard before = Shard.createHome(tripleCount, 0);
+    for (Integer lostPosition : before.triplePositions()) {
+      List<Integer> positions = new ArrayList<>(before.triplePositions());
+      positions.remove(lostPosition);
+      Shard after = new Shard(tripleCount, positions, 0);
+      for (int key = 0; key < KEY_COUNT; key++) {
+        assertThat(before.getOwnerIndex(key)).isIn(positions.get(after.getOwnerIndex(key)), lostPosition);
+      }
+      assertBalanced(after);
+    }
+  }
+
+  private static void assertBalanced(Shard shard) {
+    int[] keyCounts = new int[shard.triplePositions().size()];
+    IntStream.range(0, KEY_COUNT).forEach(key -> keyCounts[shard.getOwnerIndex(key)]++);
+    int meanCount = KEY_COUNT / keyCounts.length;
+    for (int keyCount : keyCounts) {
+      assertThat(keyCount).isBetween(meanCount - 3, meanCount + 3);
+    }
+  }
+}
