@@ -45,6 +45,9 @@ final class GenerateCommand implements Callable<Integer> {
       description = "The sites (default: 14 hospitals and 3 registries).")
   List<String> sites = Population.DEFAULT_SITES;
 
+  @Option(names = "--only-sites", split = ",", paramLabel = "NAME", description = "Write only the part of these sites, so that each machine generates its own.")
+  @Nullable List<String> onlySites;
+
   @Option(names = "--gzip", description = "Write SITE.csv.gz.")
   boolean gzip;
 
@@ -76,11 +79,14 @@ final class GenerateCommand implements Callable<Integer> {
     if (day == null && rowCount != null) {
       throw new IllegalArgumentException("--rows sizes a daily batch and needs --day");
     }
+    if (day != null && onlySites != null) {
+      throw new IllegalArgumentException("--only-sites divides the initial load; omit --day");
+    }
     Population population = new Population(personCount, seed, sites);
     PopulationWriter writer = new PopulationWriter(outputDirectory, gzip, causes);
     long recordCount =
         day == null
-            ? writer.writePopulation(population)
+            ? writer.writeSites(population, onlySites == null ? sites : onlySites)
             : writer.writeDailyBatch(
                 population, day, rowCount == null ? (int) Math.ceilDiv(personCount, 72) : rowCount);
     if (nameTable) {

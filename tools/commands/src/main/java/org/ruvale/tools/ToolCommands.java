@@ -1,5 +1,6 @@
 package org.ruvale.tools;
 
+import org.ruvale.verification.bench.CheckCommand;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
@@ -17,7 +18,8 @@ public final class ToolCommands implements CommandProvider {
     commands.put("generate", () -> new GenerateCommand());
     commands.put("evaluate", () -> new EvaluateCommand());
     commands.put("bench", () -> new BenchCommand());
-    commands.put("verify", () -> new VerifyCommand());
+    commands.put("check", () -> new CheckCommand());
+commands.put("verify", () -> new VerifyCommand());
     return commands;
   }
 }

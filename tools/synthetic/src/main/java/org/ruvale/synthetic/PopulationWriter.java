@@ -1,5 +1,7 @@
 package org.ruvale.synthetic;
 
+import java.util.Set;
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -46,14 +48,27 @@ public record PopulationWriter(Path outputDirectory, boolean gzip, boolean cause
 
   /** Writes the initial load and returns its number of records. */
   public long writePopulation(Population population) throws IOException {
-    return writeChunks(population, population.getChunkCount(), population::generateChunk);
+    return writeSites(population, population.sites());
+  }
+
+  /**
+   * Writes the initial load of only {@code sites}, with the bytes that {@link #writePopulation}
+   * gives them, and returns its number of records. It still simulates every person.
+   */
+  public long writeSites(Population population, List<String> sites) throws IOException {
+    checkArgument(population.sites().containsAll(sites), "%s are not all among the sites %s", sites, population.sites());
+    Set<String> selectedSites = Set.copyOf(sites);
+    return writeChunks(population, selectedSites, population.getChunkCount(), index ->
+        population.generateChunk(index).stream()
+            .filter(record -> selectedSites.contains(population.sites().get(record.siteIndex())))
+            .toList());
   }
 
   /** Writes a daily batch. In its truth.csv, a withdrawn record has an empty person_id. */
   public long writeDailyBatch(Population population, int batchNumber, int rowCount)
       throws IOException {
     List<SyntheticRecord> rows = population.generateDailyBatch(batchNumber, rowCount);
-    return writeChunks(population, 1, chunkIndex -> rows);
+    return writeChunks(population, Set.copyOf(population.sites()), 1, chunkIndex -> rows);
   }
 
   public Path getSiteFile(String site) {
@@ -61,7 +76,7 @@ public record PopulationWriter(Path outputDirectory, boolean gzip, boolean cause
   }
 
   private long writeChunks(
-      Population population, int chunkCount, IntFunction<List<SyntheticRecord>> chunks)
+      Population population, Set<String> sites, int chunkCount, IntFunction<List<SyntheticRecord>> chunks)
       throws IOException {
     Files.createDirectories(outputDirectory);
     Path spillFile = Files.createTempFile(outputDirectory, "rows", ".tmp");
@@ -89,10 +104,10 @@ public record PopulationWriter(Path outputDirectory, boolean gzip, boolean cause
         causesOutput.write(chunk.causes());
         rowCount += chunk.rowCount();
       }
-      for (int site = 0; site < population.sites().size(); site++) {
-        int firstPart = site * PERIOD_COUNT;
+      for (String site : sites) {
+int firstPart = population.sites().indexOf(site) * PERIOD_COUNT;
         try (OutputStream output =
-            Files.newOutputStream(getSiteFile(population.sites().get(site)))) {
+            Files.newOutputStream(getSiteFile(site))) {
           for (byte[] part :
               mapInParallel(
                   PERIOD_COUNT,

@@ -70,6 +70,9 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--keep-running", description = "Leave the nodes of --cluster running.")
   boolean keepRunning;
 
+  @Option(names = "--partitioned", description = "The sites of --cluster have loaded the population themselves. Save the answers for 'ruvale check'.")
+  boolean isPartitioned;
+
   @Mixin Phase defaultPhase = new Phase();
 
   @Option(
@@ -122,7 +125,8 @@ public final class BenchCommand implements Callable<Integer> {
         epochRetentionSeconds);
     checkArgument(
         epsilon == null || epsilon.signum() > 0, "--epsilon %s must be positive", epsilon);
-    checkArgument(!keepRunning || clusterDirectory != null, "--keep-running needs --cluster");
+    checkArgument(!isPartitioned || clusterDirectory != null, "--partitioned needs --cluster");
+checkArgument(!keepRunning || clusterDirectory != null, "--keep-running needs --cluster");
     checkArgument(!deferCheck || clusterDirectory != null, "--defer-check needs --cluster");
     checkArgument(
         epochRetentionSeconds == null
@@ -147,7 +151,7 @@ public final class BenchCommand implements Callable<Integer> {
             directory,
             (cluster, workspace, stopNodes) ->
                 new Benchmark(
-                        cluster, workspace, phases, epsilon, warmUpRounds, dailyOptions, deferCheck)
+                        cluster, workspace, phases, epsilon, warmUpRounds, dailyOptions, deferCheck || isPartitioned)
                     .runBenchmark(stopNodes, json ? System.err : System.out));
     System.out.println(Reports.formatReport(report, json));
     if (!json) {
@@ -197,7 +201,7 @@ public final class BenchCommand implements Callable<Integer> {
         new Workspace(
             workDirectory,
             new Population(
-                requested.personCount(), requested.seed(), cluster.getNetwork().sites()));
+                requested.personCount(), requested.seed(), cluster.getNetwork().sites()), isPartitioned);
 
     List<NodeProcess> startedNodes =
         cluster.getNodes().stream()

@@ -24,7 +24,8 @@ final class Workspace {
 
   private final Path directory;
   private final Population population;
-  private State state;
+  
+private State state;
 
   /** A batch after the initial load. */
   record Batch(int number, String site) {}
@@ -41,8 +42,13 @@ final class Workspace {
       int runCount,
       List<Batch> batches) {}
 
-  /** Opens the workspace, and generates the population unless an earlier run did. */
-  Workspace(Path directory, Population population) throws IOException {
+  /**
+   * Opens the workspace, and generates the population unless an earlier run did.
+   *
+   * @param isPartitioned whether the sites have generated and loaded it on their own machines
+   */
+  Workspace(Path directory, Population population, boolean isPartitioned) throws IOException {
+    
     this.directory = directory;
     this.population = population;
     if (Files.exists(getStateFile(directory))) {
@@ -54,8 +60,11 @@ final class Workspace {
           state.population(),
           population);
     } else {
-      getWriter().writePopulation(population);
-      state = new State(FORMAT_VERSION, population, false, 0, List.of());
+      Files.createDirectories(directory);
+if (!isPartitioned) {
+getWriter().writePopulation(population);
+}
+state = new State(FORMAT_VERSION, population, isPartitioned, 0, List.of());
     }
     saveState(state.loaded(), state.runCount() + 1, state.batches());
   }
@@ -87,7 +96,13 @@ final class Workspace {
     return getWriter().getSiteFile(site);
   }
 
+  
+
   Path getBatchFile(Batch batch) {
+    return getBatchFile(directory, batch);
+  }
+
+  static Path getBatchFile(Path directory, Batch batch) {
     return directory.resolve("batches").resolve(batch.number() + ".csv");
   }
 

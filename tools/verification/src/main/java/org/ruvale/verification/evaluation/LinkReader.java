@@ -1,5 +1,7 @@
 package org.ruvale.verification.evaluation;
 
+import org.ruvale.protocol.layout.Bucket;
+import org.ruvale.protocol.layout.MaskedSegment;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,26 +44,37 @@ public final class LinkReader implements AutoCloseable {
   public record Snapshot(List<String> sites, ControlEpoch epoch, Layout layout) {
     /** Returns each row's person; fails if a row is in two persons or above its watermark. */
     public EpochLinks expandLinks() {
-      long[][] personIds = new long[sites.size()][];
-      for (int site = 0; site < personIds.length; site++) {
-        personIds[site] =
-            new long
-                [Math.toIntExact(NetworkState.getWatermark(epoch, sites.get(site)).getRowCount())];
+      return expandLinks(sites);
+    }
+
+    /** Like {@link #expandLinks()}, as if only {@code selectedSites} had rows. */
+    public EpochLinks expandLinks(List<String> selectedSites) {
+      long[][] personIds = new long[sites.size()][0];
+      boolean[] isSelected = new boolean[sites.size()];
+      for (String name : selectedSites) {
+        int site = sites.indexOf(name);
+        isSelected[site] = true;
+        personIds[site] = new long[Math.toIntExact(NetworkState.getWatermark(epoch, name).getRowCount())];
         Arrays.fill(personIds[site], EpochLinks.NO_PERSON);
       }
-      layout.forEachPerson((personId, rowIds) -> {
-        for (long rowId : rowIds) {
-          long[] sitePersons = personIds[RowIds.getSiteIndex(rowId)];
-          int row = RowIds.getRowIndex(rowId);
-          if (row >= sitePersons.length || sitePersons[row] != EpochLinks.NO_PERSON) {
-            throw new IllegalStateException(
-                "epoch %d: row %d of %s is above the watermark or in two persons"
-                    .formatted(epoch.getNumber(), row, sites.get(RowIds.getSiteIndex(rowId))));
-          }
-          sitePersons[row] = personId;
-        }
-      });
+      for (MaskedSegment segment : layout.segments()) {
+        segment.segment().buckets().forEach(bucket -> addLinks(segment, bucket, isSelected, personIds));
+      }
       return new EpochLinks(epoch.getNumber(), personIds);
+    }
+
+    private void addLinks(MaskedSegment segment, Bucket bucket, boolean[] isSelected, long[][] personIds) {
+      short[] siteIndexes = bucket.siteIndexes();
+      for (int element = 0; element < siteIndexes.length; element++) {
+        int site = siteIndexes[element];
+        if (site >= 0 && isSelected[site] && segment.isLive(bucket, element % bucket.getPersonCount())) {
+          int row = bucket.rowIndexes()[element];
+          if (row >= personIds[site].length || personIds[site][row] != EpochLinks.NO_PERSON) {
+            throw new IllegalStateException("epoch %d: row %d of %s is above the watermark or in two persons".formatted(epoch.getNumber(), row, sites.get(site)));
+          }
+          personIds[site][row] = bucket.personIds()[element % bucket.getPersonCount()];
+        }
+      }
     }
   }
 

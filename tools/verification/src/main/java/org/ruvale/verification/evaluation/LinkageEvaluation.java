@@ -21,7 +21,11 @@ public final class LinkageEvaluation {
     void exportLinks(LinkReader.LinkConsumer consumer) throws IOException;
   }
 
-  private record PairCounts(double correct, double linked, double labelled) {
+  record PairCounts(double correct, double linked, double labelled) {
+    PairCounts subtractPairs(PairCounts other) {
+      return new PairCounts(correct - other.correct, linked - other.linked, labelled - other.labelled);
+    }
+
     double getPrecision() {
       return linked == 0 ? 1 : correct / linked;
     }
@@ -57,11 +61,7 @@ public final class LinkageEvaluation {
       }
       PairCounts all = countPairs(database, "");
       PairCounts sameSite = countPairs(database, ", site");
-      PairCounts crossSite =
-          new PairCounts(
-              all.correct - sameSite.correct,
-              all.linked - sameSite.linked,
-              all.labelled - sameSite.labelled);
+      PairCounts crossSite = all.subtractPairs(sameSite);
       long truePersons = database.queryLong("SELECT count(DISTINCT labelled) FROM parts");
       long linkedPersons = database.queryLong("SELECT count(DISTINCT linked) FROM parts");
       long exactPersons =
@@ -135,7 +135,7 @@ public final class LinkageEvaluation {
             }));
   }
 
-  private static PairCounts countPairs(Database database, String extraKey) {
+  static PairCounts countPairs(Database database, String extraKey) {
     double[] counts =
         List.of("linked, labelled", "linked", "labelled").stream()
             .mapToDouble(key ->

@@ -1,5 +1,6 @@
 package org.ruvale.verification.oracle;
 
+import static java.util.stream.Collectors.joining;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.sun.management.OperatingSystemMXBean;
@@ -58,6 +59,18 @@ public final class Database implements AutoCloseable {
   public static String formatCsvSource(Path file) {
     return "read_csv(%s, header = true, all_varchar = true, delim = ',', quote = '\"', escape = '\"')"
         .formatted(quoteText(file.toAbsolutePath()));
+  }
+
+  public static String formatParquetSource(List<Path> files) {
+    return files.stream().map(Database::quoteText).collect(joining(", ", "read_parquet([", "])"));
+  }
+
+  /** Divides a table among Parquet {@code files} by a hash of {@code keyColumn}. */
+  public void exportPartitions(String table, String keyColumn, List<Path> files) {
+    for (int index = 0; index < files.size(); index++) {
+      executeSql("COPY (FROM %s WHERE hash(%s) %% %d = %d) TO %s (FORMAT parquet, COMPRESSION zstd)"
+          .formatted(table, keyColumn, files.size(), index, quoteText(files.get(index))));
+    }
   }
 
   public List<String> listCsvColumns(Path file) {
