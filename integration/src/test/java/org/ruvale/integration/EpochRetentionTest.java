@@ -1,7 +1,5 @@
 package org.ruvale.integration;
 
-import java.util.BitSet;
-import org.ruvale.protocol.layout.SegmentFile;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.integration.TestCluster.waitUntil;
@@ -12,6 +10,7 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
@@ -26,7 +25,7 @@ import org.ruvale.cluster.NodeProcess;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.layout.Layout;
 import org.ruvale.protocol.layout.LayoutReader;
-import org.ruvale.protocol.layout.Segment;
+import org.ruvale.protocol.layout.SegmentFile;
 import org.ruvale.protocol.wire.LayoutManifest;
 import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.synthetic.Population;
@@ -168,7 +167,10 @@ class EpochRetentionTest {
     assertThat(heap.countInstances(SegmentFile.class)).isEqualTo(layout.segments().size());
     assertThat(heap.countInstances(Slice.class))
         .isEqualTo(
-            layout.segments().stream().flatMap(masked -> masked.segment().buckets().stream().map(masked::getLiveWords)).filter(liveWords -> !BitSet.valueOf(liveWords).isEmpty()).count());
+            layout.segments().stream()
+                .flatMap(masked -> masked.segment().buckets().stream().map(masked::getLiveWords))
+                .filter(liveWords -> !BitSet.valueOf(liveWords).isEmpty())
+                .count());
   }
 
   private static double countRunningQueries(NodeProcess gateway) throws Exception {

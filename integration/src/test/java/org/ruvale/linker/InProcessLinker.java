@@ -2,7 +2,6 @@ package org.ruvale.linker;
 
 import com.google.crypto.tink.InsecureSecretKeyAccess;
 import com.google.crypto.tink.util.SecretBytes;
-import java.util.concurrent.atomic.AtomicInteger;
 import io.grpc.Channel;
 import io.grpc.Server;
 import io.grpc.inprocess.InProcessServerBuilder;
@@ -11,6 +10,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.ruvale.linker.search.LinkWorker;
 import org.ruvale.linker.shard.ShardStore;
@@ -25,7 +25,7 @@ public final class InProcessLinker implements AutoCloseable {
   private final MeterRegistry metrics = new SimpleMeterRegistry();
   private final ShardStore store;
   private final Server server;
- private final AtomicInteger decryptedMixCount = new AtomicInteger();
+  private final AtomicInteger decryptedMixCount = new AtomicInteger();
 
   /** Starts a linker whose in-process server name is its data directory. */
   public InProcessLinker(String name, Path dataDirectory, Function<String, Channel> peers)
@@ -33,11 +33,19 @@ public final class InProcessLinker implements AutoCloseable {
     store = new ShardStore(dataDirectory);
     store.loadShards();
     LinkWorker worker = new LinkWorker(2, () -> 1_000_000, metrics);
-    LinkerService service = new LinkerService(name, store, peers, mix -> {
-  decryptedMixCount.incrementAndGet();
-  return SecretBytes.copyFrom(mix.getWrappedKeysOrThrow(ORGANIZATION).toByteArray(), InsecureSecretKeyAccess.get());
-}, worker);
-server =
+    LinkerService service =
+        new LinkerService(
+            name,
+            store,
+            peers,
+            mix -> {
+              decryptedMixCount.incrementAndGet();
+              return SecretBytes.copyFrom(
+                  mix.getWrappedKeysOrThrow(ORGANIZATION).toByteArray(),
+                  InsecureSecretKeyAccess.get());
+            },
+            worker);
+    server =
         InProcessServerBuilder.forName(dataDirectory.toString())
             .addService(service)
             .addService(new LinkerPeerService(store, service::getStagedMix))
@@ -55,10 +63,10 @@ server =
   }
 
   public int getDecryptedMixCount() {
- return decryptedMixCount.get();
-}
+    return decryptedMixCount.get();
+  }
 
-public double getComparisonCount() {
+  public double getComparisonCount() {
     return metrics.counter("ruvale.linker.comparisons").count();
   }
 

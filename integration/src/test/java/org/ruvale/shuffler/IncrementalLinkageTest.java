@@ -1,6 +1,5 @@
 package org.ruvale.shuffler;
 
-import org.ruvale.linker.InProcessLinker;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.shuffler.TestEncodings.createEncoding;
@@ -32,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.ruvale.linkage.ComponentLinker;
 import org.ruvale.linkage.LinkageModel;
+import org.ruvale.linker.InProcessLinker;
 import org.ruvale.protocol.layout.RowIds;
 import org.ruvale.protocol.mix.CollisionEstimate;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
@@ -105,8 +105,11 @@ class IncrementalLinkageTest {
       appendRows(new Random(1), 1000, 600, 0);
       linkage.publishDraft(linkage.linkNewRows());
       assertThat(linkage.generation.getPosition().getMixCount()).isEqualTo(20);
-      assertThat(linkage.linkers.values()).extracting(InProcessLinker::getDecryptedMixCount).containsExactly(4, 4, 4, 4, 4);
-      assertThat(linkage.readPersons().keySet()).isEqualTo(linkAllPairs(linkage.generation.state().getModel()));
+      assertThat(linkage.linkers.values())
+          .extracting(InProcessLinker::getDecryptedMixCount)
+          .containsExactly(4, 4, 4, 4, 4);
+      assertThat(linkage.readPersons().keySet())
+          .isEqualTo(linkAllPairs(linkage.generation.state().getModel()));
     }
   }
 

@@ -1,8 +1,5 @@
 package org.ruvale.aggregator;
 
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.aggregator.session.RowForwarding;
-import org.ruvale.aggregator.layout.Shard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -12,6 +9,7 @@ import java.util.concurrent.Executors;
 import org.ruvale.aggregator.column.RowShareStore;
 import org.ruvale.aggregator.column.SliceShareCache;
 import org.ruvale.aggregator.layout.LayoutCache;
+import org.ruvale.aggregator.layout.Shard;
 import org.ruvale.aggregator.link.LinkNetwork;
 import org.ruvale.aggregator.schedule.Scheduler;
 import org.ruvale.aggregator.schedule.ThroughputMeter;
@@ -19,12 +17,14 @@ import org.ruvale.aggregator.session.CachePolicy;
 import org.ruvale.aggregator.session.ContributionSource;
 import org.ruvale.aggregator.session.DebitVerifier;
 import org.ruvale.aggregator.session.LiveContributions;
+import org.ruvale.aggregator.session.RowForwarding;
 import org.ruvale.aggregator.session.SessionService;
 import org.ruvale.aggregator.session.TaskLoader;
 import org.ruvale.aggregator.session.Worker;
 import org.ruvale.aggregator.standby.StandbyContributions;
 import org.ruvale.aggregator.standby.StandbyServices;
 import org.ruvale.aggregator.standby.StandbyStore;
+import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.LedgerJournal;
@@ -88,7 +88,9 @@ public final class AggregatorNode implements RoleServer {
     rowShares =
         new RowShareStore(context, AggregatorSettings.computeHeapBytes(settings.rowCachePercent()));
     follower = new EpochFollower(control, layouts, this::getHomeShard, this::connectToSites);
-context.metrics().gauge("ruvale.aggregator.indexed.slots", layouts, LayoutCache::countIndexedSlots);
+    context
+        .metrics()
+        .gauge("ruvale.aggregator.indexed.slots", layouts, LayoutCache::countIndexedSlots);
     var sliceShares =
         new SliceShareCache(AggregatorSettings.computeHeapBytes(settings.sliceCachePercent()));
     evictor = new CacheEvictor(control, layouts, sliceShares);
@@ -104,7 +106,7 @@ context.metrics().gauge("ruvale.aggregator.indexed.slots", layouts, LayoutCache:
             new ContributionSource(
                 new LiveContributions(rowShares),
                 new StandbyContributions(context, standby, computeThreads)),
-new RowForwarding(context, rowShares),
+            new RowForwarding(context, rowShares),
             sliceShares,
             new CachePolicy(),
             new DebitVerifier(control, debits),

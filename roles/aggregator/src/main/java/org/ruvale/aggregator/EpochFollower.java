@@ -1,10 +1,10 @@
 package org.ruvale.aggregator;
 
-import org.ruvale.aggregator.layout.Shard;
-import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.ruvale.aggregator.layout.LayoutCache;
+import org.ruvale.aggregator.layout.Shard;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.wire.ControlEpoch;
@@ -19,12 +19,13 @@ final class EpochFollower implements AutoCloseable {
   private final ControlClient control;
   private final LayoutCache layouts;
   private final Supplier<Shard> homeShard;
-private final Runnable onEpoch;
+  private final Runnable onEpoch;
   private final Thread thread;
   private volatile long loadedEpoch = -1;
 
-  EpochFollower(ControlClient control, LayoutCache layouts, Supplier<Shard> homeShard, Runnable onEpoch) {
-this.homeShard = homeShard;
+  EpochFollower(
+      ControlClient control, LayoutCache layouts, Supplier<Shard> homeShard, Runnable onEpoch) {
+    this.homeShard = homeShard;
     this.onEpoch = onEpoch;
     this.control = control;
     this.layouts = layouts;

@@ -1,17 +1,16 @@
 package org.ruvale.linker;
 
-import org.ruvale.protocol.wire.LinkerStagedFramesRequest;
-import java.util.function.LongFunction;
-import org.ruvale.linker.shard.StagedMix;
 import static org.ruvale.linker.UnaryCalls.sendResponse;
 
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.Arrays;
+import java.util.function.LongFunction;
 import org.ruvale.linker.shard.Frame;
 import org.ruvale.linker.shard.Shard;
 import org.ruvale.linker.shard.ShardStore;
+import org.ruvale.linker.shard.StagedMix;
 import org.ruvale.protocol.wire.LinkerBlocks;
 import org.ruvale.protocol.wire.LinkerBlocksRequest;
 import org.ruvale.protocol.wire.LinkerEncodings;
@@ -19,6 +18,7 @@ import org.ruvale.protocol.wire.LinkerEncodingsRequest;
 import org.ruvale.protocol.wire.LinkerFrames;
 import org.ruvale.protocol.wire.LinkerFramesRequest;
 import org.ruvale.protocol.wire.LinkerPeerServiceGrpc;
+import org.ruvale.protocol.wire.LinkerStagedFramesRequest;
 
 /** Serves this linker's shards to the other linkers. */
 final class LinkerPeerService extends LinkerPeerServiceGrpc.LinkerPeerServiceImplBase {
@@ -28,7 +28,7 @@ final class LinkerPeerService extends LinkerPeerServiceGrpc.LinkerPeerServiceImp
   private final LongFunction<StagedMix> getStagedMix;
 
   LinkerPeerService(ShardStore store, LongFunction<StagedMix> getStagedMix) {
- this.getStagedMix = getStagedMix;
+    this.getStagedMix = getStagedMix;
     this.store = store;
   }
 
@@ -68,8 +68,11 @@ final class LinkerPeerService extends LinkerPeerServiceGrpc.LinkerPeerServiceImp
   }
 
   @Override
-  public void readStagedFrames(LinkerStagedFramesRequest request, StreamObserver<LinkerFrames> observer) {
-    sendResponse(observer, () -> getStagedMix.apply(request.getMixId()).selectFrames(request.getShardMask()));
+  public void readStagedFrames(
+      LinkerStagedFramesRequest request, StreamObserver<LinkerFrames> observer) {
+    sendResponse(
+        observer,
+        () -> getStagedMix.apply(request.getMixId()).selectFrames(request.getShardMask()));
   }
 
   @Override

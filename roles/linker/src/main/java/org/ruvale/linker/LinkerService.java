@@ -78,7 +78,9 @@ final class LinkerService extends LinkerServiceGrpc.LinkerServiceImplBase {
         () -> {
           stagedMixes.put(
               mix.getPosition().getMixId(),
-              mix.getSource().isEmpty() ? StagedMix.decryptMix(mix, unwrapTransportKey.apply(mix)) : StagedMix.fetchMix(mix, peers.apply(mix.getSource())));
+              mix.getSource().isEmpty()
+                  ? StagedMix.decryptMix(mix, unwrapTransportKey.apply(mix))
+                  : StagedMix.fetchMix(mix, peers.apply(mix.getSource())));
           Failpoints.hit("linker.mix-staged");
           return EMPTY;
         });

@@ -89,7 +89,8 @@ public final class ShufflerNode implements RoleServer {
         .register(
             new LayoutService(context.files()),
             new AccessPolicy()
-                .allow(LayoutServiceGrpc.getFetchLayoutFileMethod(), Role.AGGREGATOR).allow(LayoutServiceGrpc.getFetchLayoutRangesMethod(), Role.AGGREGATOR));
+                .allow(LayoutServiceGrpc.getFetchLayoutFileMethod(), Role.AGGREGATOR)
+                .allow(LayoutServiceGrpc.getFetchLayoutRangesMethod(), Role.AGGREGATOR));
     node.rpcServer()
         .register(
             store.createService(),

@@ -45,7 +45,11 @@ final class GenerateCommand implements Callable<Integer> {
       description = "The sites (default: 14 hospitals and 3 registries).")
   List<String> sites = Population.DEFAULT_SITES;
 
-  @Option(names = "--only-sites", split = ",", paramLabel = "NAME", description = "Write only the part of these sites, so that each machine generates its own.")
+  @Option(
+      names = "--only-sites",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Write only the part of these sites, so that each machine generates its own.")
   @Nullable List<String> onlySites;
 
   @Option(names = "--gzip", description = "Write SITE.csv.gz.")

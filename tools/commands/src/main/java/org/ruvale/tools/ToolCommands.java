@@ -1,11 +1,11 @@
 package org.ruvale.tools;
 
-import org.ruvale.verification.bench.CheckCommand;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
 import org.ruvale.cli.CommandProvider;
 import org.ruvale.verification.bench.BenchCommand;
+import org.ruvale.verification.bench.CheckCommand;
 import org.ruvale.verification.evaluation.EvaluateCommand;
 import org.ruvale.verification.history.VerifyCommand;
 
@@ -19,7 +19,7 @@ public final class ToolCommands implements CommandProvider {
     commands.put("evaluate", () -> new EvaluateCommand());
     commands.put("bench", () -> new BenchCommand());
     commands.put("check", () -> new CheckCommand());
-commands.put("verify", () -> new VerifyCommand());
+    commands.put("verify", () -> new VerifyCommand());
     return commands;
   }
 }

@@ -1,6 +1,5 @@
 package org.ruvale.synthetic;
 
-import java.util.Set;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
@@ -23,6 +22,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -56,12 +56,21 @@ public record PopulationWriter(Path outputDirectory, boolean gzip, boolean cause
    * gives them, and returns its number of records. It still simulates every person.
    */
   public long writeSites(Population population, List<String> sites) throws IOException {
-    checkArgument(population.sites().containsAll(sites), "%s are not all among the sites %s", sites, population.sites());
+    checkArgument(
+        population.sites().containsAll(sites),
+        "%s are not all among the sites %s",
+        sites,
+        population.sites());
     Set<String> selectedSites = Set.copyOf(sites);
-    return writeChunks(population, selectedSites, population.getChunkCount(), index ->
-        population.generateChunk(index).stream()
-            .filter(record -> selectedSites.contains(population.sites().get(record.siteIndex())))
-            .toList());
+    return writeChunks(
+        population,
+        selectedSites,
+        population.getChunkCount(),
+        index ->
+            population.generateChunk(index).stream()
+                .filter(
+                    record -> selectedSites.contains(population.sites().get(record.siteIndex())))
+                .toList());
   }
 
   /** Writes a daily batch. In its truth.csv, a withdrawn record has an empty person_id. */
@@ -76,7 +85,10 @@ public record PopulationWriter(Path outputDirectory, boolean gzip, boolean cause
   }
 
   private long writeChunks(
-      Population population, Set<String> sites, int chunkCount, IntFunction<List<SyntheticRecord>> chunks)
+      Population population,
+      Set<String> sites,
+      int chunkCount,
+      IntFunction<List<SyntheticRecord>> chunks)
       throws IOException {
     Files.createDirectories(outputDirectory);
     Path spillFile = Files.createTempFile(outputDirectory, "rows", ".tmp");
@@ -105,9 +117,8 @@ public record PopulationWriter(Path outputDirectory, boolean gzip, boolean cause
         rowCount += chunk.rowCount();
       }
       for (String site : sites) {
-int firstPart = population.sites().indexOf(site) * PERIOD_COUNT;
-        try (OutputStream output =
-            Files.newOutputStream(getSiteFile(site))) {
+        int firstPart = population.sites().indexOf(site) * PERIOD_COUNT;
+        try (OutputStream output = Files.newOutputStream(getSiteFile(site))) {
           for (byte[] part :
               mapInParallel(
                   PERIOD_COUNT,

@@ -1,12 +1,12 @@
 package org.ruvale.protocol.layout;
 
-import com.google.common.primitives.Bytes;
-import java.lang.foreign.MemorySegment;
-import org.ruvale.protocol.wire.ShufflerRangesRequest;
-import java.lang.foreign.ValueLayout;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import org.ruvale.protocol.wire.ShufflerRangesRequest;
 
 /** Supplies files that are named by the SHA-256 digest of their content. */
 @FunctionalInterface
@@ -20,13 +20,14 @@ public interface LayoutFileSource {
   }
 
   static byte[] copyRanges(MemorySegment content, ShufflerRangesRequest request) {
-    return Bytes.concat(request.getRangesList().stream()
-        .map(range -> {
-          long offset = Math.clamp(range.getOffset(), 0, content.byteSize());
-          long length = Math.clamp(range.getLength(), 0, content.byteSize() - offset);
-          return content.asSlice(offset, length).toArray(ValueLayout.JAVA_BYTE);
-        })
-        .toArray(byte[][]::new));
+    return Bytes.concat(
+        request.getRangesList().stream()
+            .map(range -> {
+              long offset = Math.clamp(range.getOffset(), 0, content.byteSize());
+              long length = Math.clamp(range.getLength(), 0, content.byteSize() - offset);
+              return content.asSlice(offset, length).toArray(ValueLayout.JAVA_BYTE);
+            })
+            .toArray(byte[][]::new));
   }
 
   static ByteString computeDigest(byte[] content) {

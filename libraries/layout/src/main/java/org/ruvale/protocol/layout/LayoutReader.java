@@ -1,14 +1,15 @@
 package org.ruvale.protocol.layout;
 
-import java.util.HashMap;
-import com.google.common.collect.Maps;
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -28,8 +29,9 @@ public final class LayoutReader {
   private final LayoutFileSource source;
   private final Cache<ByteString, Segment> segments =
       CacheBuilder.newBuilder().weakValues().build();
-  private final Cache<ByteString, SegmentFile> segmentFiles = CacheBuilder.newBuilder().weakValues().build();
-private final Cache<ByteString, LayoutTombstones> tombstoneFiles =
+  private final Cache<ByteString, SegmentFile> segmentFiles =
+      CacheBuilder.newBuilder().weakValues().build();
+  private final Cache<ByteString, LayoutTombstones> tombstoneFiles =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumSize(CACHED_TOMBSTONE_FILE_COUNT)
@@ -43,32 +45,44 @@ private final Cache<ByteString, LayoutTombstones> tombstoneFiles =
   public Layout readLayout(ControlEpoch epoch) throws IOException {
     Map<ByteString, Segment> segmentsByDigest = new LinkedHashMap<>();
     for (ByteString digest : parseManifest(epoch).getSegmentDigestsList()) {
-      segmentsByDigest.put(digest, loadCached(segments, digest, () -> Segment.decodeSegment(digest, source.readFile(digest))));
+      segmentsByDigest.put(
+          digest,
+          loadCached(
+              segments, digest, () -> Segment.decodeSegment(digest, source.readFile(digest))));
     }
-    Map<ByteString, BitSet> liveMasks = readLiveMasks(epoch, Maps.transformValues(segmentsByDigest, Segment::getPersonCount));
-    return new Layout(epoch.getLayoutDigest(), segmentsByDigest.values().stream()
-        .map(segment -> new MaskedSegment(segment, requireNonNull(liveMasks.get(segment.digest()))))
-        .collect(ImmutableList.toImmutableList()));
+    Map<ByteString, BitSet> liveMasks =
+        readLiveMasks(epoch, Maps.transformValues(segmentsByDigest, Segment::getPersonCount));
+    return new Layout(
+        epoch.getLayoutDigest(),
+        segmentsByDigest.values().stream()
+            .map(segment ->
+                new MaskedSegment(segment, requireNonNull(liveMasks.get(segment.digest()))))
+            .collect(ImmutableList.toImmutableList()));
   }
 
   /** Returns the segments of a layout in order, each with its live mask, without reading rows. */
   public Map<SegmentFile, BitSet> openSegments(ControlEpoch epoch) throws IOException {
     Map<ByteString, SegmentFile> filesByDigest = new LinkedHashMap<>();
     for (ByteString digest : parseManifest(epoch).getSegmentDigestsList()) {
-      filesByDigest.put(digest, loadCached(segmentFiles, digest, () -> new SegmentFile(digest, source)));
+      filesByDigest.put(
+          digest, loadCached(segmentFiles, digest, () -> new SegmentFile(digest, source)));
     }
-    Map<ByteString, BitSet> liveMasks = readLiveMasks(epoch, Maps.transformValues(filesByDigest, SegmentFile::countPersons));
-    return Maps.toMap(filesByDigest.values(), file -> requireNonNull(liveMasks.get(file.getDigest())));
+    Map<ByteString, BitSet> liveMasks =
+        readLiveMasks(epoch, Maps.transformValues(filesByDigest, SegmentFile::countPersons));
+    return Maps.toMap(
+        filesByDigest.values(), file -> requireNonNull(liveMasks.get(file.getDigest())));
   }
 
-  private Map<ByteString, BitSet> readLiveMasks(ControlEpoch epoch, Map<ByteString, Integer> personCounts) throws IOException {
+  private Map<ByteString, BitSet> readLiveMasks(
+      ControlEpoch epoch, Map<ByteString, Integer> personCounts) throws IOException {
     LayoutManifest manifest = parseManifest(epoch);
     Map<ByteString, BitSet> liveMasks = new HashMap<>();
-    personCounts.forEach((digest, personCount) -> liveMasks.computeIfAbsent(digest, _ -> new BitSet(personCount)).set(0, personCount));
+    personCounts.forEach((digest, personCount) ->
+        liveMasks.computeIfAbsent(digest, _ -> new BitSet(personCount)).set(0, personCount));
     for (ByteString digest : manifest.getTombstoneDigestsList()) {
       for (LayoutTombstones.Entry entry : readTombstones(digest).getEntriesList()) {
         BitSet liveMask = liveMasks.get(entry.getSegmentDigest());
-if (liveMask != null) {
+        if (liveMask != null) {
           int personIndex = 0;
           for (int i = 0; i < entry.getPersonIndexDeltasCount(); i++) {
             personIndex += entry.getPersonIndexDeltas(i);

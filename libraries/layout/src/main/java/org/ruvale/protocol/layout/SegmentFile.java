@@ -1,13 +1,14 @@
 package org.ruvale.protocol.layout;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import org.ruvale.protocol.wire.ShufflerRangesRequest.ByteRange;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.List;
 import org.ruvale.protocol.wire.ShufflerRangesRequest;
+import org.ruvale.protocol.wire.ShufflerRangesRequest.ByteRange;
+
 /** A {@link Segment} whose rows stay in its file until a range of persons is read. Thread-safe. */
 public final class SegmentFile {
   /** A smaller file is read in one call and kept in memory. */
@@ -24,7 +25,8 @@ public final class SegmentFile {
    *
    * @param sitesOffset the file offset of its site indexes, which its row indexes follow
    */
-  public record BucketHeader(int slotCount, int firstPersonIndex, int personCount, long sitesOffset) {
+  public record BucketHeader(
+      int slotCount, int firstPersonIndex, int personCount, long sitesOffset) {
     long countSlots() {
       return (long) slotCount * personCount;
     }
@@ -34,7 +36,9 @@ public final class SegmentFile {
     }
   }
 
-  /** The rows of consecutive persons, slot-major and with -1 for padding, as in a {@link Bucket}. */
+  /**
+   * The rows of consecutive persons, slot-major and with -1 for padding, as in a {@link Bucket}.
+   */
   public record SlotRows(short[] siteIndexes, int[] rowIndexes) {}
 
   /** Reads the bucket headers. */
@@ -76,12 +80,18 @@ public final class SegmentFile {
   }
 
   /** Reads the rows of {@code personCount} persons of a bucket, from its {@code firstPerson}. */
-  public SlotRows readRows(BucketHeader bucket, int firstPerson, int personCount) throws IOException {
+  public SlotRows readRows(BucketHeader bucket, int firstPerson, int personCount)
+      throws IOException {
     List<ByteRange> ranges = new ArrayList<>();
     for (int slot = 0; slot < bucket.slotCount(); slot++) {
       long element = (long) slot * bucket.personCount() + firstPerson;
-      ranges.add(createRange(bucket.sitesOffset() + element * Short.BYTES, (long) personCount * Short.BYTES));
-      ranges.add(createRange(bucket.getRowsOffset() + element * Integer.BYTES, (long) personCount * Integer.BYTES));
+      ranges.add(
+          createRange(
+              bucket.sitesOffset() + element * Short.BYTES, (long) personCount * Short.BYTES));
+      ranges.add(
+          createRange(
+              bucket.getRowsOffset() + element * Integer.BYTES,
+              (long) personCount * Integer.BYTES));
     }
     ByteBuffer buffer = readRanges(ranges);
     short[] siteIndexes = new short[bucket.slotCount() * personCount];
@@ -101,7 +111,8 @@ public final class SegmentFile {
     byte[] content = source.readRanges(createRequest(ranges));
     long expectedLength = ranges.stream().mapToLong(ByteRange::getLength).sum();
     if (content.length != expectedLength) {
-      throw new IOException("Read %d bytes of a segment file, expected %d".formatted(content.length, expectedLength));
+      throw new IOException(
+          "Read %d bytes of a segment file, expected %d".formatted(content.length, expectedLength));
     }
     return ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN);
   }

@@ -1,8 +1,5 @@
 package org.ruvale.protocol.layout;
 
-import java.util.function.Predicate;
-import org.ruvale.protocol.wire.ShufflerRangesRequest;
-import java.util.concurrent.ThreadLocalRandom;
 import com.google.protobuf.ByteString;
 import io.grpc.Channel;
 import io.grpc.Context;
@@ -16,12 +13,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.ruvale.protocol.wire.LayoutServiceGrpc;
 import org.ruvale.protocol.wire.ShufflerFileChunk;
 import org.ruvale.protocol.wire.ShufflerFileRequest;
+import org.ruvale.protocol.wire.ShufflerRangesRequest;
 
 /**
  * Fetches files from any shuffler that has them. A shuffler that stays silent is skipped after a
@@ -33,12 +33,13 @@ public final class ShufflerFileClient implements LayoutFileSource {
       List.of(Duration.ofMillis(500), Duration.ofSeconds(5));
 
   private final Supplier<? extends List<? extends Channel>> shufflerChannels;
-  
+
   /** Starts at random, so that the clients spread over the shufflers. */
   private volatile int preferredIndex = ThreadLocalRandom.current().nextInt(1 << 16);
 
   private interface FileCall {
-    BlockingClientCall<?, ShufflerFileChunk> startCall(LayoutServiceGrpc.LayoutServiceBlockingV2Stub stub);
+    BlockingClientCall<?, ShufflerFileChunk> startCall(
+        LayoutServiceGrpc.LayoutServiceBlockingV2Stub stub);
   }
 
   public ShufflerFileClient(Supplier<? extends List<? extends Channel>> shufflerChannels) {
@@ -49,16 +50,21 @@ public final class ShufflerFileClient implements LayoutFileSource {
   @Override
   public byte[] readFile(ByteString digest) throws IOException {
     ShufflerFileRequest request = ShufflerFileRequest.newBuilder().setDigest(digest).build();
-    return readFromAnyShuffler(digest, stub -> stub.fetchLayoutFile(request), content -> LayoutFileSource.computeDigest(content).equals(digest));
+    return readFromAnyShuffler(
+        digest,
+        stub -> stub.fetchLayoutFile(request),
+        content -> LayoutFileSource.computeDigest(content).equals(digest));
   }
 
   /** The shuffler verifies the file, since a range has no digest. Throws like {@link #readFile}. */
   @Override
   public byte[] readRanges(ShufflerRangesRequest request) throws IOException {
-    return readFromAnyShuffler(request.getDigest(), stub -> stub.fetchLayoutRanges(request), _ -> true);
+    return readFromAnyShuffler(
+        request.getDigest(), stub -> stub.fetchLayoutRanges(request), _ -> true);
   }
 
-  private byte[] readFromAnyShuffler(ByteString digest, FileCall fileCall, Predicate<byte[]> isIntact) throws IOException {
+  private byte[] readFromAnyShuffler(
+      ByteString digest, FileCall fileCall, Predicate<byte[]> isIntact) throws IOException {
     List<? extends Channel> channels = shufflerChannels.get();
     IOException failure =
         new IOException(
@@ -70,7 +76,7 @@ public final class ShufflerFileClient implements LayoutFileSource {
         int index = (firstIndex + attempt) % channels.size();
         try {
           byte[] content = fetchFile(channels.get(index), fileCall, idleTimeout);
-if (isIntact.test(content)) {
+          if (isIntact.test(content)) {
             preferredIndex = index;
             return content;
           }

@@ -1,9 +1,9 @@
 package org.ruvale.aggregator.column;
 
-import org.ruvale.aggregator.layout.BlockRows;
+import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import com.google.protobuf.ByteString;
+import org.ruvale.aggregator.layout.BlockRows;
 import org.ruvale.aggregator.layout.PlaneView;
 import org.ruvale.mpc.party.ShareChecksum;
 import org.ruvale.protocol.sharing.ColumnSharing;
@@ -16,7 +16,12 @@ import org.ruvale.protocol.sharing.ColumnSharing;
  * @param checksum the sum of the words where they were made
  * @param packedRows the only rows that {@code words} have, or null for all
  */
-public record ChunkShare(ByteString chunkId, int rowCount, long[] words, long checksum, @Nullable List<BlockRows> packedRows) {
+public record ChunkShare(
+    ByteString chunkId,
+    int rowCount,
+    long[] words,
+    long checksum,
+    @Nullable List<BlockRows> packedRows) {
   public ChunkShare(ByteString chunkId, int rowCount, long[] words, long checksum) {
     this(chunkId, rowCount, words, checksum, null);
   }
@@ -31,7 +36,10 @@ public record ChunkShare(ByteString chunkId, int rowCount, long[] words, long ch
   }
 
   public PlaneView getPlane(int plane) {
-    int wordCount = packedRows == null ? ColumnSharing.getWordCount(rowCount) : BlockRows.countPackedWords(packedRows);
+    int wordCount =
+        packedRows == null
+            ? ColumnSharing.getWordCount(rowCount)
+            : BlockRows.countPackedWords(packedRows);
     return new PlaneView(words, plane * wordCount, wordCount, packedRows);
   }
 
@@ -42,6 +50,7 @@ public record ChunkShare(ByteString chunkId, int rowCount, long[] words, long ch
     for (int plane = 0; plane < planeCount; plane++) {
       BlockRows.packPlane(rows, getPlane(plane), packed, plane * wordCount);
     }
-    return new ChunkShare(chunkId, rowCount, packed, ShareChecksum.sumWords(packed, 0, packed.length), rows);
+    return new ChunkShare(
+        chunkId, rowCount, packed, ShareChecksum.sumWords(packed, 0, packed.length), rows);
   }
 }

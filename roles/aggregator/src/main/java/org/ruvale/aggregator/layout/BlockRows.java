@@ -1,10 +1,11 @@
 package org.ruvale.aggregator.layout;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+
 /**
  * Some rows of one block, as the non-zero words of a bit mask. A <em>packed</em> plane has only the
  * bits of these rows, in order.
@@ -66,7 +67,8 @@ public record BlockRows(char[] wordIndexes, long[] masks, int rowCount) {
   }
 
   /** Packs {@code plane} into the zeros of {@code packed} from {@code firstWord}. */
-  public static void packPlane(List<BlockRows> parts, PlaneView plane, long[] packed, int firstWord) {
+  public static void packPlane(
+      List<BlockRows> parts, PlaneView plane, long[] packed, int firstWord) {
     int position = firstWord * Long.SIZE;
     for (BlockRows part : parts) {
       for (int entry = 0; entry < part.masks.length; entry++) {
@@ -87,7 +89,8 @@ public record BlockRows(char[] wordIndexes, long[] masks, int rowCount) {
     for (BlockRows part : parts) {
       for (int entry = 0; entry < part.masks.length; entry++) {
         int end = position + Long.bitCount(part.masks[entry]);
-        long bits = (packed[position >>> 6] >>> position) | (packed[(end - 1) >>> 6] << 1 << ~position);
+        long bits =
+            (packed[position >>> 6] >>> position) | (packed[(end - 1) >>> 6] << 1 << ~position);
         plane[part.wordIndexes[entry]] |= Long.expand(bits, part.masks[entry]);
         position = end;
       }

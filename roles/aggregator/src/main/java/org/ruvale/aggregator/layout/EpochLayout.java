@@ -1,19 +1,21 @@
 package org.ruvale.aggregator.layout;
 
-import com.google.common.hash.Hasher;
-import java.util.ArrayList;
-import java.util.BitSet;
-import com.google.protobuf.ByteString;
-import java.util.Comparator;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import com.google.common.primitives.Longs;
-import java.util.Map;
-import org.ruvale.protocol.layout.SegmentFile;
-import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
+
+import com.google.common.hash.Hasher;
+import com.google.common.primitives.Longs;
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.ruvale.protocol.layout.SegmentFile;
+
 /**
  * A layout cut into chunks, which cover each live person exactly once. Every worker derives the
  * same chunks in the same order: the largest slot count first, because it needs the most rounds. It
@@ -47,10 +49,13 @@ public final class EpochLayout {
         if (!range.hasLivePerson(liveMask)) {
           continue;
         }
-        if (range.getPlaneBitCount() >= batchSlotCount / SMALL_SLICE_DIVISOR && range.getWordCount() > 1) {
+        if (range.getPlaneBitCount() >= batchSlotCount / SMALL_SLICE_DIVISOR
+            && range.getWordCount() > 1) {
           rangesByChunk.add(List.of(range));
         } else {
-          smallRangesBySlotCount.computeIfAbsent(range.bucket().slotCount(), _ -> new ArrayList<>()).add(range);
+          smallRangesBySlotCount
+              .computeIfAbsent(range.bucket().slotCount(), _ -> new ArrayList<>())
+              .add(range);
         }
       }
     });
@@ -77,13 +82,19 @@ public final class EpochLayout {
       hasher.putInt(ranges.size());
       for (SliceRange range : ranges) {
         Slice.Id id = range.getId();
-        hasher.putBytes(id.segmentDigest().toByteArray()).putInt(id.firstPersonIndex()).putInt(range.personCount());
+        hasher
+            .putBytes(id.segmentDigest().toByteArray())
+            .putInt(id.firstPersonIndex())
+            .putInt(range.personCount());
       }
     }
   }
 
   long countSlots() {
-    return rangesByChunk.stream().flatMap(List::stream).mapToLong(SliceRange::getPlaneBitCount).sum();
+    return rangesByChunk.stream()
+        .flatMap(List::stream)
+        .mapToLong(SliceRange::getPlaneBitCount)
+        .sum();
   }
 
   long countLoadedSlots() {
@@ -95,10 +106,11 @@ public final class EpochLayout {
    * shard, and so in its triple's cache, across epochs.
    */
   ShardLayout loadShard(Shard shard) {
-    List<Integer> chunkIndexes = IntStream.range(0, rangesByChunk.size())
-        .filter(index -> shard.containsKey(rangesByChunk.get(index).getFirst().shardKey()))
-        .boxed()
-        .toList();
+    List<Integer> chunkIndexes =
+        IntStream.range(0, rangesByChunk.size())
+            .filter(index -> shard.containsKey(rangesByChunk.get(index).getFirst().shardKey()))
+            .boxed()
+            .toList();
     loader.loadSlices(
         chunkIndexes.stream()
             .flatMap(index -> rangesByChunk.get(index).stream())
@@ -109,20 +121,33 @@ public final class EpochLayout {
   }
 
   private ShardLayout createShard(List<Integer> chunkIndexes) {
-    List<Chunk> chunks = chunkIndexes.stream().map(index -> loadedChunks.computeIfAbsent(index, this::createChunk)).toList();
-    Map<ByteString, List<Slice>> slicesByRowSet = chunks.stream()
-        .flatMap(chunk -> chunk.slices().stream())
-        .collect(groupingBy(slice ->
-            slice.getSegment().countSlots() >= LARGE_SEGMENT_BATCH_COUNT * batchSlotCount
-                ? ByteString.EMPTY
-                : slice.getId().segmentDigest()));
-    return new ShardLayout(this, chunks, slicesByRowSet.values().stream().map(loader::getRowSet).toList());
+    List<Chunk> chunks =
+        chunkIndexes.stream()
+            .map(index -> loadedChunks.computeIfAbsent(index, this::createChunk))
+            .toList();
+    Map<ByteString, List<Slice>> slicesByRowSet =
+        chunks.stream()
+            .flatMap(chunk -> chunk.slices().stream())
+            .collect(
+                groupingBy(slice ->
+                    slice.getSegment().countSlots() >= LARGE_SEGMENT_BATCH_COUNT * batchSlotCount
+                        ? ByteString.EMPTY
+                        : slice.getId().segmentDigest()));
+    return new ShardLayout(
+        this, chunks, slicesByRowSet.values().stream().map(loader::getRowSet).toList());
   }
 
   private Chunk createChunk(int index) {
-    List<Slice> slices = rangesByChunk.get(index).stream().map(range -> requireNonNull(loadedSlices.get(range.getId()))).toList();
-    return new Chunk(index, slices, Longs.concat(slices.stream()
-        .map(slice -> slice.getLiveWords(requireNonNull(liveMasks.get(slice.getSegment()))))
-        .toArray(long[][]::new)));
+    List<Slice> slices =
+        rangesByChunk.get(index).stream()
+            .map(range -> requireNonNull(loadedSlices.get(range.getId())))
+            .toList();
+    return new Chunk(
+        index,
+        slices,
+        Longs.concat(
+            slices.stream()
+                .map(slice -> slice.getLiveWords(requireNonNull(liveMasks.get(slice.getSegment()))))
+                .toArray(long[][]::new)));
   }
 }

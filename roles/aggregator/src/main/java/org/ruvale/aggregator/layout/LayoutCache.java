@@ -5,22 +5,19 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Expiry;
 import com.github.benmanes.caffeine.cache.Scheduler;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.layout.LayoutReader;
-import org.ruvale.protocol.layout.Segment;
 import org.ruvale.protocol.wire.ControlEpoch;
 
 /**
  * The indexed layouts of the latest epoch and of recently used ones. A new epoch indexes only its
- * new segments, and of a large layout only this worker's shards. A segment and its slices are unreachable as soon as their last layout is; see
- * journal/layouts.md.
+ * new segments, and of a large layout only this worker's shards. A segment and its slices are
+ * unreachable as soon as their last layout is; see journal/layouts.md.
  */
 public final class LayoutCache {
   private static final int MAX_LAYOUT_COUNT = 6;
@@ -43,7 +40,12 @@ public final class LayoutCache {
   private final Duration supersededIdleTimeout;
   private final Executor executor;
   private final SliceLoader sliceLoader;
-  private final Cache<Shard, Shard> recentShards = Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_RECENT_SHARD_COUNT).expireAfterWrite(REQUESTED_IDLE_TIMEOUT).build();
+  private final Cache<Shard, Shard> recentShards =
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .maximumSize(MAX_RECENT_SHARD_COUNT)
+          .expireAfterWrite(REQUESTED_IDLE_TIMEOUT)
+          .build();
   private final AsyncLoadingCache<ControlEpoch, Entry> entries;
 
   /** Is not in {@code entries}, and never expires. */
@@ -56,8 +58,8 @@ public final class LayoutCache {
   LayoutCache(
       LayoutReader reader, int maxSlotCount, Executor executor, Duration supersededIdleTimeout) {
     this.reader = reader;
-this.executor = executor;
-sliceLoader = new SliceLoader(executor);
+    this.executor = executor;
+    sliceLoader = new SliceLoader(executor);
     this.maxSlotCount = maxSlotCount;
     this.supersededIdleTimeout = supersededIdleTimeout;
     entries =
@@ -119,10 +121,7 @@ sliceLoader = new SliceLoader(executor);
   }
 
   private Entry readEntry(ControlEpoch epoch) throws IOException {
-    EpochLayout layout =
-        new EpochLayout(reader.openSegments(epoch), maxSlotCount, sliceLoader);
+    EpochLayout layout = new EpochLayout(reader.openSegments(epoch), maxSlotCount, sliceLoader);
     return new Entry(epoch, layout, REQUESTED_IDLE_TIMEOUT);
   }
-
-  
 }

@@ -92,7 +92,10 @@ public final class Permutation {
       if (rowCount == 0) {
         continue;
       }
-      List<PlaneView> planes = Lists.partition(block.planes(), Byte.SIZE).get(group).stream().map(PlaneView::unpackRows).toList();
+      List<PlaneView> planes =
+          Lists.partition(block.planes(), Byte.SIZE).get(group).stream()
+              .map(PlaneView::unpackRows)
+              .toList();
       if (rowCount >= SPARSE_ROW_COUNT) {
         denseBlocks.add(block);
         blockBytes.add(allocateZeros(SourceBlocks.BLOCK_ROWS));

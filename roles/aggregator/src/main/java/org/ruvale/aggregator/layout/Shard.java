@@ -1,10 +1,11 @@
 package org.ruvale.aggregator.layout;
 
 import java.util.Arrays;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
 /**
  * One triple's part of a query. Slices and sites are dealt to the triples by consecutive keys. The
  * parts are even, and adding or losing a triple moves only the keys of that triple.
@@ -32,11 +33,14 @@ public record Shard(int tripleCount, List<Integer> triplePositions, int index) {
     if (triplePositions.contains(position)) {
       return triplePositions.indexOf(position);
     }
-    long rank = Arrays.stream(homePositions, 0, key % KEY_COUNT).filter(other -> other == position).count();
+    long rank =
+        Arrays.stream(homePositions, 0, key % KEY_COUNT).filter(other -> other == position).count();
     return (int) ((rank + position) % triplePositions.size());
   }
 
-  /** The n-th triple takes one of every n consecutive keys, from the triple that has most so far. */
+  /**
+   * The n-th triple takes one of every n consecutive keys, from the triple that has most so far.
+   */
   private static int[] dealKeys(int tripleCount) {
     int[] positions = new int[KEY_COUNT];
     for (int added = 1; added < tripleCount; added++) {

@@ -1,6 +1,7 @@
 package org.ruvale.aggregator.layout;
 
 import java.util.List;
+
 /**
  * The indexed part of a layout that one triple evaluates.
  *

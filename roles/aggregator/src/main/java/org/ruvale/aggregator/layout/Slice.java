@@ -1,19 +1,16 @@
 package org.ruvale.aggregator.layout;
 
-import java.io.IOException;
-import org.ruvale.protocol.layout.SegmentFile;
-import org.ruvale.protocol.layout.SegmentFile.SlotRows;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import org.ruvale.mpc.party.Prg;
-import org.ruvale.protocol.layout.Bucket;
-import org.ruvale.protocol.layout.MaskedSegment;
-import org.ruvale.protocol.layout.Segment;
+import org.ruvale.protocol.layout.SegmentFile;
+import org.ruvale.protocol.layout.SegmentFile.SlotRows;
 
 /**
  * Consecutive persons of one bucket, with the index of the permutation that fills their slots. It
@@ -36,12 +33,10 @@ public final class Slice {
     }
   }
 
-  
-
   private final Id id;
   private final SliceRange range;
-private final short[] sites;
-private final SourceBlocks blocks;
+  private final short[] sites;
+  private final SourceBlocks blocks;
   private final int[] laneByPerson;
   private final long[] occupiedSlots;
   private final boolean hasPadding;
@@ -51,14 +46,16 @@ private final SourceBlocks blocks;
   Slice(SliceRange range) throws IOException {
     this.range = range;
     id = range.getId();
-    SlotRows slotRows = range.segment().readRows(range.bucket(), range.firstPerson(), range.personCount());
+    SlotRows slotRows =
+        range.segment().readRows(range.bucket(), range.firstPerson(), range.personCount());
     blocks = new SourceBlocks(slotRows);
-    laneByPerson = new Prg(id.deriveSeed(new byte[0]).asBytes()).drawPermutation(range.personCount());
+    laneByPerson =
+        new Prg(id.deriveSeed(new byte[0]).asBytes()).drawPermutation(range.personCount());
     occupiedSlots = new long[getPlaneWordCount()];
     long[] rowNumbers = new long[getPlaneWordCount() * Long.SIZE];
     Arrays.fill(rowNumbers, -1);
     sites = slotRows.siteIndexes();
-int[] rows = slotRows.rowIndexes();
+    int[] rows = slotRows.rowIndexes();
     long rowCount = 0;
     for (int slot = 0; slot < getSlotCount(); slot++) {
       for (int person = 0, i = getFirstElement(slot); person < range.personCount(); person++, i++) {
@@ -71,14 +68,13 @@ int[] rows = slotRows.rowIndexes();
       }
     }
     hasPadding = rowCount < (long) getSlotCount() * range.personCount();
-    int step = SliceRange.divideEvenly(getPlaneWordCount(), StagingIndex.MAX_POSITION_COUNT / Long.SIZE);
+    int step =
+        SliceRange.divideEvenly(getPlaneWordCount(), StagingIndex.MAX_POSITION_COUNT / Long.SIZE);
     for (int from = 0; from < rowNumbers.length; from += step * Long.SIZE) {
       int to = Math.min(rowNumbers.length, from + step * Long.SIZE);
       stagingIndexes.add(new StagingIndex(blocks, rowNumbers, from, to));
     }
   }
-
-  
 
   public Id getId() {
     return id;
@@ -116,7 +112,7 @@ int[] rows = slotRows.rowIndexes();
   }
 
   /** Returns one bit for each lane whose person is set in {@code segmentLiveMask}. */
-long[] getLiveWords(BitSet segmentLiveMask) {
+  long[] getLiveWords(BitSet segmentLiveMask) {
     int start = id.firstPersonIndex();
     BitSet livePersons = segmentLiveMask.get(start, start + range.personCount());
     BitSet liveLanes = new BitSet();
@@ -152,5 +148,5 @@ long[] getLiveWords(BitSet segmentLiveMask) {
 
   private int getFirstElement(int slot) {
     return slot * range.personCount();
-}
+  }
 }

@@ -1,18 +1,20 @@
 package org.ruvale.aggregator.layout;
 
-import com.google.protobuf.ByteString;
+import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Consumer;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
-import java.util.List;
-import com.google.common.cache.Cache;
+
 /** Loads slices, and shares them and their row sets among the layouts that reference them. */
 final class SliceLoader {
-  private static final int MAX_CONCURRENT_LOADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
+  private static final int MAX_CONCURRENT_LOADS =
+      Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 8);
 
   private final Executor executor;
   private final Cache<Slice.Id, Slice> slices = CacheBuilder.newBuilder().weakValues().build();
@@ -24,12 +26,17 @@ final class SliceLoader {
 
   /** Passes each slice to {@code consumer} as soon as it is loaded, on any thread. */
   void loadSlices(List<SliceRange> ranges, Consumer<Slice> consumer) {
-    var _ = ranges.stream()
-        .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_LOADS, range -> {
-          consumer.accept(CompletableFuture.supplyAsync(() -> loadSlice(range), executor).join());
-          return range;
-        }))
-        .toList();
+    var _ =
+        ranges.stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    MAX_CONCURRENT_LOADS,
+                    range -> {
+                      consumer.accept(
+                          CompletableFuture.supplyAsync(() -> loadSlice(range), executor).join());
+                      return range;
+                    }))
+            .toList();
   }
 
   RowSet getRowSet(List<Slice> members) {

@@ -2,15 +2,17 @@ package org.ruvale.aggregator.layout;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import org.ruvale.protocol.layout.SegmentFile.BucketHeader;
 import java.util.List;
 import org.ruvale.protocol.layout.SegmentFile;
+import org.ruvale.protocol.layout.SegmentFile.BucketHeader;
+
 /**
  * The persons of a {@link Slice}, which every worker knows without reading their rows.
  *
  * @param shardKey consecutive for the slices of a segment
  */
-record SliceRange(SegmentFile segment, BucketHeader bucket, int firstPerson, int personCount, int shardKey) {
+record SliceRange(
+    SegmentFile segment, BucketHeader bucket, int firstPerson, int personCount, int shardKey) {
   /**
    * Cuts each bucket into equal slices of at most {@code maxPersonCount} persons and twice as many
    * slots, or of 64 persons.
@@ -20,7 +22,8 @@ record SliceRange(SegmentFile segment, BucketHeader bucket, int firstPerson, int
     int firstKey = Byte.toUnsignedInt(segment.getDigest().byteAt(0));
     for (BucketHeader bucket : segment.listBuckets()) {
       int maxWordCount = Math.max(1, 2 * maxPersonCount / Math.max(2, bucket.slotCount()) / 64);
-      int step = divideEvenly(Math.ceilDiv(bucket.personCount(), Long.SIZE), maxWordCount) * Long.SIZE;
+      int step =
+          divideEvenly(Math.ceilDiv(bucket.personCount(), Long.SIZE), maxWordCount) * Long.SIZE;
       for (int first = 0; first < bucket.personCount(); first += step) {
         int personCount = Math.min(step, bucket.personCount() - first);
         ranges.add(new SliceRange(segment, bucket, first, personCount, firstKey + ranges.size()));

@@ -1,9 +1,7 @@
 package org.ruvale.aggregator.layout;
 
-import org.ruvale.protocol.layout.SegmentFile.SlotRows;
 import java.util.Arrays;
-import org.ruvale.protocol.layout.Bucket;
-import org.ruvale.protocol.layout.Segment;
+import org.ruvale.protocol.layout.SegmentFile.SlotRows;
 import org.ruvale.protocol.sharing.ColumnSharing;
 
 /** Numbers the blocks of consecutive site rows that one slice can refer to. */
@@ -16,16 +14,16 @@ final class SourceBlocks {
   SourceBlocks(SlotRows slotRows) {
     int[] blockCounts = new int[0];
     short[] sites = slotRows.siteIndexes();
-int[] rows = slotRows.rowIndexes();
-      for (int i = 0; i < sites.length; i++) {
-        int site = sites[i];
-        if (site >= blockCounts.length) {
-          blockCounts = Arrays.copyOf(blockCounts, site + 1);
-        }
-        if (site >= 0 && rows[i] / BLOCK_ROWS >= blockCounts[site]) {
-          blockCounts[site] = rows[i] / BLOCK_ROWS + 1;
-        }
+    int[] rows = slotRows.rowIndexes();
+    for (int i = 0; i < sites.length; i++) {
+      int site = sites[i];
+      if (site >= blockCounts.length) {
+        blockCounts = Arrays.copyOf(blockCounts, site + 1);
       }
+      if (site >= 0 && rows[i] / BLOCK_ROWS >= blockCounts[site]) {
+        blockCounts[site] = rows[i] / BLOCK_ROWS + 1;
+      }
+    }
     firstBlockBySite = new int[blockCounts.length + 1];
     for (int site = 0; site < blockCounts.length; site++) {
       firstBlockBySite[site + 1] = firstBlockBySite[site] + blockCounts[site];
@@ -47,6 +45,8 @@ int[] rows = slotRows.rowIndexes();
   }
 
   int countBlocks(int site) {
-    return site + 1 < firstBlockBySite.length ? firstBlockBySite[site + 1] - firstBlockBySite[site] : 0;
+    return site + 1 < firstBlockBySite.length
+        ? firstBlockBySite[site + 1] - firstBlockBySite[site]
+        : 0;
   }
 }

@@ -1,11 +1,11 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.aggregator.layout.Shard;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.ruvale.aggregator.layout.Shard;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.protocol.config.NetworkConfig;
@@ -46,9 +46,14 @@ record Assignment(List<List<NodeDescriptor>> triples, Shard shard, int partyInde
       triples.add(triple);
     }
     checkRequest(shardIndex >= 0, "no shard names " + self.name());
-    List<NodeDescriptor> leaders = network.getNodes(Role.AGGREGATOR, network.aggregatorOperators().getFirst());
-    List<Integer> positions = triples.stream().map(triple -> leaders.indexOf(triple.getFirst())).toList();
-    return new Assignment(triples, new Shard(leaders.size(), positions, shardIndex), network.aggregatorOperators().indexOf(self.organization()));
+    List<NodeDescriptor> leaders =
+        network.getNodes(Role.AGGREGATOR, network.aggregatorOperators().getFirst());
+    List<Integer> positions =
+        triples.stream().map(triple -> leaders.indexOf(triple.getFirst())).toList();
+    return new Assignment(
+        triples,
+        new Shard(leaders.size(), positions, shardIndex),
+        network.aggregatorOperators().indexOf(self.organization()));
   }
 
   int shardIndex() {
@@ -79,12 +84,14 @@ record Assignment(List<List<NodeDescriptor>> triples, Shard shard, int partyInde
    * them up, those of the other shards, and for the other shards that of shard 0.
    */
   List<NodeDescriptor> listShardPeers() {
-    return shardIndex() == 0 ? listOperatorWorkers().subList(1, triples.size()) : listOperatorWorkers().subList(0, 1);
+    return shardIndex() == 0
+        ? listOperatorWorkers().subList(1, triples.size())
+        : listOperatorWorkers().subList(0, 1);
   }
 
   List<NodeDescriptor> listAllPeers() {
     List<NodeDescriptor> peers = new ArrayList<>(listOperatorWorkers());
-peers.remove(shardIndex());
+    peers.remove(shardIndex());
     peers.addAll(List.of(getPeer(Peer.NEXT), getPeer(Peer.PREVIOUS)));
     return peers;
   }

@@ -12,15 +12,16 @@ import org.ruvale.protocol.wire.ControlWatermark;
 public record ContributionSource(LiveContributions live, StandbyContributions standby) {
   /**
    * Returns the contribution of each site in {@code task.watermarks()}, or throws a {@code
-   * SessionFailure}. All three workers call it at the same step with the same {@code plan}, so
-   * it may communicate over {@code channel}.
+   * SessionFailure}. All three workers call it at the same step with the same {@code plan}, so it
+   * may communicate over {@code channel}.
    *
    * @param exchange gets its one request of the session
    * @return in each contribution, only the missing columns of which this operator holds a share
    */
   List<SiteContribution> collectContributions(
       Task task, InputPlan plan, RowExchange exchange, TripleChannel channel) {
-    List<Column> columns = plan.missingSlicesByColumn().keySet().stream().map(task.columns()::get).toList();
+    List<Column> columns =
+        plan.missingSlicesByColumn().keySet().stream().map(task.columns()::get).toList();
     if (columns.isEmpty()) {
       var _ = exchange.requestContributions(plan, List.of(), List.of());
       return List.of();
@@ -32,8 +33,10 @@ public record ContributionSource(LiveContributions live, StandbyContributions st
         standby.createFallback(task, columns, channel, fetches);
 
     // A triple decides alone whether to replace a site, so it also fetches such sites itself.
-    List<ControlWatermark> sitesWithoutStandby = task.watermarks().stream().filter(site -> !fallback.hasShares(site)).toList();
-    fetches.addFetches(sitesWithoutStandby, exchange.requestContributions(plan, sitesWithoutStandby, heldColumns));
+    List<ControlWatermark> sitesWithoutStandby =
+        task.watermarks().stream().filter(site -> !fallback.hasShares(site)).toList();
+    fetches.addFetches(
+        sitesWithoutStandby, exchange.requestContributions(plan, sitesWithoutStandby, heldColumns));
     var evaluations = fallback.startEvaluations();
     List<ControlWatermark> liveSites =
         task.watermarks().stream().filter(site -> !evaluations.containsKey(site)).toList();

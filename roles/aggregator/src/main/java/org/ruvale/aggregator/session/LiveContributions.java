@@ -1,6 +1,5 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.protocol.wire.AggregatorFailure;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.Arrays;
@@ -14,7 +13,7 @@ import org.ruvale.aggregator.column.SiteContribution;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.mpc.party.Peer;
-import org.ruvale.protocol.wire.AggregatorFailure.Kind;
+import org.ruvale.protocol.wire.AggregatorFailure;
 import org.ruvale.protocol.wire.ControlWatermark;
 
 /** Shares that the sites compute on request, checked against the other holder's. */
@@ -62,7 +61,11 @@ public record LiveContributions(RowShareStore store) {
       byte[] peerDigest = channel.getControlLink().getStream(peer).receiveMessage();
       if (!Arrays.equals(digests[peer.ordinal()], peerDigest)) {
         heldColumns.forEach(store::invalidateColumn);
-        throw new SessionFailure(AggregatorFailure.newBuilder().setMessage("Two operators hold unrelated shares of a chunk").setHasUnrelatedShares(true).build());
+        throw new SessionFailure(
+            AggregatorFailure.newBuilder()
+                .setMessage("Two operators hold unrelated shares of a chunk")
+                .setHasUnrelatedShares(true)
+                .build());
       }
     }
   }

@@ -1,16 +1,17 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.protocol.wire.AggregatorPackedColumn;
-import java.util.ArrayList;
-import org.ruvale.aggregator.layout.BlockRows;
-import org.ruvale.aggregator.column.ChunkShare;
-import org.ruvale.protocol.wire.AggregatorRowRequest.ColumnRows;
-import org.ruvale.protocol.sharing.ColumnSharing;
-import java.util.stream.IntStream;
 import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.List;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.ruvale.aggregator.column.ChunkShare;
+import org.ruvale.aggregator.layout.BlockRows;
 import org.ruvale.aggregator.link.PeerStream;
+import org.ruvale.protocol.sharing.ColumnSharing;
+import org.ruvale.protocol.wire.AggregatorPackedColumn;
+import org.ruvale.protocol.wire.AggregatorRowRequest.ColumnRows;
+
 /**
  * The transfer of some rows of one site's column to another shard.
  *
@@ -18,12 +19,17 @@ import org.ruvale.aggregator.link.PeerStream;
  */
 record PackedColumn(int planeCount, List<List<BlockRows>> rowSets) {
   PackedColumn(Task task, ColumnRows column, List<List<BlockRows>> allRowSets) {
-    this(task.columns().get(column.getColumnIndex()).getPlaneCount(), column.getRowSetIndexesList().stream().map(allRowSets::get).toList());
+    this(
+        task.columns().get(column.getColumnIndex()).getPlaneCount(),
+        column.getRowSetIndexesList().stream().map(allRowSets::get).toList());
   }
 
   /** Packs and sends all chunks of the column, and returns the packed size in bytes. */
   long sendChunks(PeerStream stream, List<ChunkShare> chunks) {
-    List<ChunkShare> packed = IntStream.range(0, chunks.size()).mapToObj(index -> chunks.get(index).packRows(listBlockRows(index), planeCount)).toList();
+    List<ChunkShare> packed =
+        IntStream.range(0, chunks.size())
+            .mapToObj(index -> chunks.get(index).packRows(listBlockRows(index), planeCount))
+            .toList();
     var header = AggregatorPackedColumn.newBuilder();
     packed.forEach(chunk -> header.addChunkIds(chunk.chunkId()).addChecksums(chunk.checksum()));
     stream.sendMessage(header.build().toByteArray());
@@ -31,19 +37,29 @@ record PackedColumn(int planeCount, List<List<BlockRows>> rowSets) {
     return packed.stream().mapToLong(chunk -> (long) chunk.words().length * Long.BYTES).sum();
   }
 
-  List<ChunkShare> receiveChunks(PeerStream stream, long watermark) throws InvalidProtocolBufferException {
+  List<ChunkShare> receiveChunks(PeerStream stream, long watermark)
+      throws InvalidProtocolBufferException {
     AggregatorPackedColumn header = AggregatorPackedColumn.parseFrom(stream.receiveMessage());
     List<ChunkShare> chunks = new ArrayList<>();
     for (int index = 0; index < ColumnSharing.getChunkCount(watermark); index++) {
       List<BlockRows> rows = listBlockRows(index);
       long[] words = new long[planeCount * BlockRows.countPackedWords(rows)];
       stream.receive(MemorySegment.ofArray(words));
-      chunks.add(new ChunkShare(header.getChunkIds(index), ColumnSharing.getRowCount(index, watermark), words, header.getChecksums(index), rows));
+      chunks.add(
+          new ChunkShare(
+              header.getChunkIds(index),
+              ColumnSharing.getRowCount(index, watermark),
+              words,
+              header.getChecksums(index),
+              rows));
     }
     return chunks;
   }
 
   private List<BlockRows> listBlockRows(int blockIndex) {
-    return rowSets.stream().filter(blocks -> blockIndex < blocks.size()).map(blocks -> blocks.get(blockIndex)).toList();
+    return rowSets.stream()
+        .filter(blocks -> blockIndex < blocks.size())
+        .map(blocks -> blocks.get(blockIndex))
+        .toList();
   }
 }

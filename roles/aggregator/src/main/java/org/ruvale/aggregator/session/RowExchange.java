@@ -1,20 +1,22 @@
 package org.ruvale.aggregator.session;
 
-import java.util.ArrayList;
-import org.ruvale.aggregator.column.ChunkShare;
-import org.ruvale.aggregator.column.Column;
-import java.util.concurrent.CompletableFuture;
-import org.ruvale.protocol.wire.ControlWatermark;
-import java.util.HashMap;
-import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.List;
-import java.util.Map;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.aggregator.link.PeerStream;
-import org.ruvale.aggregator.link.SessionLinks;
-import org.ruvale.aggregator.column.SiteContribution;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.ruvale.aggregator.column.ChunkShare;
+import org.ruvale.aggregator.column.Column;
+import org.ruvale.aggregator.column.SiteContribution;
+import org.ruvale.aggregator.link.PeerStream;
+import org.ruvale.aggregator.link.SessionLinks;
+import org.ruvale.protocol.config.NodeDescriptor;
+import org.ruvale.protocol.wire.ControlWatermark;
+
 /**
  * Divides a session's fetch among one operator's shards. Each site is called by one of them, chosen
  * by the site's position alone, for all of its rows. That worker forwards to each other shard the
@@ -51,48 +53,70 @@ final class RowExchange {
     List<CompletableFuture<Boolean>> transfers = new ArrayList<>(List.of(requestsFinished));
     for (int shard = 0; shard < assignment.triples().size(); shard++) {
       if (shard != assignment.shardIndex()) {
-        transfers.add(startTransfer(shard, shard, stream -> {
-          worker.rowForwarding().answerRequest(stream, task, fetches);
-          return true;
-        }));
+        transfers.add(
+            startTransfer(
+                shard,
+                shard,
+                stream -> {
+                  worker.rowForwarding().answerRequest(stream, task, fetches);
+                  return true;
+                }));
       }
     }
     return TaskFutures.collectResults(transfers);
   }
 
   /** Requests the rows of the slices that lack {@code columns}. A session calls it exactly once. */
-  List<CompletableFuture<SiteContribution>> requestContributions(InputPlan plan, List<ControlWatermark> sites, List<Column> columns) {
+  List<CompletableFuture<SiteContribution>> requestContributions(
+      InputPlan plan, List<ControlWatermark> sites, List<Column> columns) {
     RowForwarding forwarding = worker.rowForwarding();
     int ownShard = assignment.shardIndex();
-    Map<Integer, List<ControlWatermark>> sitesByShard = sites.stream().collect(groupingBy(site ->
-        columns.isEmpty() ? ownShard : assignment.shard().getOwnerIndex(forwarding.getSitePosition(site))));
+    Map<Integer, List<ControlWatermark>> sitesByShard =
+        sites.stream()
+            .collect(
+                groupingBy(site ->
+                    columns.isEmpty()
+                        ? ownShard
+                        : assignment.shard().getOwnerIndex(forwarding.getSitePosition(site))));
     Map<ControlWatermark, CompletableFuture<List<List<ChunkShare>>>> chunksBySite =
-        new HashMap<>(fetches.fetchColumns(sitesByShard.getOrDefault(ownShard, List.of()), columns));
+        new HashMap<>(
+            fetches.fetchColumns(sitesByShard.getOrDefault(ownShard, List.of()), columns));
     List<CompletableFuture<List<List<List<ChunkShare>>>>> transfers = new ArrayList<>();
     for (int shard = 0; shard < assignment.triples().size(); shard++) {
       List<ControlWatermark> shardSites = sitesByShard.getOrDefault(shard, List.of());
       if (shard != ownShard) {
-        transfers.add(startTransfer(shard, ownShard, stream -> forwarding.requestRows(stream, task, plan, shardSites, columns)));
+        transfers.add(
+            startTransfer(
+                shard,
+                ownShard,
+                stream -> forwarding.requestRows(stream, task, plan, shardSites, columns)));
         for (ControlWatermark site : shardSites) {
-          chunksBySite.put(site, transfers.getLast().thenApply(all -> all.get(shardSites.indexOf(site))));
+          chunksBySite.put(
+              site, transfers.getLast().thenApply(all -> all.get(shardSites.indexOf(site))));
         }
       }
     }
     var _ = TaskFutures.collectResults(transfers).thenRun(() -> requestsFinished.complete(true));
     return sites.stream()
-        .map(site -> requireNonNull(chunksBySite.get(site)).thenApply(chunks -> new SiteContribution(forwarding.getSitePosition(site), chunks)))
+        .map(site ->
+            requireNonNull(chunksBySite.get(site))
+                .thenApply(
+                    chunks -> new SiteContribution(forwarding.getSitePosition(site), chunks)))
         .toList();
   }
 
-  private <T> CompletableFuture<T> startTransfer(int peerShard, int requestingShard, Transfer<T> transfer) {
+  private <T> CompletableFuture<T> startTransfer(
+      int peerShard, int requestingShard, Transfer<T> transfer) {
     NodeDescriptor peer = assignment.listOperatorWorkers().get(peerShard);
     PeerStream stream = links.openStream(peer, FIRST_LANE + requestingShard);
-    return CompletableFuture.supplyAsync(() -> {
-      try {
-        return transfer.runTransfer(stream);
-      } catch (InvalidProtocolBufferException | RuntimeException | Error e) {
-        throw links.abort(worker.handleFailure(e));
-      }
-    }, worker.computeThreads());
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return transfer.runTransfer(stream);
+          } catch (InvalidProtocolBufferException | RuntimeException | Error e) {
+            throw links.abort(worker.handleFailure(e));
+          }
+        },
+        worker.computeThreads());
   }
 }

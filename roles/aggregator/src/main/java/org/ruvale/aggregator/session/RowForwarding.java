@@ -1,30 +1,31 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.protocol.wire.AggregatorFailure;
-import org.ruvale.protocol.wire.AggregatorRowRequest;
-import org.ruvale.protocol.wire.AggregatorSiteRows;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.BitSet;
-import org.ruvale.aggregator.layout.BlockRows;
-import com.google.protobuf.ByteString;
-import com.google.common.cache.CacheBuilder;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.ruvale.aggregator.column.ChunkShare;
 import org.ruvale.aggregator.column.Column;
-import org.ruvale.protocol.wire.AggregatorRowRequest.ColumnRows;
-import org.ruvale.protocol.wire.ControlWatermark;
-import io.micrometer.core.instrument.Counter;
-import java.util.stream.IntStream;
-import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.List;
-import com.google.common.collect.Lists;
-import java.util.Map;
+import org.ruvale.aggregator.column.RowShareStore;
+import org.ruvale.aggregator.layout.BlockRows;
+import org.ruvale.aggregator.layout.RowSet;
+import org.ruvale.aggregator.link.PeerStream;
+import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.aggregator.link.PeerStream;
-import org.ruvale.aggregator.layout.RowSet;
-import org.ruvale.aggregator.column.RowShareStore;
-import org.ruvale.aggregator.link.SessionFailure;
-import com.google.common.cache.Cache;
+import org.ruvale.protocol.wire.AggregatorFailure;
+import org.ruvale.protocol.wire.AggregatorRowRequest;
+import org.ruvale.protocol.wire.AggregatorRowRequest.ColumnRows;
+import org.ruvale.protocol.wire.AggregatorSiteRows;
+import org.ruvale.protocol.wire.ControlWatermark;
+
 /**
  * Both ends of an {@link AggregatorRowRequest}, between two workers of one operator. The sizes of
  * its messages follow from the layout and the plan. Thread-safe.
@@ -43,7 +44,9 @@ public final class RowForwarding {
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(Runtime.getRuntime().maxMemory() / 50)
-          .weigher((SiteRowsKey _, List<BlockRows> blocks) -> BLOCK_OVERHEAD_BYTES * (blocks.size() + 3) + blocks.stream().mapToInt(BlockRows::countBytes).sum())
+          .weigher((SiteRowsKey _, List<BlockRows> blocks) ->
+              BLOCK_OVERHEAD_BYTES * (blocks.size() + 3)
+                  + blocks.stream().mapToInt(BlockRows::countBytes).sum())
           .build();
 
   public RowForwarding(NodeContext context, RowShareStore store) {
@@ -61,26 +64,37 @@ public final class RowForwarding {
   }
 
   /** Returns packed chunks by site and column. */
-  List<List<List<ChunkShare>>> requestRows(PeerStream stream, Task task, InputPlan plan, List<ControlWatermark> sites, List<Column> columns)
+  List<List<List<ChunkShare>>> requestRows(
+      PeerStream stream,
+      Task task,
+      InputPlan plan,
+      List<ControlWatermark> sites,
+      List<Column> columns)
       throws InvalidProtocolBufferException {
     AggregatorRowRequest request = createRequest(task, plan, sites, columns);
     stream.sendMessage(request.toByteArray());
     if (sites.isEmpty()) {
       return List.of();
     }
-    List<List<BlockRows>> allRows = sites.stream()
-        .map(this::getSitePosition)
-        .flatMap(position -> task.rowSets().stream().map(rowSet -> rowSet.getBlocks(position)))
-        .toList();
+    List<List<BlockRows>> allRows =
+        sites.stream()
+            .map(this::getSitePosition)
+            .flatMap(position -> task.rowSets().stream().map(rowSet -> rowSet.getBlocks(position)))
+            .toList();
     for (int index : BitSet.valueOf(stream.receiveMessage()).stream().toArray()) {
-      stream.sendMessage(AggregatorSiteRows.newBuilder().addAllBlocks(Lists.transform(allRows.get(index), BlockRows::encodeRows)).build().toByteArray());
+      stream.sendMessage(
+          AggregatorSiteRows.newBuilder()
+              .addAllBlocks(Lists.transform(allRows.get(index), BlockRows::encodeRows))
+              .build()
+              .toByteArray());
     }
     List<List<List<ChunkShare>>> chunksBySite = new ArrayList<>();
     for (List<List<BlockRows>> siteRows : Lists.partition(allRows, task.rowSets().size())) {
       long rowCount = sites.get(chunksBySite.size()).getRowCount();
       List<List<ChunkShare>> chunksByColumn = new ArrayList<>();
       for (ColumnRows column : request.getColumnsList()) {
-        chunksByColumn.add(new PackedColumn(task, column, siteRows).receiveChunks(stream, rowCount));
+        chunksByColumn.add(
+            new PackedColumn(task, column, siteRows).receiveChunks(stream, rowCount));
       }
       chunksBySite.add(chunksByColumn);
     }
@@ -88,58 +102,78 @@ public final class RowForwarding {
   }
 
   /** Answers the one request that another shard makes in a session. */
-  void answerRequest(PeerStream stream, Task task, SessionFetches fetches) throws InvalidProtocolBufferException {
+  void answerRequest(PeerStream stream, Task task, SessionFetches fetches)
+      throws InvalidProtocolBufferException {
     AggregatorRowRequest request = AggregatorRowRequest.parseFrom(stream.receiveMessage());
     if (!request.getTaskDigest().equals(task.digest())) {
-      throw new SessionFailure(AggregatorFailure.Kind.TRANSIENT, "Two shards derive different plans or layouts");
+      throw new SessionFailure(
+          AggregatorFailure.Kind.TRANSIENT, "Two shards derive different plans or layouts");
     }
     if (request.getSitesCount() == 0) {
       return;
     }
-    List<ControlWatermark> sites = request.getSitesList().stream().map(site -> NetworkState.getWatermark(task.epoch(), site)).toList();
-    List<Column> columns = request.getColumnsList().stream().map(column -> task.columns().get(column.getColumnIndex())).toList();
+    List<ControlWatermark> sites =
+        request.getSitesList().stream()
+            .map(site -> NetworkState.getWatermark(task.epoch(), site))
+            .toList();
+    List<Column> columns =
+        request.getColumnsList().stream()
+            .map(column -> task.columns().get(column.getColumnIndex()))
+            .toList();
     var _ = fetches.fetchColumns(sites, columns);
     var rowsBySite = Lists.partition(receiveRows(stream, request), request.getRowSetIdsCount());
     for (int site = 0; site < sites.size(); site++) {
       List<List<ChunkShare>> chunksByColumn = fetches.awaitIntactChunks(sites.get(site), columns);
       for (int column = 0; column < columns.size(); column++) {
-        PackedColumn packed = new PackedColumn(task, request.getColumns(column), rowsBySite.get(site));
+        PackedColumn packed =
+            new PackedColumn(task, request.getColumns(column), rowsBySite.get(site));
         forwardedBytes.increment((double) packed.sendChunks(stream, chunksByColumn.get(column)));
       }
       stream.flush();
     }
   }
 
-  private static AggregatorRowRequest createRequest(Task task, InputPlan plan, List<ControlWatermark> sites, List<Column> columns) {
-    var request = AggregatorRowRequest.newBuilder()
-        .setTaskDigest(task.digest())
-        .addAllSites(Lists.transform(sites, ControlWatermark::getSite))
-        .addAllRowSetIds(Lists.transform(task.rowSets(), RowSet::getId));
-    plan.missingSlicesByColumn().forEach((columnIndex, slices) -> {
-      if (columns.contains(task.columns().get(columnIndex))) {
-        ColumnRows.Builder column = request.addColumnsBuilder().setColumnIndex(columnIndex);
-        IntStream.range(0, task.rowSets().size())
-            .filter(index -> task.rowSets().get(index).containsAnySlice(slices))
-            .forEach(column::addRowSetIndexes);
-      }
-    });
+  private static AggregatorRowRequest createRequest(
+      Task task, InputPlan plan, List<ControlWatermark> sites, List<Column> columns) {
+    var request =
+        AggregatorRowRequest.newBuilder()
+            .setTaskDigest(task.digest())
+            .addAllSites(Lists.transform(sites, ControlWatermark::getSite))
+            .addAllRowSetIds(Lists.transform(task.rowSets(), RowSet::getId));
+    plan.missingSlicesByColumn()
+        .forEach((columnIndex, slices) -> {
+          if (columns.contains(task.columns().get(columnIndex))) {
+            ColumnRows.Builder column = request.addColumnsBuilder().setColumnIndex(columnIndex);
+            IntStream.range(0, task.rowSets().size())
+                .filter(index -> task.rowSets().get(index).containsAnySlice(slices))
+                .forEach(column::addRowSetIndexes);
+          }
+        });
     return request.build();
   }
 
   /** Returns the rows of each site in each row set, and asks only for those that are not cached. */
-  private List<List<BlockRows>> receiveRows(PeerStream stream, AggregatorRowRequest request) throws InvalidProtocolBufferException {
-    List<SiteRowsKey> keys = request.getSitesList().stream()
-        .flatMap(site -> request.getRowSetIdsList().stream().map(id -> new SiteRowsKey(id, site)))
-        .toList();
+  private List<List<BlockRows>> receiveRows(PeerStream stream, AggregatorRowRequest request)
+      throws InvalidProtocolBufferException {
+    List<SiteRowsKey> keys =
+        request.getSitesList().stream()
+            .flatMap(
+                site -> request.getRowSetIdsList().stream().map(id -> new SiteRowsKey(id, site)))
+            .toList();
     Map<SiteRowsKey, List<BlockRows>> cachedRows = peerRows.getAllPresent(keys);
     BitSet unknownIndexes = new BitSet();
-    IntStream.range(0, keys.size()).filter(index -> !cachedRows.containsKey(keys.get(index))).forEach(unknownIndexes::set);
+    IntStream.range(0, keys.size())
+        .filter(index -> !cachedRows.containsKey(keys.get(index)))
+        .forEach(unknownIndexes::set);
     stream.sendMessage(unknownIndexes.toByteArray());
     List<List<BlockRows>> allRows = new ArrayList<>();
     for (SiteRowsKey key : keys) {
       List<BlockRows> blocks = cachedRows.get(key);
       if (blocks == null) {
-        blocks = AggregatorSiteRows.parseFrom(stream.receiveMessage()).getBlocksList().stream().map(BlockRows::decodeRows).toList();
+        blocks =
+            AggregatorSiteRows.parseFrom(stream.receiveMessage()).getBlocksList().stream()
+                .map(BlockRows::decodeRows)
+                .toList();
         peerRows.put(key, blocks);
       }
       allRows.add(blocks);

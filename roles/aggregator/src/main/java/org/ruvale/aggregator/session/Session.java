@@ -13,7 +13,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.column.SiteContribution;
 import org.ruvale.aggregator.layout.Chunk;
 import org.ruvale.aggregator.link.PeerStream;
@@ -45,7 +44,7 @@ final class Session {
   private final TripleChannel channel;
   private final BatchRunner runner;
   private final RowExchange rowExchange;
-private final PhaseTimer timer;
+  private final PhaseTimer timer;
 
   /** The gateway's side of a session. */
   interface Caller {
@@ -76,12 +75,12 @@ private final PhaseTimer timer;
     circuit = new QueryCircuit(task.query().plan(), assignment.partyIndex());
     channel = new TripleChannel(assignment, links);
     runner = new BatchRunner(worker, assignment, links, channel);
-rowExchange = new RowExchange(worker, assignment, links, task);
+    rowExchange = new RowExchange(worker, assignment, links, task);
   }
 
   /** Evaluates the shard, and then improves the caches for later queries. */
   void run(Caller caller) {
-CompletableFuture<?> forwarding = rowExchange.startForwarding();
+    CompletableFuture<?> forwarding = rowExchange.startForwarding();
     // This also compiles the circuit, which the three workers thus do at the same time.
     InputPlan estimate = runner.compute(() -> InputPlan.create(task, circuit, createInventory()));
     timer.endPhase("load");
@@ -123,7 +122,7 @@ CompletableFuture<?> forwarding = rowExchange.startForwarding();
       agreement.admission().ticket().close();
     }
     var _ = channel.awaitResult(forwarding);
-timer.endPhase("evaluate");
+    timer.endPhase("evaluate");
     Failpoints.hit("aggregator.evaluated");
 
     caller.sendOutput(finishShard(sums, units));
@@ -174,8 +173,9 @@ timer.endPhase("evaluate");
         .metrics()
         .counter("ruvale.aggregator.replicated.bytes")
         .increment((double) plan.missingBytes());
-    List<SiteContribution> contributions = worker.contributions().collectContributions(task, plan, rowExchange, channel);
-Failpoints.hit("aggregator.fetched");
+    List<SiteContribution> contributions =
+        worker.contributions().collectContributions(task, plan, rowExchange, channel);
+    Failpoints.hit("aggregator.fetched");
     return contributions;
   }
 

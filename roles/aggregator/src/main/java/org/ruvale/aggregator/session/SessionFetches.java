@@ -1,23 +1,25 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.aggregator.column.ChunkShare;
-import org.ruvale.aggregator.column.Column;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import org.ruvale.protocol.wire.ControlWatermark;
-import org.ruvale.mpc.party.CorruptShareException;
-import com.google.common.hash.HashCode;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import com.google.common.collect.Maps;
-import org.ruvale.aggregator.column.RowShareStore;
-import org.ruvale.aggregator.link.SessionLinks;
-import java.util.Set;
-import org.ruvale.aggregator.column.ShareRequest;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
+
+import com.google.common.collect.Maps;
+import com.google.common.hash.HashCode;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.ruvale.aggregator.column.ChunkShare;
+import org.ruvale.aggregator.column.Column;
+import org.ruvale.aggregator.column.RowShareStore;
+import org.ruvale.aggregator.column.ShareRequest;
+import org.ruvale.aggregator.link.SessionLinks;
+import org.ruvale.mpc.party.CorruptShareException;
+import org.ruvale.protocol.wire.ControlWatermark;
+
 /** Fetches each column of a site once in a session, whichever shards need it. Thread-safe. */
 final class SessionFetches {
   private record Key(String site, HashCode column) {}
@@ -40,31 +42,52 @@ final class SessionFetches {
   }
 
   /** Returns for each site the future chunks of each column. */
-  synchronized Map<ControlWatermark, CompletableFuture<List<List<ChunkShare>>>> fetchColumns(List<ControlWatermark> sites, List<Column> columns) {
+  synchronized Map<ControlWatermark, CompletableFuture<List<List<ChunkShare>>>> fetchColumns(
+      List<ControlWatermark> sites, List<Column> columns) {
     sites.stream()
-        .collect(groupingBy(site -> IntStream.range(0, columns.size()).filter(index -> !fetches.containsKey(createKey(site, columns.get(index)))).boxed().toList()))
-        .forEach((indexes, group) -> startFetches(group, indexes.stream().map(columns::get).toList()));
-    return Maps.toMap(sites, site -> TaskFutures.collectResults(columns.stream().map(column -> requireNonNull(fetches.get(createKey(site, column)))).toList()));
+        .collect(
+            groupingBy(site ->
+                IntStream.range(0, columns.size())
+                    .filter(index -> !fetches.containsKey(createKey(site, columns.get(index))))
+                    .boxed()
+                    .toList()))
+        .forEach(
+            (indexes, group) -> startFetches(group, indexes.stream().map(columns::get).toList()));
+    return Maps.toMap(
+        sites,
+        site ->
+            TaskFutures.collectResults(
+                columns.stream()
+                    .map(column -> requireNonNull(fetches.get(createKey(site, column))))
+                    .toList()));
   }
 
   /** Waits for a site's chunks, and checks each against the site's checksum once in the session. */
   List<List<ChunkShare>> awaitIntactChunks(ControlWatermark site, List<Column> columns) {
-    List<List<ChunkShare>> chunksByColumn = links.awaitResult(requireNonNull(fetchColumns(List.of(site), columns).get(site)));
+    List<List<ChunkShare>> chunksByColumn =
+        links.awaitResult(requireNonNull(fetchColumns(List.of(site), columns).get(site)));
     for (int index = 0; index < columns.size(); index++) {
-      if (verifiedKeys.add(createKey(site, columns.get(index))) && !chunksByColumn.get(index).stream().allMatch(ChunkShare::isIntact)) {
+      if (verifiedKeys.add(createKey(site, columns.get(index)))
+          && !chunksByColumn.get(index).stream().allMatch(ChunkShare::isIntact)) {
         store.invalidateColumn(columns.get(index));
-        throw new CorruptShareException("a site's share for another shard differs from its checksum");
+        throw new CorruptShareException(
+            "a site's share for another shard differs from its checksum");
       }
     }
     return chunksByColumn;
   }
 
   private void startFetches(List<ControlWatermark> sites, List<Column> columns) {
-    var contributions = store.requestContributions(new ShareRequest(task.request(), sites, columns, task.request().getSessionId(), links::checkOpen));
+    var contributions =
+        store.requestContributions(
+            new ShareRequest(
+                task.request(), sites, columns, task.request().getSessionId(), links::checkOpen));
     for (int site = 0; site < sites.size(); site++) {
       for (int column = 0; column < columns.size(); column++) {
         int columnIndex = column;
-        fetches.put(createKey(sites.get(site), columns.get(column)), contributions.get(site).thenApply(all -> all.chunksByColumn().get(columnIndex)));
+        fetches.put(
+            createKey(sites.get(site), columns.get(column)),
+            contributions.get(site).thenApply(all -> all.chunksByColumn().get(columnIndex)));
       }
     }
   }

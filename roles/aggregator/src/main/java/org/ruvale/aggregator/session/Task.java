@@ -1,7 +1,5 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.aggregator.layout.RowSet;
-import org.ruvale.aggregator.layout.ShardLayout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.HashCode;
@@ -12,7 +10,8 @@ import java.util.BitSet;
 import java.util.List;
 import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.layout.Chunk;
-import org.ruvale.aggregator.layout.EpochLayout;
+import org.ruvale.aggregator.layout.RowSet;
+import org.ruvale.aggregator.layout.ShardLayout;
 import org.ruvale.aggregator.layout.Slice;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.wire.AggregatorEvaluateRequest;
@@ -35,7 +34,7 @@ public record Task(
     CompiledQuery query,
     ControlEpoch epoch,
     List<Chunk> chunks,
-List<RowSet> rowSets,
+    List<RowSet> rowSets,
     int layoutChunkCount,
     HashCode chunkingDigest,
     List<Column> columns,
@@ -45,10 +44,10 @@ List<RowSet> rowSets,
 
   static Task create(
       AggregatorEvaluateRequest request,
-      
       CompiledQuery query,
       ControlEpoch epoch,
-      ShardLayout shard, NetworkConfig network) {
+      ShardLayout shard,
+      NetworkConfig network) {
 
     List<ControlWatermark> sitesWithRows =
         epoch.getWatermarksList().stream().filter(site -> site.getRowCount() > 0).toList();
@@ -80,7 +79,9 @@ List<RowSet> rowSets,
         request,
         query,
         epoch,
-        shard.chunks(), shard.rowSets(), shard.layout().getChunkCount(),
+        shard.chunks(),
+        shard.rowSets(),
+        shard.layout().getChunkCount(),
         chunkingDigest,
         query.plan().columns().stream().map(Column::create).toList(),
         watermarks,

@@ -1,12 +1,11 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.aggregator.layout.Shard;
-import org.ruvale.aggregator.layout.ShardLayout;
 import com.google.common.base.Throwables;
 import java.nio.file.NoSuchFileException;
 import java.util.concurrent.CompletionException;
-import org.ruvale.aggregator.layout.EpochLayout;
 import org.ruvale.aggregator.layout.LayoutCache;
+import org.ruvale.aggregator.layout.Shard;
+import org.ruvale.aggregator.layout.ShardLayout;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.link.SessionLinks;
 import org.ruvale.protocol.admission.AdmittedPlans;
@@ -37,7 +36,7 @@ public record TaskLoader(NodeContext context, ControlClient control, LayoutCache
     }
     ControlEpoch epoch = readEpoch(request.getEpoch());
     ShardLayout shardLayout = loadShard(epoch, shard, links);
-if (shardLayout.layout().getPersonCount() > query.plan().maxPersonCount()) {
+    if (shardLayout.layout().getPersonCount() > query.plan().maxPersonCount()) {
       throw new SessionFailure(
           Kind.INVALID_QUERY,
           "The query's sums can overflow with more than %d persons; narrow its min and max"

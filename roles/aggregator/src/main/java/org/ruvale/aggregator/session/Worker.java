@@ -27,7 +27,7 @@ public record Worker(
     Scheduler scheduler,
     ThroughputMeter throughputMeter,
     ContributionSource contributions,
-RowForwarding rowForwarding,
+    RowForwarding rowForwarding,
     SliceShareCache sliceCache,
     CachePolicy cachePolicy,
     DebitVerifier debitVerifier,

@@ -1,9 +1,5 @@
 package org.ruvale.aggregator.layout;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.BitSet;
-import java.lang.foreign.MemorySegment;
-import org.ruvale.protocol.wire.ShufflerRangesRequest;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,12 +7,15 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.ruvale.protocol.layout.Layout;
 import org.ruvale.protocol.layout.LayoutFileSource;
@@ -27,6 +26,7 @@ import org.ruvale.protocol.layout.SegmentBuilder;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.LayoutManifest;
 import org.ruvale.protocol.wire.LayoutTombstones;
+import org.ruvale.protocol.wire.ShufflerRangesRequest;
 
 class LayoutCacheTest {
   private final Map<ByteString, byte[]> files = new HashMap<>();
@@ -96,30 +96,34 @@ class LayoutCacheTest {
     long[] coveredWords = new long[Math.ceilDiv(personCount, Long.SIZE)];
     for (int position = 0; position < 5; position++) {
       AtomicLong readBytes = new AtomicLong();
-      LayoutFileSource source = new LayoutFileSource() {
-        @Override
-        public byte[] readFile(ByteString digest) {
-          throw new AssertionError("the whole segment was requested");
-        }
+      LayoutFileSource source =
+          new LayoutFileSource() {
+            @Override
+            public byte[] readFile(ByteString digest) {
+              throw new AssertionError("the whole segment was requested");
+            }
 
-        @Override
-        public byte[] readRanges(ShufflerRangesRequest request) {
-          byte[] ranges = LayoutFileSource.copyRanges(MemorySegment.ofArray(content), request);
-          readBytes.addAndGet(ranges.length);
-          return ranges;
-        }
-      };
+            @Override
+            public byte[] readRanges(ShufflerRangesRequest request) {
+              byte[] ranges = LayoutFileSource.copyRanges(MemorySegment.ofArray(content), request);
+              readBytes.addAndGet(ranges.length);
+              return ranges;
+            }
+          };
       LayoutCache cache = new LayoutCache(new LayoutReader(source), 8192, Runnable::run);
       Shard shard = Shard.createHome(5, position);
       cache.loadLatest(epoch, shard);
       assertThat(cache.countIndexedSlots()).isBetween(360_000L, 440_000L);
-      assertThat(readBytes.get()).as("the file's head, and 6 bytes a slot").isLessThan((4 << 20) + 6 * 440_000);
+      assertThat(readBytes.get())
+          .as("the file's head, and 6 bytes a slot")
+          .isLessThan((4 << 20) + 6 * 440_000);
       for (RowSet rowSet : cache.getShard(epoch, shard).join().rowSets()) {
         List<BlockRows> blocks = rowSet.getBlocks(1);
         for (int block = 0; block < blocks.size(); block++) {
           BlockRows rows = blocks.get(block);
           for (int entry = 0; entry < rows.masks().length; entry++) {
-            coveredWords[block * BlockRows.BLOCK_WORDS + rows.wordIndexes()[entry]] ^= rows.masks()[entry];
+            coveredWords[block * BlockRows.BLOCK_WORDS + rows.wordIndexes()[entry]] ^=
+                rows.masks()[entry];
           }
         }
       }

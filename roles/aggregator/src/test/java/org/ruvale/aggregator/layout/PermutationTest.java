@@ -1,27 +1,26 @@
 package org.ruvale.aggregator.layout;
 
-import java.io.IOException;
-import org.ruvale.protocol.layout.LayoutFileSource;
-import org.ruvale.protocol.layout.LayoutReader;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import org.ruvale.protocol.layout.SegmentFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
 import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.ruvale.protocol.layout.Bucket;
-import org.ruvale.protocol.layout.Layout;
+import org.ruvale.protocol.layout.LayoutFileSource;
+import org.ruvale.protocol.layout.LayoutReader;
 import org.ruvale.protocol.layout.MaskedSegment;
 import org.ruvale.protocol.layout.RowIds;
 import org.ruvale.protocol.layout.Segment;
+import org.ruvale.protocol.layout.SegmentFile;
 import org.ruvale.protocol.sharing.ColumnSharing;
 
 class PermutationTest {
@@ -42,32 +41,42 @@ class PermutationTest {
       List<List<Integer>> actualPersons = new ArrayList<>();
       for (int position = 0; position < 3; position++) {
         ShardLayout shard = layout.loadShard(Shard.createHome(3, position));
-        var permutation = new Permutation(
-            shard.chunks().stream().flatMap(chunk -> chunk.slices().stream()).toList(),
-            isPacked ? blocks.stream().map(block -> packBlock(block, shard)).toList() : blocks,
-            planeCount);
+        var permutation =
+            new Permutation(
+                shard.chunks().stream().flatMap(chunk -> chunk.slices().stream()).toList(),
+                isPacked ? blocks.stream().map(block -> packBlock(block, shard)).toList() : blocks,
+                planeCount);
         shard.chunks().forEach(chunk -> readPersons(chunk, permutation, planeCount, actualPersons));
       }
-      assertThat(actualPersons.stream().map(List::toString).sorted().toList()).isEqualTo(listExpectedPersons(segments, planeCount));
+      assertThat(actualPersons.stream().map(List::toString).sorted().toList())
+          .isEqualTo(listExpectedPersons(segments, planeCount));
     }
   }
 
-  private static EpochLayout createLayout(List<MaskedSegment> segments, int maxSlotCount) throws IOException {
+  private static EpochLayout createLayout(List<MaskedSegment> segments, int maxSlotCount)
+      throws IOException {
     Map<SegmentFile, BitSet> liveMasks = new LinkedHashMap<>();
     for (MaskedSegment segment : segments) {
       byte[] content = Segment.encodeBuckets(segment.segment().buckets());
-      var epoch = LayoutCacheTest.createEpoch(1, List.of(LayoutFileSource.computeDigest(content)), List.of());
-      new LayoutReader(_ -> content).openSegments(epoch).keySet().forEach(file -> liveMasks.put(file, segment.liveMask()));
+      var epoch =
+          LayoutCacheTest.createEpoch(
+              1, List.of(LayoutFileSource.computeDigest(content)), List.of());
+      new LayoutReader(_ -> content)
+          .openSegments(epoch)
+          .keySet()
+          .forEach(file -> liveMasks.put(file, segment.liveMask()));
     }
     return new EpochLayout(liveMasks, maxSlotCount, new SliceLoader(Runnable::run));
   }
 
   /** Keeps only the rows of {@code shard}, as the worker that forwards the block does. */
   private static SourceBlock packBlock(SourceBlock block, ShardLayout shard) {
-    List<BlockRows> rows = shard.rowSets().stream()
-        .flatMap(rowSet -> rowSet.getBlocks(block.site()).stream().skip(block.blockIndex()).limit(1))
-        .map(part -> BlockRows.decodeRows(part.encodeRows()))
-        .toList();
+    List<BlockRows> rows =
+        shard.rowSets().stream()
+            .flatMap(
+                rowSet -> rowSet.getBlocks(block.site()).stream().skip(block.blockIndex()).limit(1))
+            .map(part -> BlockRows.decodeRows(part.encodeRows()))
+            .toList();
     List<PlaneView> planes = new ArrayList<>();
     for (PlaneView plane : block.planes()) {
       long[] packed = new long[1 + BlockRows.countPackedWords(rows)];

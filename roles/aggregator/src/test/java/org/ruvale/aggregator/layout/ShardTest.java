@@ -1,11 +1,13 @@
 package org.ruvale.aggregator.layout;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class ShardTest {
   private static final int KEY_COUNT = 1000;
 
@@ -29,7 +31,8 @@ class ShardTest {
       positions.remove(lostPosition);
       Shard after = new Shard(tripleCount, positions, 0);
       for (int key = 0; key < KEY_COUNT; key++) {
-        assertThat(before.getOwnerIndex(key)).isIn(positions.get(after.getOwnerIndex(key)), lostPosition);
+        assertThat(before.getOwnerIndex(key))
+            .isIn(positions.get(after.getOwnerIndex(key)), lostPosition);
       }
       assertBalanced(after);
     }

@@ -1,9 +1,9 @@
 package org.ruvale.linker.shard;
 
-import java.util.stream.IntStream;
-import java.util.List;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.ruvale.linkage.Encodings;
 
 /** How serials and blocks map to the virtual shards. */
@@ -36,7 +36,10 @@ public final class Sharding {
   }
 
   static List<Integer> listShards(long mask) {
-    return IntStream.range(0, SHARD_COUNT).filter(shard -> containsShard(mask, shard)).boxed().toList();
+    return IntStream.range(0, SHARD_COUNT)
+        .filter(shard -> containsShard(mask, shard))
+        .boxed()
+        .toList();
   }
 
   /** Divides the indexes from 0 to {@code indexCount} into ascending lists, one for each group. */

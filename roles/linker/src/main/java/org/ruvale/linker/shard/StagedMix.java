@@ -1,25 +1,24 @@
 package org.ruvale.linker.shard;
 
-import com.google.crypto.tink.util.SecretBytes;
-import io.grpc.Channel;
-import java.util.HashMap;
-import java.io.IOException;
-import org.ruvale.protocol.wire.LinkerFrames;
-import org.ruvale.protocol.wire.LinkerPeerServiceGrpc;
-import org.ruvale.protocol.wire.LinkerStagedFramesRequest;
-import java.util.Map;
-import com.google.common.collect.Maps;
-import com.google.protobuf.UnsafeByteOperations;
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
+import com.google.crypto.tink.util.SecretBytes;
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.Channel;
+import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
-import java.util.List;
-import java.util.stream.Stream;
+import java.util.HashMap;
+import java.util.Map;
 import org.ruvale.linkage.EncodingLayout;
 import org.ruvale.linkage.Encodings;
 import org.ruvale.protocol.mix.TransportCipher;
+import org.ruvale.protocol.wire.LinkerFrames;
 import org.ruvale.protocol.wire.LinkerMix;
+import org.ruvale.protocol.wire.LinkerPeerServiceGrpc;
 import org.ruvale.protocol.wire.LinkerPosition;
+import org.ruvale.protocol.wire.LinkerStagedFramesRequest;
 
 /**
  * A decrypted mix, divided among the shards.
@@ -27,14 +26,15 @@ import org.ruvale.protocol.wire.LinkerPosition;
  * @param shardMask the shards of this linker
  * @param frames by shard; those of all shards on the linker that has decrypted the mix
  */
-public record StagedMix(LinkerPosition previousPosition, long shardMask, Map<Integer, Frame> frames) {
+public record StagedMix(
+    LinkerPosition previousPosition, long shardMask, Map<Integer, Frame> frames) {
   private static final int TOKEN_BYTES = TransportCipher.RECORD_TOKEN_BYTES;
 
   public static StagedMix decryptMix(LinkerMix mix, SecretBytes transportKey)
       throws GeneralSecurityException {
     int firstSerial = mix.getPreviousPosition().getSerialCount();
     int endSerial = mix.getPosition().getSerialCount();
-    
+
     byte[] tokens = mix.getRecordTokens().toByteArray();
     byte[] ciphertext = new byte[mix.getCiphertexts().size() / (endSerial - firstSerial)];
     byte[] encoding = new byte[ciphertext.length - TransportCipher.OVERHEAD_BYTES];
@@ -48,7 +48,8 @@ public record StagedMix(LinkerPosition previousPosition, long shardMask, Map<Int
       int tokenOffset = (serial - firstSerial) * TOKEN_BYTES;
       cipher.decrypt(tokens, tokenOffset, ciphertext, 0, ciphertext.length, encoding, 0);
       int entryCount = Encodings.countEntries(encoding);
-      builders[Sharding.getShard(serial)].addRecord(encoding, entryCount * EncodingLayout.ENTRY_BYTES);
+      builders[Sharding.getShard(serial)].addRecord(
+          encoding, entryCount * EncodingLayout.ENTRY_BYTES);
       for (int slot = 0; slot < entryCount; slot++) {
         long blockKey = Sharding.getBlockKey(encoding, slot);
         builders[Sharding.getShard(blockKey)].addEntry(Sharding.getKeyInShard(blockKey), serial);

@@ -1,24 +1,25 @@
 package org.ruvale.shuffler.files;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
-import org.ruvale.protocol.layout.LayoutFileSource;
-import java.util.concurrent.locks.Lock;
-import java.util.Map;
-import org.ruvale.protocol.wire.ShufflerRangesRequest;
-import com.google.common.util.concurrent.Striped;
-import java.util.concurrent.TimeUnit;
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.util.concurrent.Striped;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import org.ruvale.protocol.layout.LayoutFileSource;
 import org.ruvale.protocol.wire.LayoutServiceGrpc;
 import org.ruvale.protocol.wire.ShufflerFileChunk;
 import org.ruvale.protocol.wire.ShufflerFileRequest;
+import org.ruvale.protocol.wire.ShufflerRangesRequest;
 import org.ruvale.storage.MappedFile;
 
 /** Streams verified files to aggregators, which learn the digests of layout files only. */
@@ -27,7 +28,8 @@ public final class LayoutService extends LayoutServiceGrpc.LayoutServiceImplBase
   private static final int CHUNK_BYTES = 128 << 10;
 
   /** Mapping a file verifies all of it, so the requests for its ranges share one mapping. */
-  private static final Executor MAPPING_EXPIRY = CompletableFuture.delayedExecutor(10, TimeUnit.SECONDS, Thread::startVirtualThread);
+  private static final Executor MAPPING_EXPIRY =
+      CompletableFuture.delayedExecutor(10, TimeUnit.SECONDS, Thread::startVirtualThread);
 
   private final ShufflerFiles files;
   private final Map<ByteString, MappedFile> recentMappings = new ConcurrentHashMap<>();
@@ -49,7 +51,8 @@ public final class LayoutService extends LayoutServiceGrpc.LayoutServiceImplBase
   }
 
   @Override
-  public void fetchLayoutRanges(ShufflerRangesRequest request, StreamObserver<ShufflerFileChunk> observer) {
+  public void fetchLayoutRanges(
+      ShufflerRangesRequest request, StreamObserver<ShufflerFileChunk> observer) {
     try {
       new FileStream(MemorySegment.ofArray(readRanges(request)), () -> {}, observer).startSending();
     } catch (IOException | IllegalArgumentException e) {
@@ -91,12 +94,15 @@ public final class LayoutService extends LayoutServiceGrpc.LayoutServiceImplBase
   /** Sends a file as fast as the client reads it. gRPC serializes the calls to its methods. */
   private static final class FileStream {
     private final MemorySegment payload;
-private final Runnable releasePayload;
+    private final Runnable releasePayload;
     private final ServerCallStreamObserver<ShufflerFileChunk> observer;
     private long offset;
     private boolean closed;
 
-    FileStream(MemorySegment payload, Runnable releasePayload, StreamObserver<ShufflerFileChunk> observer) {
+    FileStream(
+        MemorySegment payload,
+        Runnable releasePayload,
+        StreamObserver<ShufflerFileChunk> observer) {
       this.payload = payload;
       this.releasePayload = releasePayload;
       this.observer = (ServerCallStreamObserver<ShufflerFileChunk>) observer;
@@ -109,7 +115,7 @@ private final Runnable releasePayload;
 
     void sendChunks() {
       while (!closed && observer.isReady()) {
-        
+
         long size = Math.min(CHUNK_BYTES, payload.byteSize() - offset);
         ByteString content = ByteString.copyFrom(payload.asSlice(offset, size).asByteBuffer());
         observer.onNext(ShufflerFileChunk.newBuilder().setContent(content).build());
@@ -124,7 +130,7 @@ private final Runnable releasePayload;
     void closeFile() {
       if (!closed) {
         closed = true;
-releasePayload.run();
+        releasePayload.run();
       }
     }
   }

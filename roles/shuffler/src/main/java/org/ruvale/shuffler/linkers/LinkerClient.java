@@ -99,7 +99,8 @@ public record LinkerClient(
 
   public void stageMix(String linker, LinkerMix mix, long shardMask) {
     LinkerMix message = mix.toBuilder().setLeaseToken(leaseToken).setShardMask(shardMask).build();
-    Set<String> requiredLinkers = mix.getSource().isEmpty() ? Set.of(linker) : Set.of(linker, mix.getSource());
+    Set<String> requiredLinkers =
+        mix.getSource().isEmpty() ? Set.of(linker) : Set.of(linker, mix.getSource());
     callLinker(linker, requiredLinkers, stub -> stub.stageMix(message));
   }
 

@@ -1,20 +1,21 @@
 package org.ruvale.shuffler.mix;
 
-import java.util.concurrent.ConcurrentHashMap;
-import com.google.common.collect.Iterables;
-import java.util.List;
-import com.google.common.collect.Maps;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.wire.LinkerMix;
 import org.ruvale.protocol.wire.LinkerPosition;
@@ -63,7 +64,9 @@ final class MixPipeline {
     lastCommits = new HashMap<>();
     for (String linker : stagings.keySet()) {
       Future<Long> previousCommit = previousCommits.get(linker);
-      lastCommits.put(linker, tasks.startTask(() -> commitMix(linker, mix.getPosition(), stagings, previousCommit)));
+      lastCommits.put(
+          linker,
+          tasks.startTask(() -> commitMix(linker, mix.getPosition(), stagings, previousCommit)));
     }
     inFlightCommits.add(lastCommits);
   }
@@ -102,10 +105,14 @@ final class MixPipeline {
         tasks.startTask(() -> stageMix(source, mix, masks.getOrDefault(source, 0L)));
     Map<String, Future<Boolean>> stagings = new HashMap<>();
     // If the source fails, each other linker decrypts the mix itself.
-    masks.forEach((linker, mask) -> stagings.put(linker, linker.equals(source) ? decryption :
-        tasks.startTask(() ->
-            (TaskGroup.awaitResult(decryption) && stageMix(linker, reference, mask))
-                || stageMix(linker, mix, mask))));
+    masks.forEach((linker, mask) ->
+        stagings.put(
+            linker,
+            linker.equals(source)
+                ? decryption
+                : tasks.startTask(() ->
+                    (TaskGroup.awaitResult(decryption) && stageMix(linker, reference, mask))
+                        || stageMix(linker, mix, mask))));
     return stagings;
   }
 

@@ -70,7 +70,10 @@ public final class BenchCommand implements Callable<Integer> {
   @Option(names = "--keep-running", description = "Leave the nodes of --cluster running.")
   boolean keepRunning;
 
-  @Option(names = "--partitioned", description = "The sites of --cluster have loaded the population themselves. Save the answers for 'ruvale check'.")
+  @Option(
+      names = "--partitioned",
+      description =
+          "The sites of --cluster have loaded the population themselves. Save the answers for 'ruvale check'.")
   boolean isPartitioned;
 
   @Mixin Phase defaultPhase = new Phase();
@@ -126,7 +129,7 @@ public final class BenchCommand implements Callable<Integer> {
     checkArgument(
         epsilon == null || epsilon.signum() > 0, "--epsilon %s must be positive", epsilon);
     checkArgument(!isPartitioned || clusterDirectory != null, "--partitioned needs --cluster");
-checkArgument(!keepRunning || clusterDirectory != null, "--keep-running needs --cluster");
+    checkArgument(!keepRunning || clusterDirectory != null, "--keep-running needs --cluster");
     checkArgument(!deferCheck || clusterDirectory != null, "--defer-check needs --cluster");
     checkArgument(
         epochRetentionSeconds == null
@@ -151,7 +154,13 @@ checkArgument(!keepRunning || clusterDirectory != null, "--keep-running needs --
             directory,
             (cluster, workspace, stopNodes) ->
                 new Benchmark(
-                        cluster, workspace, phases, epsilon, warmUpRounds, dailyOptions, deferCheck || isPartitioned)
+                        cluster,
+                        workspace,
+                        phases,
+                        epsilon,
+                        warmUpRounds,
+                        dailyOptions,
+                        deferCheck || isPartitioned)
                     .runBenchmark(stopNodes, json ? System.err : System.out));
     System.out.println(Reports.formatReport(report, json));
     if (!json) {
@@ -200,8 +209,8 @@ checkArgument(!keepRunning || clusterDirectory != null, "--keep-running needs --
     Workspace workspace =
         new Workspace(
             workDirectory,
-            new Population(
-                requested.personCount(), requested.seed(), cluster.getNetwork().sites()), isPartitioned);
+            new Population(requested.personCount(), requested.seed(), cluster.getNetwork().sites()),
+            isPartitioned);
 
     List<NodeProcess> startedNodes =
         cluster.getNodes().stream()

@@ -24,8 +24,8 @@ final class Workspace {
 
   private final Path directory;
   private final Population population;
-  
-private State state;
+
+  private State state;
 
   /** A batch after the initial load. */
   record Batch(int number, String site) {}
@@ -48,7 +48,7 @@ private State state;
    * @param isPartitioned whether the sites have generated and loaded it on their own machines
    */
   Workspace(Path directory, Population population, boolean isPartitioned) throws IOException {
-    
+
     this.directory = directory;
     this.population = population;
     if (Files.exists(getStateFile(directory))) {
@@ -61,10 +61,10 @@ private State state;
           population);
     } else {
       Files.createDirectories(directory);
-if (!isPartitioned) {
-getWriter().writePopulation(population);
-}
-state = new State(FORMAT_VERSION, population, isPartitioned, 0, List.of());
+      if (!isPartitioned) {
+        getWriter().writePopulation(population);
+      }
+      state = new State(FORMAT_VERSION, population, isPartitioned, 0, List.of());
     }
     saveState(state.loaded(), state.runCount() + 1, state.batches());
   }
@@ -95,8 +95,6 @@ state = new State(FORMAT_VERSION, population, isPartitioned, 0, List.of());
   Path getSiteFile(String site) {
     return getWriter().getSiteFile(site);
   }
-
-  
 
   Path getBatchFile(Batch batch) {
     return getBatchFile(directory, batch);

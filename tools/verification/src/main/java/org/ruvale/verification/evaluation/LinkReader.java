@@ -1,7 +1,5 @@
 package org.ruvale.verification.evaluation;
 
-import org.ruvale.protocol.layout.Bucket;
-import org.ruvale.protocol.layout.MaskedSegment;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,9 +14,10 @@ import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.layout.Bucket;
 import org.ruvale.protocol.layout.Layout;
 import org.ruvale.protocol.layout.LayoutReader;
-import org.ruvale.protocol.layout.RowIds;
+import org.ruvale.protocol.layout.MaskedSegment;
 import org.ruvale.protocol.layout.ShufflerFileClient;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.site.SiteDirectory;
@@ -54,23 +53,32 @@ public final class LinkReader implements AutoCloseable {
       for (String name : selectedSites) {
         int site = sites.indexOf(name);
         isSelected[site] = true;
-        personIds[site] = new long[Math.toIntExact(NetworkState.getWatermark(epoch, name).getRowCount())];
+        personIds[site] =
+            new long[Math.toIntExact(NetworkState.getWatermark(epoch, name).getRowCount())];
         Arrays.fill(personIds[site], EpochLinks.NO_PERSON);
       }
       for (MaskedSegment segment : layout.segments()) {
-        segment.segment().buckets().forEach(bucket -> addLinks(segment, bucket, isSelected, personIds));
+        segment
+            .segment()
+            .buckets()
+            .forEach(bucket -> addLinks(segment, bucket, isSelected, personIds));
       }
       return new EpochLinks(epoch.getNumber(), personIds);
     }
 
-    private void addLinks(MaskedSegment segment, Bucket bucket, boolean[] isSelected, long[][] personIds) {
+    private void addLinks(
+        MaskedSegment segment, Bucket bucket, boolean[] isSelected, long[][] personIds) {
       short[] siteIndexes = bucket.siteIndexes();
       for (int element = 0; element < siteIndexes.length; element++) {
         int site = siteIndexes[element];
-        if (site >= 0 && isSelected[site] && segment.isLive(bucket, element % bucket.getPersonCount())) {
+        if (site >= 0
+            && isSelected[site]
+            && segment.isLive(bucket, element % bucket.getPersonCount())) {
           int row = bucket.rowIndexes()[element];
           if (row >= personIds[site].length || personIds[site][row] != EpochLinks.NO_PERSON) {
-            throw new IllegalStateException("epoch %d: row %d of %s is above the watermark or in two persons".formatted(epoch.getNumber(), row, sites.get(site)));
+            throw new IllegalStateException(
+                "epoch %d: row %d of %s is above the watermark or in two persons"
+                    .formatted(epoch.getNumber(), row, sites.get(site)));
           }
           personIds[site][row] = bucket.personIds()[element % bucket.getPersonCount()];
         }

@@ -23,7 +23,8 @@ public final class LinkageEvaluation {
 
   record PairCounts(double correct, double linked, double labelled) {
     PairCounts subtractPairs(PairCounts other) {
-      return new PairCounts(correct - other.correct, linked - other.linked, labelled - other.labelled);
+      return new PairCounts(
+          correct - other.correct, linked - other.linked, labelled - other.labelled);
     }
 
     double getPrecision() {

@@ -1,6 +1,7 @@
 package org.ruvale.verification.oracle;
 
 import static java.util.stream.Collectors.joining;
+
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.sun.management.OperatingSystemMXBean;
@@ -68,8 +69,9 @@ public final class Database implements AutoCloseable {
   /** Divides a table among Parquet {@code files} by a hash of {@code keyColumn}. */
   public void exportPartitions(String table, String keyColumn, List<Path> files) {
     for (int index = 0; index < files.size(); index++) {
-      executeSql("COPY (FROM %s WHERE hash(%s) %% %d = %d) TO %s (FORMAT parquet, COMPRESSION zstd)"
-          .formatted(table, keyColumn, files.size(), index, quoteText(files.get(index))));
+      executeSql(
+          "COPY (FROM %s WHERE hash(%s) %% %d = %d) TO %s (FORMAT parquet, COMPRESSION zstd)"
+              .formatted(table, keyColumn, files.size(), index, quoteText(files.get(index))));
     }
   }
 

@@ -1,6 +1,5 @@
 package org.ruvale.verification.oracle;
 
-import java.util.function.Function;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.ruvale.verification.oracle.ExpectedResult.Table;
 import tools.jackson.databind.JsonNode;
@@ -80,24 +80,31 @@ public final class Oracle implements AutoCloseable {
 
   private ExpectedResult evaluateQuery(String queryText, long epoch, String personExpression) {
     String records = selectRecords(epoch, personExpression);
-    return createResult(queryText, epoch, listSites(epoch), translator -> listStrata(translator, records));
+    return createResult(
+        queryText, epoch, listSites(epoch), translator -> listStrata(translator, records));
   }
 
   /** Evaluates a query on this oracle's persons, for {@link #mergeResults}. */
   public PartialResult evaluatePartition(String queryText, long epoch) {
     String records = selectRecords(epoch, "person");
     PartialResult result = new PartialResult(listSites(epoch), new ArrayList<>());
-    createResult(queryText, epoch, result.sites(), translator -> {
-      result.strataByStatement().add(listStrata(translator, records));
-      return result.strataByStatement().getLast();
-    });
+    createResult(
+        queryText,
+        epoch,
+        result.sites(),
+        translator -> {
+          result.strataByStatement().add(listStrata(translator, records));
+          return result.strataByStatement().getLast();
+        });
     return result;
   }
 
   /** Returns the answer on the disjoint persons of all {@code partitions}. It reads no record. */
   public ExpectedResult mergeResults(String queryText, long epoch, List<PartialResult> partitions) {
     var statements = partitions.stream().map(part -> part.strataByStatement().iterator()).toList();
-    return createResult(queryText, epoch,
+    return createResult(
+        queryText,
+        epoch,
         partitions.stream().flatMap(part -> part.sites().stream()).toList(),
         _ -> statements.stream().flatMap(strata -> strata.next().stream()).toList());
   }
@@ -110,35 +117,48 @@ public final class Oracle implements AutoCloseable {
 
   /** Writes the first epoch's links as Parquet: site, record_id, row_index and linked. */
   public void exportFirstLinks(Path file) {
-    database.executeSql("""
+    database.executeSql(
+        """
         COPY (SELECT c_site AS site, record_id, row_key & 4294967295 AS row_index, person AS linked
               FROM ingested JOIN (%s) USING (row_key) WHERE first_version = 0)
         TO %s (FORMAT parquet)
-        """.formatted(LinkHistory.formatLinksQuery(), Database.quoteText(file)));
+        """
+            .formatted(LinkHistory.formatLinksQuery(), Database.quoteText(file)));
   }
 
-  /** Fills an empty oracle from files of {@link #exportRecords}, whose oracles had {@code epochs}. */
+  /**
+   * Fills an empty oracle from files of {@link #exportRecords}, whose oracles had {@code epochs}.
+   */
   public synchronized void importRecords(List<Path> files, List<Long> epochs) throws IOException {
     for (long epoch : epochs) {
       links.addEpoch(new EpochLinks(epoch, new long[0][]));
     }
-    database.executeSql("CREATE TABLE records AS FROM %s ORDER BY person; CHECKPOINT".formatted(Database.formatParquetSource(files)));
+    database.executeSql(
+        "CREATE TABLE records AS FROM %s ORDER BY person; CHECKPOINT"
+            .formatted(Database.formatParquetSource(files)));
     collectCodes();
   }
 
   private String selectRecords(long epoch, String personExpression) {
     prepareRecords();
     return """
-        SELECT * REPLACE (%s AS person) FROM records
-        WHERE first_version <= %d AND end_version > %2$d
-        """.formatted(personExpression, links.getVersion(epoch));
+    SELECT * REPLACE (%s AS person) FROM records
+    WHERE first_version <= %d AND end_version > %2$d
+    """
+        .formatted(personExpression, links.getVersion(epoch));
   }
 
   private List<String> listSites(long epoch) {
-    return database.queryRows("SELECT DISTINCT c_site FROM records WHERE first_version <= " + links.getVersion(epoch), row -> row.getString(1));
+    return database.queryRows(
+        "SELECT DISTINCT c_site FROM records WHERE first_version <= " + links.getVersion(epoch),
+        row -> row.getString(1));
   }
 
-  private ExpectedResult createResult(String queryText, long epoch, List<String> contributingSites, Function<QueryTranslator, List<Stratum>> getStrata) {
+  private ExpectedResult createResult(
+      String queryText,
+      long epoch,
+      List<String> contributingSites,
+      Function<QueryTranslator, List<Stratum>> getStrata) {
     JsonNode query = Documents.parseQuery(queryText);
     Map<String, JsonNode> measures = new LinkedHashMap<>();
     query.path("measures").forEachEntry((name, x) -> measures.put("/measures/" + name, x));
@@ -152,7 +172,7 @@ public final class Oracle implements AutoCloseable {
     });
     AttritionCheck attrition =
         AttritionCheck.create(query, x -> getStrata.apply(createTranslator(x)));
-    
+
     return new ExpectedResult(query, epoch, contributingSites, tables, attrition);
   }
 
@@ -193,10 +213,10 @@ public final class Oracle implements AutoCloseable {
         """
             .formatted(LinkHistory.formatLinksQuery()));
     collectCodes();
-}
+  }
 
-private void collectCodes() {
-String cells =
+  private void collectCodes() {
+    String cells =
         rows.listCodeColumns().stream()
             .map("SELECT DISTINCT unnest(string_split(\"c_%s\", '|')) FROM records"::formatted)
             .collect(Collectors.joining(" UNION "));

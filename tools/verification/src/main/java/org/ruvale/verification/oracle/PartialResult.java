@@ -1,6 +1,7 @@
 package org.ruvale.verification.oracle;
 
 import java.util.List;
+
 /**
  * A query's strata in one partition of the persons.
  *
