@@ -99,7 +99,9 @@ class QueryLanguageTest {
         .isEqualTo(1000);
   }
 
-  /** A mean is gated on its distance from each bound, so it needs larger groups than a count. */
+  /**
+   * A mean is thresholded on its distance from each bound, so it needs larger groups than a count.
+   */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -22,7 +22,9 @@ import org.ruvale.synthetic.SyntheticRecord;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Runs a query on generated, perfectly linked records, with the noise and gates of a network. */
+/**
+ * Runs a query on generated, perfectly linked records, with the noise and thresholds of a network.
+ */
 final class DummyData {
   private static final long SEED = 1;
   private static final List<String> HEADER =

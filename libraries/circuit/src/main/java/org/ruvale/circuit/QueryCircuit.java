@@ -240,7 +240,7 @@ public final class QueryCircuit {
   }
 
   /**
-   * Opens the noisy, gated counts that the model fits start from, given the shares of {@link
+   * Opens the noisy, thresholded counts that the model fits start from, given the shares of {@link
    * #release}.
    */
   public long[] openFitStart(Party party, SharedPlane released) {
@@ -264,7 +264,7 @@ public final class QueryCircuit {
     return CubeNoise.sample(
         party,
         exchangeNoiseKeys(party, FIT_NOISE_LABEL, operatorNoiseKey, dataDigest),
-        pass.blocks().stream()
+        pass.vectors().stream()
             .map(x -> new CubeNoise.Cube(x.statistics().size(), x.noiseScale()))
             .toList());
   }

@@ -28,22 +28,23 @@ import org.ruvale.query.plan.Plan;
  * repeat, and a mask that is used twice would repeat in the difference.
  */
 class MaskingTest {
-  private static final int BLOCK_BITS = 512;
+  private static final int WINDOW_BITS = 512;
 
   @ParameterizedTest
   @EnumSource
-  void everyReceivedBlockDependsOnTheKeyThatTheReceiverLacks(SampleQuery query) {
+  void everyReceivedWindowDependsOnTheKeyThatTheReceiverLacks(SampleQuery query) {
     Plan plan = query.compilePlan();
     for (int receiver = 0; receiver < Party.COUNT; receiver++) {
       BitSet difference = recordReceivedBits(plan, receiver, 10);
       difference.xor(recordReceivedBits(plan, receiver, 11));
-      List<BitSet> blocks = new ArrayList<>();
-      for (int from = 0; from + BLOCK_BITS <= difference.length(); from += BLOCK_BITS) {
-        blocks.add(difference.get(from, from + BLOCK_BITS));
+      List<BitSet> windows = new ArrayList<>();
+      for (int from = 0; from + WINDOW_BITS <= difference.length(); from += WINDOW_BITS) {
+        windows.add(difference.get(from, from + WINDOW_BITS));
       }
-      // Ring elements are padded with zeros to 32 bits a block, so some blocks have fewer changes.
-      assertThat(blocks).hasSizeGreaterThan(100).allMatch(block -> block.cardinality() > 8);
-      assertThat(blocks.stream().distinct().count()).isEqualTo(blocks.size());
+      // Ring elements are padded with zeros to 32 bits a stripe, so some windows have fewer
+      // changes.
+      assertThat(windows).hasSizeGreaterThan(100).allMatch(window -> window.cardinality() > 8);
+      assertThat(windows.stream().distinct().count()).isEqualTo(windows.size());
       assertThat((double) difference.cardinality() / difference.length()).isBetween(0.485, 0.51);
     }
   }

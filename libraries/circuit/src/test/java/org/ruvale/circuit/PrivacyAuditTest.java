@@ -23,7 +23,7 @@ import org.ruvale.query.simulation.PlaintextRecord;
 
 /**
  * Estimates each measure's privacy loss from the three parties' outputs on neighbouring data sets.
- * The gates are left out, as they cost delta and not epsilon.
+ * The thresholds are left out, as they cost delta and not epsilon.
  */
 class PrivacyAuditTest {
   private static final double EPSILON = 2;

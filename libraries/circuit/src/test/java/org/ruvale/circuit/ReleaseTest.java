@@ -17,9 +17,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Release;
-import org.ruvale.query.plan.Release.Gate;
 import org.ruvale.query.plan.Release.Statistic;
 import org.ruvale.query.plan.Release.Term;
+import org.ruvale.query.plan.Release.Threshold;
 import org.ruvale.query.plan.Tabulation;
 
 class ReleaseTest {
@@ -30,20 +30,20 @@ class ReleaseTest {
   private static final byte[] KEY_BYTES = {1, 2, 3};
 
   @Test
-  void outputsLinearCombinationsOnlyWhereAllGatesPass() {
-    Release gated =
+  void outputsLinearCombinationsOnlyWhereAllThresholdsPass() {
+    Release thresholded =
         new Release(
             List.of(
                 new Statistic(List.of(new Term(0, 1), new Term(1, 1)), NO_NOISE),
                 new Statistic(SECOND_TOTAL, NO_NOISE),
                 new Statistic(List.of(new Term(0, -(1L << 40))), NO_NOISE)),
             List.of(
-                new Gate(FIRST_TOTAL, 10, List.of(0), List.of(1), 12),
-                new Gate(SECOND_TOTAL, 11, List.of(1), List.of(), 0)));
-    Release ungated = new Release(List.of(new Statistic(List.of(), NO_NOISE)), List.of());
+                new Threshold(FIRST_TOTAL, 10, List.of(0), List.of(1), 12),
+                new Threshold(SECOND_TOTAL, 11, List.of(1), List.of(), 0)));
+    Release unthresholded = new Release(List.of(new Statistic(List.of(), NO_NOISE)), List.of());
     long[] output =
         release(
-            List.of(gated, ungated),
+            List.of(thresholded, unthresholded),
             index -> index % 2 == 0 ? index / 128 : index / 2 % 64,
             KEY_BYTES,
             0);
@@ -60,13 +60,13 @@ class ReleaseTest {
 
   @Test
   void flagTestsThePrecedingStatisticsAndPooledReleaseSumsAllGroups() {
-    List<Gate> gates = List.of(new Gate(FIRST_TOTAL, 10, List.of(0), List.of(), 12));
+    List<Threshold> thresholds = List.of(new Threshold(FIRST_TOTAL, 10, List.of(0), List.of(), 12));
     List<Statistic> statistics = List.of(new Statistic(FIRST_TOTAL, NO_NOISE));
     List<Release> releases =
         List.of(
-            new Release(statistics, gates, true),
+            new Release(statistics, thresholds, true),
             new Release(statistics, List.of()),
-            new Release(List.of(), gates));
+            new Release(List.of(), thresholds));
 
     long[] output = release(releases, index -> index / 2 % 2 == 0 ? 11 : 12, KEY_BYTES, 0);
 
@@ -108,7 +108,7 @@ class ReleaseTest {
     for (String age : List.of("18", "19")) {
       Plan plan =
           SampleQuery.compilePlan(SampleQuery.MANY_GROUPS.text + "cohort: age >= " + age + "\n");
-      List<Release> ungated =
+      List<Release> unthresholded =
           List.of(new Release(List.of(new Statistic(List.of(), 1_000)), List.of()));
       Plan noiseOnly =
           new Plan(
@@ -120,7 +120,7 @@ class ReleaseTest {
               plan.index(),
               plan.variables(),
               plan.tabulation(),
-              ungated,
+              unthresholded,
               plan.maxPersonCount());
       List<long[]> shares =
           new InMemoryNetwork()
@@ -142,7 +142,7 @@ class ReleaseTest {
     Release release =
         new Release(
             List.of(new Statistic(FIRST_TOTAL, scale)),
-            List.of(new Gate(FIRST_TOTAL, 10, List.of(0), List.of(), threshold)));
+            List.of(new Threshold(FIRST_TOTAL, 10, List.of(0), List.of(), threshold)));
     return release(List.of(release), index -> countByGroup.applyAsLong(index / 2), keyBytes, epoch);
   }
 

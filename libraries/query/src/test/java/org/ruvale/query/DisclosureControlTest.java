@@ -87,12 +87,12 @@ class DisclosureControlTest {
   }
 
   /**
-   * Adds up, over the gates that one person affects, the exact probability that the noisy test
+   * Adds up, over the thresholds that one person affects, the exact probability that the noisy test
    * passes at the largest sum at which that person can change the exact test.
    */
   @ParameterizedTest
   @ValueSource(doubles = {0.05, 0.5, 1, 2, 5, 25})
-  void gatesCostAtMostDelta(double epsilon) {
+  void thresholdsCostAtMostDelta(double epsilon) {
     for (String measure :
         List.of(
             "count",
@@ -107,7 +107,7 @@ class DisclosureControlTest {
             "{a: {type: count}, b: {type: count}, c: {type: rate, event: male}}\nattrition: {male: male}",
             BOOLEAN_REGRESSION)) {
       for (int unitLimit : List.of(1, 4)) {
-        // The units of one person fall into different groups, and so affect different gates.
+        // The units of one person fall into different groups, and so affect different thresholds.
         String text =
             formatQuery(measure, epsilon, unitLimit)
                 + "group_by: {bmi: {value: bmi, bins: [20, 21, 22, 23]}}";
@@ -117,7 +117,7 @@ class DisclosureControlTest {
                 .mapToObj(x -> createTypicalRecord(200 + 10 * x))
                 .toList();
 
-        assertThat(sumGateDeltas(plan, computeTotals(plan, records)))
+        assertThat(sumThresholdDeltas(plan, computeTotals(plan, records)))
             .as("%s, limit %s", measure, unitLimit)
             .isPositive()
             .isLessThanOrEqualTo(0.999 * DELTA);
@@ -125,12 +125,12 @@ class DisclosureControlTest {
     }
   }
 
-  private static double sumGateDeltas(Plan plan, long[] totals) {
+  private static double sumThresholdDeltas(Plan plan, long[] totals) {
     double delta = 0;
     Release tested = plan.releases().getFirst();
     for (Release release : plan.releases()) {
       tested = release.statistics().isEmpty() ? tested : release;
-      for (Release.Gate gate : release.gates()) {
+      for (Release.Threshold threshold : release.thresholds()) {
         int affectedCount = 0;
         for (int group = 0; group < plan.tabulation().getGroupCount(); group++) {
           long[] statistics = new long[tested.statistics().size()];
@@ -138,16 +138,17 @@ class DisclosureControlTest {
             statistics[index] =
                 sumTerms(plan, tested, tested.statistics().get(index).terms(), totals, group);
           }
-          long change = sumTerms(plan, release, gate.exactValue(), totals, group);
+          long change = sumTerms(plan, release, threshold.exactValue(), totals, group);
           assertThat(change)
-              .isEqualTo(gate.sumStatistics(statistics, 0))
-              .isBetween(0L, getMaxChange(gate));
+              .isEqualTo(threshold.sumStatistics(statistics, 0))
+              .isBetween(0L, getMaxChange(threshold));
           affectedCount += change > 0 ? 1 : 0;
         }
         if (affectedCount > 0) {
           delta +=
               affectedCount
-                  * computeTail(tested, gate, gate.noisyThreshold() - 10 * getMaxChange(gate));
+                  * computeTail(
+                      tested, threshold, threshold.noisyThreshold() - 10 * getMaxChange(threshold));
         }
       }
     }
@@ -155,8 +156,8 @@ class DisclosureControlTest {
   }
 
   /** The exact test asks for more than nine persons can add. */
-  private static long getMaxChange(Release.Gate gate) {
-    return (gate.exactThreshold() - 1) / 9;
+  private static long getMaxChange(Release.Threshold threshold) {
+    return (threshold.exactThreshold() - 1) / 9;
   }
 
   private static long sumTerms(
@@ -169,9 +170,9 @@ class DisclosureControlTest {
   void countThresholdIsTheSmallestThatMeetsDelta(double epsilon) {
     CompiledQuery query = compileMeasure("count", epsilon);
     Release release = query.plan().releases().getFirst();
-    Release.Gate gate = release.gates().getFirst();
+    Release.Threshold threshold = release.thresholds().getFirst();
 
-    assertThat(computeTail(release, gate, gate.noisyThreshold() - 11))
+    assertThat(computeTail(release, threshold, threshold.noisyThreshold() - 11))
         .isGreaterThan(0.999 * (DELTA - query.capacityBudget().delta()));
   }
 
@@ -189,7 +190,7 @@ class DisclosureControlTest {
         Arrays.setAll(totals, i -> totals[i] + added[i]);
       }
       for (Release release : query.plan().releases()) {
-        assertThat(release.gates())
+        assertThat(release.thresholds())
             .isNotEmpty()
             .allMatch(x ->
                 sumTerms(query.plan(), release, x.exactValue(), totals, 0) < x.exactThreshold());
@@ -218,8 +219,8 @@ class DisclosureControlTest {
     QueryCompiler compiler = TestQueries.createCompiler(DataDictionary.DEFAULT, 11);
     Release release = compiler.compile(formatQuery("count", 1, 1)).plan().releases().getFirst();
 
-    assertThat(release.gates().getFirst().exactThreshold()).isEqualTo(11);
-    assertThat(release.gates().getFirst().noisyThreshold()).isEqualTo(11 + 21);
+    assertThat(release.thresholds().getFirst().exactThreshold()).isEqualTo(11);
+    assertThat(release.thresholds().getFirst().noisyThreshold()).isEqualTo(11 + 21);
   }
 
   /** A refusal is free, so a bound that follows the range would count the persons by bisection. */
@@ -233,10 +234,10 @@ class DisclosureControlTest {
     }
   }
 
-  /** Returns P(the gate's noise >= margin), by exact convolution. */
-  private static double computeTail(Release release, Release.Gate gate, long margin) {
+  /** Returns P(the threshold's noise >= margin), by exact convolution. */
+  private static double computeTail(Release release, Release.Threshold threshold, long margin) {
     double[] scales =
-        Stream.concat(gate.statisticIndexes().stream(), gate.subtractedIndexes().stream())
+        Stream.concat(threshold.statisticIndexes().stream(), threshold.subtractedIndexes().stream())
             .mapToDouble(index -> release.statistics().get(index).noiseScale())
             .toArray();
     int centre = (int) (margin + 40 * Arrays.stream(scales).max().orElseThrow()) + 2;

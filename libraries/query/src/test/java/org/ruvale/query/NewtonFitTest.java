@@ -26,7 +26,7 @@ import tools.jackson.databind.JsonNode;
 
 /** The privacy loss of the Newton steps, and the coefficients that a fit withholds. */
 class NewtonFitTest {
-  /** Cube noise costs twice a block's largest change, divided by its scale. */
+  /** Cube noise costs twice a vector's largest change, divided by its scale. */
   @ParameterizedTest
   @CsvSource({
     "logistic, 1",
@@ -49,16 +49,16 @@ class NewtonFitTest {
     for (FitPass pass : passes) {
       List<long[]> changes = units.stream().map(unit -> unit.computeStatistics(pass)).toList();
       int end = 0;
-      for (FitPass.Block block : pass.blocks()) {
+      for (FitPass.StatisticVector vector : pass.vectors()) {
         int start = end;
-        end += block.statistics().size();
+        end += vector.statistics().size();
         long maxChange =
             changes.stream()
-                .flatMapToLong(x -> Arrays.stream(x, start, start + block.statistics().size()))
+                .flatMapToLong(x -> Arrays.stream(x, start, start + vector.statistics().size()))
                 .map(Math::abs)
                 .max()
                 .orElseThrow();
-        loss += 2.0 * maxChange / block.noiseScale();
+        loss += 2.0 * maxChange / vector.noiseScale();
       }
     }
 

@@ -27,7 +27,7 @@ final class PlanSimulator {
     return new PlaintextTally(plan).computeTotals(List.of(evaluateColumns(plan, records)));
   }
 
-  /** Adds noise, applies the gates and returns the result. */
+  /** Adds noise, applies the thresholds and returns the result. */
   static JsonNode releaseResult(CompiledQuery query, long[] totals, RandomGenerator random) {
     return buildResult(
         query,

@@ -20,12 +20,12 @@ import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Release;
 
 /**
- * Adds noise to the totals and applies the gates, on shares.
+ * Adds noise to the totals and applies the thresholds, on shares.
  *
  * <p>Each word of the output is a lane: a release's constant 1, or one of its noisy statistics.
- * Each gate gives two more lanes, whose signs say whether the true count and the noisy count fall
- * short. A release's words are masked by the conjunction of its gates, so a suppressed release is
- * all zeros and does not show which test failed.
+ * Each threshold gives two more lanes, whose signs say whether the true count and the noisy count
+ * fall short. A release's words are masked by the conjunction of its thresholds, so a suppressed
+ * release is all zeros and does not show which test failed.
  */
 public final class ReleaseProgram {
   private final Plan plan;
@@ -53,11 +53,11 @@ public final class ReleaseProgram {
     long[][] noise = DiscreteLaplace.sample(party, noiseKeys, scales, groupCount);
     Lanes lanes = new Lanes(party.getIndex() == 0 ? 1 : 0, totals, noise);
     List<SharedPlane> planes = RingConversion.convertToPlanes(party, lanes.values);
-    SharedPlane passes = evaluateGates(party, planes.getLast(), lanes.firstMargins);
+    SharedPlane passes = evaluateThresholds(party, planes.getLast(), lanes.firstMargins);
     return maskOutput(party, planes, passes, lanes.releaseByWord);
   }
 
-  /** Additive shares of the output words before masking, and then of the gates' margins. */
+  /** Additive shares of the output words before masking, and then of the thresholds' margins. */
   private final class Lanes {
     final long[] values;
 
@@ -67,9 +67,9 @@ public final class ReleaseProgram {
     final int[] releaseByWord = new int[plan.getReleasesLength()];
 
     Lanes(long shareOfOne, long[] totals, long[][] noise) {
-      int gateCount = releases.stream().mapToInt(release -> release.gates().size()).sum();
+      int thresholdCount = releases.stream().mapToInt(release -> release.thresholds().size()).sum();
       int totalCount = plan.tabulation().getTotalCount();
-      values = new long[releaseByWord.length + 2 * gateCount * groupCount];
+      values = new long[releaseByWord.length + 2 * thresholdCount * groupCount];
       int word = 0;
       int margin = releaseByWord.length;
       int position = 0;
@@ -88,12 +88,13 @@ public final class ReleaseProgram {
                     + noise[noiseIndex++][group];
           }
           firstMargins[position++] = margin;
-          for (Release.Gate gate : release.gates()) {
+          for (Release.Threshold threshold : release.thresholds()) {
             values[margin++] =
-                release.sumTerms(gate.exactValue(), totals, totalCount, group)
-                    - shareOfOne * gate.exactThreshold();
+                release.sumTerms(threshold.exactValue(), totals, totalCount, group)
+                    - shareOfOne * threshold.exactThreshold();
             values[margin++] =
-                gate.sumStatistics(values, firstStatistic) - shareOfOne * gate.noisyThreshold();
+                threshold.sumStatistics(values, firstStatistic)
+                    - shareOfOne * threshold.noisyThreshold();
           }
         }
       }
@@ -102,11 +103,11 @@ public final class ReleaseProgram {
   }
 
   /** Returns one lane for each (group, release): whether none of its margins is negative. */
-  private SharedPlane evaluateGates(Party party, SharedPlane signs, int[] firstMargins) {
+  private SharedPlane evaluateThresholds(Party party, SharedPlane signs, int[] firstMargins) {
     int releaseCount = firstMargins.length - 1;
     int wordCount = Math.ceilDiv(releaseCount, Long.SIZE);
     int rowCount =
-        Math.max(1, 2 * releases.stream().mapToInt(r -> r.gates().size()).max().orElse(0));
+        Math.max(1, 2 * releases.stream().mapToInt(r -> r.thresholds().size()).max().orElse(0));
     int lanesPerRow = wordCount * Long.SIZE;
     SharedPlane failures =
         gatherLanes(

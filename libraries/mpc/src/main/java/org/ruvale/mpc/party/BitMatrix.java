@@ -10,10 +10,10 @@ public final class BitMatrix {
   public static long[][] convertToPlanes(long[] values) {
     long[][] planes = new long[Long.SIZE][Math.ceilDiv(values.length, Long.SIZE)];
     for (int word = 0; word < planes[0].length; word++) {
-      long[] block = Arrays.copyOfRange(values, word * Long.SIZE, (word + 1) * Long.SIZE);
-      transposeBlock(block);
+      long[] submatrix = Arrays.copyOfRange(values, word * Long.SIZE, (word + 1) * Long.SIZE);
+      transposeSubmatrix(submatrix);
       for (int bit = 0; bit < Long.SIZE; bit++) {
-        planes[bit][word] = block[bit];
+        planes[bit][word] = submatrix[bit];
       }
     }
     return planes;
@@ -22,19 +22,19 @@ public final class BitMatrix {
   /** Returns the first {@code laneCount} lanes of 64 planes as values. */
   public static long[] convertToValues(long[][] planes, int laneCount) {
     long[] values = new long[laneCount];
-    long[] block = new long[Long.SIZE];
+    long[] submatrix = new long[Long.SIZE];
     for (int lane = 0; lane < laneCount; lane += Long.SIZE) {
       for (int bit = 0; bit < Long.SIZE; bit++) {
-        block[bit] = planes[bit][lane / Long.SIZE];
+        submatrix[bit] = planes[bit][lane / Long.SIZE];
       }
-      transposeBlock(block);
-      System.arraycopy(block, 0, values, lane, Math.min(Long.SIZE, laneCount - lane));
+      transposeSubmatrix(submatrix);
+      System.arraycopy(submatrix, 0, values, lane, Math.min(Long.SIZE, laneCount - lane));
     }
     return values;
   }
 
   /** Swaps the off-diagonal quarters of ever smaller squares. */
-  private static void transposeBlock(long[] rows) {
+  private static void transposeSubmatrix(long[] rows) {
     long mask = 0xffff_ffffL;
     for (int size = 32; size > 0; size /= 2, mask ^= mask << size) {
       for (int row = 0; row < Long.SIZE; row = (row + size + 1) & ~size) {

@@ -12,10 +12,10 @@ import javax.crypto.spec.SecretKeySpec;
  */
 public final class Prg {
   /** The JIT uses the AES intrinsic early only if calls are short: 20 GB/s against 0.3 GB/s. */
-  static final int BLOCK_BYTES = 16 * 1024;
+  static final int BUFFER_BYTES = 16 * 1024;
 
   private static final int FORK_SEED_BYTES = 16;
-  private static final byte[] ZEROS = new byte[BLOCK_BYTES];
+  private static final byte[] ZEROS = new byte[BUFFER_BYTES];
 
   private final Cipher cipher;
   private byte[] buffer = new byte[0];
@@ -33,8 +33,8 @@ public final class Prg {
 
   /** Writes the next {@code length} bytes of the stream. */
   public void fill(byte[] target, int offset, int length) {
-    for (int done = 0; done < length; done += BLOCK_BYTES) {
-      mask(ZEROS, 0, target, offset + done, Math.min(BLOCK_BYTES, length - done));
+    for (int done = 0; done < length; done += BUFFER_BYTES) {
+      mask(ZEROS, 0, target, offset + done, Math.min(BUFFER_BYTES, length - done));
     }
   }
 
@@ -46,8 +46,8 @@ public final class Prg {
   /** Fills {@code target} with the next bytes of the stream. */
   public void fill(MemorySegment target) {
     long size = target.byteSize();
-    if (buffer.length < Math.min(size, BLOCK_BYTES)) {
-      buffer = new byte[(int) Math.min(2 * size, BLOCK_BYTES)];
+    if (buffer.length < Math.min(size, BUFFER_BYTES)) {
+      buffer = new byte[(int) Math.min(2 * size, BUFFER_BYTES)];
     }
     for (long done = 0; done < size; done += buffer.length) {
       int length = (int) Math.min(buffer.length, size - done);
@@ -65,12 +65,12 @@ public final class Prg {
 
   /** XORs the next {@code length} words of the stream into {@code words}. */
   public void maskWords(long[] words, int length) {
-    long[] block = new long[Math.min(length, BLOCK_BYTES / Long.BYTES)];
-    for (int done = 0; done < length; done += block.length) {
-      int blockLength = Math.min(block.length, length - done);
-      fill(block, 0, blockLength);
-      for (int word = 0; word < blockLength; word++) {
-        words[done + word] ^= block[word];
+    long[] keystream = new long[Math.min(length, BUFFER_BYTES / Long.BYTES)];
+    for (int done = 0; done < length; done += keystream.length) {
+      int stepLength = Math.min(keystream.length, length - done);
+      fill(keystream, 0, stepLength);
+      for (int word = 0; word < stepLength; word++) {
+        words[done + word] ^= keystream[word];
       }
     }
   }
@@ -78,13 +78,13 @@ public final class Prg {
   /** Returns a uniform permutation of 0 to {@code size - 1}, by Fisher and Yates's shuffle. */
   public int[] drawPermutation(int size) {
     int[] order = new int[size];
-    int[] block = new int[Math.min(size, BLOCK_BYTES / Integer.BYTES)];
+    int[] draws = new int[Math.min(size, BUFFER_BYTES / Integer.BYTES)];
     for (int index = 0; index < size; ) {
-      fill(MemorySegment.ofArray(block));
-      for (int draw = 0; draw < block.length && index < size; draw++) {
+      fill(MemorySegment.ofArray(draws));
+      for (int draw = 0; draw < draws.length && index < size; draw++) {
         // Lemire's rejection test makes the product's high half exactly uniform up to index.
         long bound = index + 1L;
-        long product = Integer.toUnsignedLong(block[draw]) * bound;
+        long product = Integer.toUnsignedLong(draws[draw]) * bound;
         long lowHalf = product & 0xffff_ffffL;
         if (lowHalf >= bound || lowHalf >= (1L << Integer.SIZE) % bound) {
           int other = (int) (product >>> Integer.SIZE);
@@ -99,9 +99,9 @@ public final class Prg {
   /** Writes {@code source} XOR the stream. It is fastest if the two arrays are different. */
   public void mask(byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
     try {
-      for (int done = 0; done < length; done += BLOCK_BYTES) {
-        int blockLength = Math.min(BLOCK_BYTES, length - done);
-        cipher.update(source, sourceOffset + done, blockLength, target, targetOffset + done);
+      for (int done = 0; done < length; done += BUFFER_BYTES) {
+        int stepLength = Math.min(BUFFER_BYTES, length - done);
+        cipher.update(source, sourceOffset + done, stepLength, target, targetOffset + done);
       }
     } catch (GeneralSecurityException exception) {
       throw new IllegalArgumentException("target is shorter than length " + length, exception);

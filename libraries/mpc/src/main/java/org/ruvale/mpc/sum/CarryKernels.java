@@ -89,7 +89,7 @@ final class CarryKernels {
   static void extendRows(long[] rows, int width, int[] pairs) {
     int word = 0;
     for (; word + STEP_WORDS <= width; word += STEP_WORDS) {
-      extendBlock(rows, width, word, pairs);
+      extendVector(rows, width, word, pairs);
     }
     for (; word < width; word++) {
       for (int pair = 0; pair < pairs.length; pair += 2) {
@@ -101,25 +101,25 @@ final class CarryKernels {
     }
   }
 
-  private static void extendBlock(long[] rows, int width, int word, int[] pairs) {
+  private static void extendVector(long[] rows, int width, int word, int[] pairs) {
     for (int pair = 0; pair < pairs.length; pair += 2) {
       int target = pairs[pair] * width + word;
       int source = pairs[pair + 1];
       if (source < 0) {
-        copyBlock(rows, ~source * width + word, target);
+        copyVector(rows, ~source * width + word, target);
       } else {
-        addBlock(rows, source * width + word, target);
+        addVector(rows, source * width + word, target);
       }
     }
   }
 
-  private static void copyBlock(long[] words, int from, int to) {
+  private static void copyVector(long[] words, int from, int to) {
     for (int word = 0; word < STEP_WORDS; word += SPECIES.length()) {
       LongVector.fromArray(SPECIES, words, from + word).intoArray(words, to + word);
     }
   }
 
-  private static void addBlock(long[] words, int from, int to) {
+  private static void addVector(long[] words, int from, int to) {
     for (int word = 0; word < STEP_WORDS; word += SPECIES.length()) {
       LongVector.fromArray(SPECIES, words, to + word)
           .lanewise(XOR, LongVector.fromArray(SPECIES, words, from + word))

@@ -26,7 +26,7 @@ public final class ParitySet {
   /** The one parity of one plane, which is that plane. */
   public static final ParitySet SINGLE = new ParitySet(1);
 
-  /** The blocks of 2^6 members fit the first-level cache. */
+  /** The vectors of 2^6 members fit the first-level cache. */
   private static final int PLANES_PER_STAGE = 6;
 
   /** Beyond this fraction of the members, sending the rest costs less than computing it. */

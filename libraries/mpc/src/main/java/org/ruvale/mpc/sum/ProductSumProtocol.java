@@ -48,8 +48,8 @@ final class ProductSumProtocol {
   private final long[] tileWords = new long[Tile.WORD_COUNT];
   private final int[] part = new int[Tile.SIZE];
   private final int[] operand = new int[Tile.SIZE];
-  private final int[] blockSums;
-  private final BlockSumLifter lifter;
+  private final int[] stripeSums;
+  private final StripeSumLifter lifter;
 
   ProductSumProtocol(
       ProductSums sums, Party party, int dealer, List<SplitColumn> planes, int wordCount) {
@@ -62,8 +62,8 @@ final class ProductSumProtocol {
         Math.ceilDiv(
             WINDOW_BYTES, Arrays.stream(sums.columnRingWidths).sum() * Tile.SIZE / Byte.SIZE);
     this.shares = new int[sums.columnWidths.length][Tile.SIZE];
-    this.blockSums = new int[pairs.length * Tile.BLOCK_COUNT];
-    this.lifter = new BlockSumLifter(party, dealer, sums.pairRingWidths, tileCount);
+    this.stripeSums = new int[pairs.length * Tile.STRIPE_COUNT];
+    this.lifter = new StripeSumLifter(party, dealer, sums.pairRingWidths, tileCount);
     Map<Integer, RingCodec> codecs = new HashMap<>();
     for (int index = 0; index < shares.length; index++) {
       if (sums.columnWidths[index] == 0) {
@@ -178,10 +178,10 @@ final class ProductSumProtocol {
           shares[pairs[index].left()],
           shares[pairs[index].right()],
           factor,
-          blockSums,
-          index * Tile.BLOCK_COUNT);
+          stripeSums,
+          index * Tile.STRIPE_COUNT);
     }
-    lifter.addTile(tile, blockSums);
+    lifter.addTile(tile, stripeSums);
   }
 
   /** Returns a tile's words, valid until the next call. Lanes past the end are 0. */

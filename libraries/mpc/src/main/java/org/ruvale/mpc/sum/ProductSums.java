@@ -12,15 +12,15 @@ import org.ruvale.mpc.party.SharedPlane;
 /**
  * Sums the products of pairs of small unsigned columns over all lanes.
  *
- * <p>Each column is converted once to shares in a ring of 9 to 31 bits. Inner products over blocks
- * of 124 lanes are then local, and the ring is just wide enough for twice a block's sum and a spare
- * bit. Traffic therefore grows with the number of columns, and hardly with that of pairs.
+ * <p>Each column is converted once to shares in a ring of 9 to 31 bits. Inner products over stripes
+ * of 124 lanes are then local, and the ring is just wide enough for twice a stripe's sum and a
+ * spare bit. Traffic therefore grows with the number of columns, and hardly with that of pairs.
  */
 public final class ProductSums {
   /** The widest column whose ring elements are non-negative integers. */
   public static final int MAX_COLUMN_WIDTH = 11;
 
-  private static final int OVERFLOW_BITS_PER_BLOCK = 4;
+  private static final int OVERFLOW_BITS_PER_STRIPE = 4;
 
   /** Two shares each of a mask and of a sum, and a part of a {@link SplitColumn}. */
   private static final long MEMORY_BITS_PER_PLANE = 5;
@@ -70,7 +70,7 @@ public final class ProductSums {
       }
     }
     for (int ringWidth : pairRingWidths) {
-      bits += (ringWidth / 3.0 + OVERFLOW_BITS_PER_BLOCK) / Tile.BLOCK_SIZE;
+      bits += (ringWidth / 3.0 + OVERFLOW_BITS_PER_STRIPE) / Tile.STRIPE_SIZE;
     }
     return Math.round(bits);
   }
@@ -105,7 +105,7 @@ public final class ProductSums {
         Math.max(leftWidth, rightWidth) <= MAX_COLUMN_WIDTH,
         "a column is wider than %s bits",
         MAX_COLUMN_WIDTH);
-    long maxSum = ((1L << leftWidth) - 1) * ((1L << rightWidth) - 1) * Tile.BLOCK_SIZE;
+    long maxSum = ((1L << leftWidth) - 1) * ((1L << rightWidth) - 1) * Tile.STRIPE_SIZE;
     return Long.SIZE - Long.numberOfLeadingZeros(2 * maxSum) + 1;
   }
 }

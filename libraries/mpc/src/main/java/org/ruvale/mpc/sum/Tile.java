@@ -15,13 +15,13 @@ import jdk.incubator.vector.VectorSpecies;
  * caller the JIT may not inline it, and then allocates every vector.
  */
 final class Tile {
-  /** Element i belongs to block {@code i % BLOCK_COUNT}. */
-  static final int BLOCK_COUNT = 16;
+  /** Element i belongs to stripe {@code i % STRIPE_COUNT}. */
+  static final int STRIPE_COUNT = 16;
 
-  /** Below 128, so that a block's sum needs 7 more bits than a product. */
-  static final int BLOCK_SIZE = 124;
+  /** Below 128, so that a stripe's sum needs 7 more bits than a product. */
+  static final int STRIPE_SIZE = 124;
 
-  static final int SIZE = BLOCK_COUNT * BLOCK_SIZE;
+  static final int SIZE = STRIPE_COUNT * STRIPE_SIZE;
   static final int WORD_COUNT = SIZE / Long.SIZE;
   static final VectorSpecies<Integer> SPECIES = IntVector.SPECIES_PREFERRED;
 
@@ -80,22 +80,22 @@ final class Tile {
     }
   }
 
-  /** Writes, for each block, {@code factor} times the sum of its products. */
+  /** Writes, for each stripe, {@code factor} times the sum of its products. */
   static void sumProducts(int[] left, int[] right, int factor, int[] sums, int offset) {
-    for (int block = 0; block < BLOCK_COUNT; block += SPECIES.length()) {
+    for (int stripe = 0; stripe < STRIPE_COUNT; stripe += SPECIES.length()) {
       IntVector even = IntVector.zero(SPECIES);
       IntVector odd = IntVector.zero(SPECIES);
-      for (int index = block; index < SIZE; index += 2 * BLOCK_COUNT) {
+      for (int index = stripe; index < SIZE; index += 2 * STRIPE_COUNT) {
         even =
             even.add(
                 IntVector.fromArray(SPECIES, left, index)
                     .mul(IntVector.fromArray(SPECIES, right, index)));
         odd =
             odd.add(
-                IntVector.fromArray(SPECIES, left, index + BLOCK_COUNT)
-                    .mul(IntVector.fromArray(SPECIES, right, index + BLOCK_COUNT)));
+                IntVector.fromArray(SPECIES, left, index + STRIPE_COUNT)
+                    .mul(IntVector.fromArray(SPECIES, right, index + STRIPE_COUNT)));
       }
-      even.add(odd).mul(factor).intoArray(sums, offset + block);
+      even.add(odd).mul(factor).intoArray(sums, offset + stripe);
     }
   }
 }

@@ -13,22 +13,23 @@ import org.ruvale.query.plan.Tabulation;
  * @param tabulation product sums in one group; {@code VariableValue(i)} is the unit's value of
  *     {@link Tabulation#listFitColumns} at index i
  */
-public record FitPass(List<Integer> position, Tabulation tabulation, List<Block> blocks) {
+public record FitPass(
+    List<Integer> position, Tabulation tabulation, List<StatisticVector> vectors) {
   /**
    * Linear combinations of the totals that get one sample of cube noise. Its side is the sum of
    * {@code statistics.size() + 1} geometric variables of scale {@code noiseScale}.
    */
-  public record Block(List<List<Term>> statistics, double noiseScale) {}
+  public record StatisticVector(List<List<Term>> statistics, double noiseScale) {}
 
   /** Returns the seed of the noise, so that two different passes never share noise. */
   public HashCode computeDigest() {
     return PlanDigest.computeDigest(List.of(this));
   }
 
-  /** Returns the statistics of all blocks in order. It is linear, so it applies to shares too. */
+  /** Returns the statistics of all vectors in order. It is linear, so it applies to shares too. */
   public long[] computeStatistics(long[] totals) {
-    return blocks.stream()
-        .flatMap(block -> block.statistics.stream())
+    return vectors.stream()
+        .flatMap(vector -> vector.statistics.stream())
         .mapToLong(
             terms -> terms.stream().mapToLong(x -> x.coefficient() * totals[x.totalIndex()]).sum())
         .toArray();

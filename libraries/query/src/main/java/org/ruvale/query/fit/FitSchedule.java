@@ -19,7 +19,7 @@ record FitSchedule(List<Step> steps, boolean weighsByEvents) {
   private static final double MIN_SIGNAL_OF_EXPECTED_EVENTS = 1e5;
 
   /**
-   * The shares of one step's blocks; a block with the share 0 is not measured.
+   * The shares of one step's vectors; a vector with the share 0 is not measured.
    *
    * @param margins the weighted sum of each column, and of each number's square
    * @param pairs the weighted sum of each product of two columns

@@ -99,10 +99,10 @@ final class NewtonFit {
             : model.weighInformation();
     var builder = new PassBuilder();
     if (step.margins() > 0) {
-      builder.addBlock(information.listMargins(weight), step.margins() * unitEpsilon);
+      builder.addVector(information.listMargins(weight), step.margins() * unitEpsilon);
     }
     if (step.pairs() > 0) {
-      builder.addBlock(information.listPairs(weight), step.pairs() * unitEpsilon);
+      builder.addVector(information.listPairs(weight), step.pairs() * unitEpsilon);
     }
     List<BoundedSum> sums = new ArrayList<>(List.of(model.sumScore(Column.INTERCEPT)));
     columns.forEach(column -> sums.add(model.sumScore(column)));
@@ -112,7 +112,7 @@ final class NewtonFit {
         sums.add(model.sumSquaredResiduals());
       }
     }
-    builder.addBlock(sums, step.score() * unitEpsilon);
+    builder.addVector(sums, step.score() * unitEpsilon);
     return builder;
   }
 

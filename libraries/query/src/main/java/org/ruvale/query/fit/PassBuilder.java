@@ -15,7 +15,7 @@ import org.ruvale.query.plan.Tabulation.ProductSum;
 
 /**
  * Calibrates the noise of a pass. Each sum is scaled so that one unit changes it by at most {@code
- * UNIT_SENSITIVITY}. A block's cube noise is then private for that bound in the maximum norm.
+ * UNIT_SENSITIVITY}. A vector's cube noise is then private for that bound in the maximum norm.
  */
 final class PassBuilder {
 
@@ -31,11 +31,11 @@ final class PassBuilder {
   record NoisySum(double value, double variance) {}
 
   private final Map<ProductSum, Integer> totalIndexes = new LinkedHashMap<>();
-  private final List<FitPass.Block> blocks = new ArrayList<>();
+  private final List<FitPass.StatisticVector> vectors = new ArrayList<>();
   private final List<Double> denominators = new ArrayList<>();
 
   /** Adds sums that together cost {@code unitEpsilon} for one unit. */
-  void addBlock(List<BoundedSum> sums, double unitEpsilon) {
+  void addVector(List<BoundedSum> sums, double unitEpsilon) {
     var statistics = new ArrayList<List<Term>>();
     for (BoundedSum sum : sums) {
       checkArgument(sum.bound <= UNIT_SENSITIVITY, "bound %s exceeds the sensitivity", sum.bound);
@@ -50,23 +50,23 @@ final class PassBuilder {
       denominators.add(multiplier * sum.denominator);
     }
     if (!sums.isEmpty()) {
-      blocks.add(
-          new FitPass.Block(
+      vectors.add(
+          new FitPass.StatisticVector(
               statistics, Release.SCALE_ROUNDING_FACTOR * 2 * UNIT_SENSITIVITY / unitEpsilon));
     }
   }
 
   FitPass buildPass(List<Integer> position, Expression filter) {
     return new FitPass(
-        position, new Tabulation(filter, List.of(), List.copyOf(totalIndexes.keySet())), blocks);
+        position, new Tabulation(filter, List.of(), List.copyOf(totalIndexes.keySet())), vectors);
   }
 
-  /** Returns the sums of all blocks in order, given the pass's noisy statistics. */
+  /** Returns the sums of all vectors in order, given the pass's noisy statistics. */
   List<NoisySum> readSums(long[] statistics) {
     var sums = new ArrayList<NoisySum>();
-    for (FitPass.Block block : blocks) {
-      double variance = computeVariance(block.statistics().size(), block.noiseScale());
-      for (int index = 0; index < block.statistics().size(); index++) {
+    for (FitPass.StatisticVector vector : vectors) {
+      double variance = computeVariance(vector.statistics().size(), vector.noiseScale());
+      for (int index = 0; index < vector.statistics().size(); index++) {
         double denominator = denominators.get(sums.size());
         sums.add(
             new NoisySum(

@@ -16,7 +16,7 @@ import org.ruvale.query.expression.RecordExpression;
  *
  * <p>Evaluation order: sites share {@code columns}; {@code episodes} merge records; {@code index}
  * selects units; {@code variables} reduce each unit's records; {@code tabulation} sums over units;
- * {@code releases} add noise and apply gates.
+ * {@code releases} add noise and apply thresholds.
  *
  * <p>The output is a {@code long[]}: for each group, for each release, 1 and its noisy statistics
  * if it passed, else zeros. Then, for each group, the output of each {@link ModelFit}.

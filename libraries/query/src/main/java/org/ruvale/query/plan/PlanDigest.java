@@ -9,6 +9,7 @@ import java.lang.reflect.RecordComponent;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.query.expression.Expression;
+import org.ruvale.query.fit.FitPass;
 
 /**
  * Hashes the parts of a plan. The digest seeds the noise, and two different values must never share
@@ -34,7 +35,7 @@ public final class PlanDigest {
         list.forEach(element -> putValue(hasher, element));
       }
       case Record record -> {
-        putValue(hasher.putChar('R'), record.getClass().getSimpleName());
+        putValue(hasher.putChar('R'), getTypeTag(record));
         for (RecordComponent component : COMPONENTS.get(record.getClass())) {
           putValue(hasher, readComponent(record, component));
         }
@@ -47,6 +48,15 @@ public final class PlanDigest {
       case Enum<?> constant -> putValue(hasher, constant.name());
       case null, default -> throw new IllegalStateException("cannot hash " + value);
     }
+  }
+
+  /** Control stores digests, so a renamed record keeps its tag. */
+  private static String getTypeTag(Record record) {
+    return switch (record) {
+      case Release.Threshold _ -> "Gate";
+      case FitPass.StatisticVector _ -> "Block";
+      default -> record.getClass().getSimpleName();
+    };
   }
 
   private static final ClassValue<RecordComponent[]> COMPONENTS =

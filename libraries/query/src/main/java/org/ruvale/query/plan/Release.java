@@ -3,19 +3,19 @@ package org.ruvale.query.plan;
 import java.util.List;
 
 /**
- * Noisy statistics of one group that are output together, and only if all {@code gates} pass. Only
- * the conjunction of the gates is output. A release without statistics is a <i>flag</i>: its gates
- * test the statistics of the last release before it that has some.
+ * Noisy statistics of one group that are output together, and only if all {@code thresholds} pass.
+ * Only the conjunction of the thresholds is output. A release without statistics is a <i>flag</i>:
+ * its thresholds test the statistics of the last release before it that has some.
  *
  * @param pooled whether the first group's release has the totals of all groups together; the other
  *     groups' totals are then zero
  */
-public record Release(List<Statistic> statistics, List<Gate> gates, boolean pooled) {
+public record Release(List<Statistic> statistics, List<Threshold> thresholds, boolean pooled) {
   /** Multiplies every noise scale, so that floating-point rounding never makes one too small. */
   public static final double SCALE_ROUNDING_FACTOR = 1 + 1e-12;
 
-  public Release(List<Statistic> statistics, List<Gate> gates) {
-    this(statistics, gates, false);
+  public Release(List<Statistic> statistics, List<Threshold> thresholds) {
+    this(statistics, thresholds, false);
   }
 
   /** The total at {@code totalIndex} of the group's totals, times {@code coefficient}. */
@@ -34,7 +34,7 @@ public record Release(List<Statistic> statistics, List<Gate> gates, boolean pool
    *
    * @param exactValue a sum without noise; too few persons cannot reach {@code exactThreshold}
    */
-  public record Gate(
+  public record Threshold(
       List<Term> exactValue,
       long exactThreshold,
       List<Integer> statisticIndexes,

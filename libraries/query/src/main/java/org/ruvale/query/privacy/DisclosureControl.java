@@ -17,28 +17,28 @@ import java.util.stream.Stream;
 import org.ruvale.query.measure.Study;
 import org.ruvale.query.plan.ModelFit;
 import org.ruvale.query.plan.Release;
-import org.ruvale.query.plan.Release.Gate;
 import org.ruvale.query.plan.Release.Statistic;
 import org.ruvale.query.plan.Release.Term;
+import org.ruvale.query.plan.Release.Threshold;
 import org.ruvale.query.plan.Tabulation.Factor;
 import org.ruvale.query.plan.Tabulation.Histogram;
 import org.ruvale.query.plan.Tabulation.Tally;
 import org.ruvale.query.privacy.Mechanism.Allocation;
 import org.ruvale.query.privacy.Mechanism.Part;
-import org.ruvale.query.privacy.Section.Block;
-import org.ruvale.query.privacy.Section.GatedCount;
 import org.ruvale.query.privacy.Section.Row;
+import org.ruvale.query.privacy.Section.StatisticVector;
+import org.ruvale.query.privacy.Section.ThresholdedCount;
 import org.ruvale.query.privacy.StudyStatistics.Component;
 
 /**
  * Turns a study's sections into (epsilon, delta)-differentially private releases.
  *
- * <p>The noisy statistics are epsilon-private: the blocks' shares add up to epsilon, and each
- * block's noise scale is its sensitivity for one person divided by its share. A gate also tests
- * that its sum without noise exceeds what {@code minCellSize - 1} persons can add. One person
+ * <p>The noisy statistics are epsilon-private: the vectors' shares add up to epsilon, and each
+ * vector's noise scale is its sensitivity for one person divided by its share. A threshold also
+ * tests that its sum without noise exceeds what {@code minCellSize - 1} persons can add. One person
  * changes that test only for a sum of at most what {@code minCellSize} persons can add. The noisy
  * threshold is so high that such a sum passes with probability at most delta / k, where k is the
- * number of gates that one person affects.
+ * number of thresholds that one person affects.
  */
 public final class DisclosureControl {
   /** The part of delta that covers the sampler's distance of 2^-120 from the ideal distribution. */
@@ -47,10 +47,10 @@ public final class DisclosureControl {
   /** The part of epsilon for noisy person counts, where those lower the thresholds. */
   private static final double PERSON_COUNT_SHARE = 0.2;
 
-  /** The part of a Newton fit's epsilon for the gated counts that it starts from. */
+  /** The part of a Newton fit's epsilon for the thresholded counts that it starts from. */
   private static final double FIT_START_SHARE = 0.08;
 
-  /** Keeps the noise of a fit's smallest block within 61 bits. */
+  /** Keeps the noise of a fit's smallest vector within 61 bits. */
   private static final double MIN_FIT_EPSILON = 0.005;
 
   private static final double MAX_NOISE_SCALE = 1e15;
@@ -69,9 +69,10 @@ public final class DisclosureControl {
   private final Parameters parameters;
   private final List<Component> components;
   private final boolean noisesPersonCounts;
-  private final long affectedGateCount;
-  private final Block personCounts = new Block("gated person counts", 1, 0);
-  private final Map<Block, Allocation> allocations = new LinkedHashMap<>();
+  private final long affectedThresholdCount;
+  private final StatisticVector personCounts =
+      new StatisticVector("thresholded person counts", 1, 0);
+  private final Map<StatisticVector, Allocation> allocations = new LinkedHashMap<>();
   private final Map<Tally, Integer> firstTotalIndexes = new LinkedHashMap<>();
   private final Map<ImmutableSortedMultiset<Double>, long[]> marginsByScales = new HashMap<>();
   private final List<Release> releases = new ArrayList<>();
@@ -79,19 +80,20 @@ public final class DisclosureControl {
   private int totalCount;
   private double maxPersonCount = 0x1p62;
 
-  /** A gate, and the smallest count that passes it in 95% of runs. */
-  private record SizedGate(Gate gate, long likelyReleasedCount) {}
+  /** A threshold, and the smallest count that passes it in 95% of runs. */
+  private record SizedThreshold(Threshold threshold, long likelyReleasedCount) {}
 
   private DisclosureControl(
       Parameters parameters, List<Component> components, boolean noisesPersonCounts) {
     this.parameters = parameters;
     this.components = components;
     this.noisesPersonCounts = noisesPersonCounts;
-    this.affectedGateCount = components.stream().mapToLong(this::countAffectedGates).sum();
+    this.affectedThresholdCount =
+        components.stream().mapToLong(this::countAffectedThresholds).sum();
   }
 
   /**
-   * Returns the noise and gates of a study.
+   * Returns the noise and thresholds of a study.
    *
    * @throws IllegalArgumentException if the noise does not fit in 64 bits
    */
@@ -114,38 +116,41 @@ public final class DisclosureControl {
         : onUnits;
   }
 
-  /** A unit is in one group, and in one cell of each table, which several gates may test. */
-  private long countAffectedGates(Component component) {
+  /** A unit is in one group, and in one cell of each table, which several thresholds may test. */
+  private long countAffectedThresholds(Component component) {
     long groupCount = component.pooled() ? 1 : parameters.groupCount;
-    long gateCount = 0;
+    long thresholdCount = 0;
     Map<List<Factor>, Multiset<Integer>> cellsByTable = new HashMap<>();
-    for (GatedCount count : component.section().streamAllGatedCounts().toList()) {
+    for (ThresholdedCount count : component.section().streamAllThresholdedCounts().toList()) {
       if (count.table() == null) {
-        gateCount += Math.min(groupCount, parameters.unitLimit);
+        thresholdCount += Math.min(groupCount, parameters.unitLimit);
       } else {
         cellsByTable.computeIfAbsent(count.table(), _ -> HashMultiset.create()).add(count.cell());
       }
     }
     for (Multiset<Integer> cells : cellsByTable.values()) {
-      int gatesPerCell = cells.entrySet().stream().mapToInt(x -> x.getCount()).max().orElseThrow();
-      gateCount +=
-          gatesPerCell * Math.min(groupCount * cells.elementSet().size(), parameters.unitLimit);
+      int thresholdsPerCell =
+          cells.entrySet().stream().mapToInt(x -> x.getCount()).max().orElseThrow();
+      thresholdCount +=
+          thresholdsPerCell
+              * Math.min(groupCount * cells.elementSet().size(), parameters.unitLimit);
     }
-    return gateCount;
+    return thresholdCount;
   }
 
   private Mechanism buildMechanism() {
     for (Component component : components) {
       double share = getShare(component) * (component.design() == null ? 1 : FIT_START_SHARE);
-      List<Block> blocks = component.section().rows().stream().map(Row::block).distinct().toList();
-      double totalWeight = blocks.stream().mapToDouble(block -> block.weight).sum();
-      for (Block block : blocks) {
-        double blockShare = share * block.weight / totalWeight;
-        allocateEpsilon(component.prefix(), block, parameters.unitLimit, blockShare);
+      List<StatisticVector> vectors =
+          component.section().rows().stream().map(Row::vector).distinct().toList();
+      double totalWeight = vectors.stream().mapToDouble(vector -> vector.weight).sum();
+      for (StatisticVector vector : vectors) {
+        double vectorShare = share * vector.weight / totalWeight;
+        allocateEpsilon(component.prefix(), vector, parameters.unitLimit, vectorShare);
       }
     }
     if (noisesPersonCounts) {
-      allocateEpsilon("", personCounts, affectedGateCount, PERSON_COUNT_SHARE);
+      allocateEpsilon("", personCounts, affectedThresholdCount, PERSON_COUNT_SHARE);
     }
     List<Part> parts = components.stream().map(this::addReleases).toList();
     return new Mechanism(
@@ -180,15 +185,17 @@ public final class DisclosureControl {
     limitPopulation((double) ModelFit.UNIT_SENSITIVITY * parameters.unitLimit, 0x1p61);
   }
 
-  private void allocateEpsilon(String prefix, Block block, long contributionCount, double share) {
+  private void allocateEpsilon(
+      String prefix, StatisticVector vector, long contributionCount, double share) {
     double epsilon = parameters.epsilon * share;
-    double sensitivity = (double) block.sensitivity * contributionCount;
+    double sensitivity = (double) vector.sensitivity * contributionCount;
     double scale = Release.SCALE_ROUNDING_FACTOR * sensitivity / epsilon;
     checkArgument(
         scale <= MAX_NOISE_SCALE,
         "the noise of '%s' does not fit in 64 bits; narrow min and max, or raise epsilon",
-        prefix + block.name);
-    allocations.put(block, new Allocation(prefix + block.name, epsilon, block.sensitivity, scale));
+        prefix + vector.name);
+    allocations.put(
+        vector, new Allocation(prefix + vector.name, epsilon, vector.sensitivity, scale));
     limitPopulation(sensitivity, MAX_NOISE_RATIO * scale);
   }
 
@@ -198,61 +205,65 @@ public final class DisclosureControl {
     }
     Section section = component.section();
     var rows = new ArrayList<>(section.rows());
-    List<SizedGate> gates = buildGates(section.gatedCounts(), rows);
-    List<List<SizedGate>> flags = section.flags().stream().map(x -> buildGates(x, rows)).toList();
+    List<SizedThreshold> thresholds = buildThresholds(section.thresholdedCounts(), rows);
+    List<List<SizedThreshold>> flags =
+        section.flags().stream().map(x -> buildThresholds(x, rows)).toList();
     List<Statistic> statistics =
         rows.stream().map(row -> new Statistic(toTerms(row.value()), getScale(row))).toList();
-    releases.add(new Release(statistics, listGates(gates), component.pooled()));
+    releases.add(new Release(statistics, listThresholds(thresholds), component.pooled()));
     flags.forEach(
-        flag -> releases.add(new Release(List.of(), listGates(flag), component.pooled())));
+        flag -> releases.add(new Release(List.of(), listThresholds(flag), component.pooled())));
     return new Part(
         section.rows().size(),
         flags.size(),
-        rows.getFirst().block().sensitivity,
-        gates.stream().mapToLong(SizedGate::likelyReleasedCount).max().orElseThrow());
+        rows.getFirst().vector().sensitivity,
+        thresholds.stream().mapToLong(SizedThreshold::likelyReleasedCount).max().orElseThrow());
   }
 
-  private static List<Gate> listGates(List<SizedGate> gates) {
-    return gates.stream().map(SizedGate::gate).toList();
+  private static List<Threshold> listThresholds(List<SizedThreshold> thresholds) {
+    return thresholds.stream().map(SizedThreshold::threshold).toList();
   }
 
-  /** Appends to {@code rows} the noisy person counts that the gates test, if any. */
-  private List<SizedGate> buildGates(List<GatedCount> counts, List<Row> rows) {
-    var gates = new ArrayList<SizedGate>();
-    for (GatedCount count : counts) {
+  /** Appends to {@code rows} the noisy person counts that the thresholds test, if any. */
+  private List<SizedThreshold> buildThresholds(List<ThresholdedCount> counts, List<Row> rows) {
+    var thresholds = new ArrayList<SizedThreshold>();
+    for (ThresholdedCount count : counts) {
       List<Factor> table = count.table();
       if (noisesPersonCounts && table != null) {
         rows.add(new Row(personCounts, LinearForm.of(new Histogram(table, true), count.cell())));
-        gates.add(buildGate(GatedCount.ofRow(table, count.cell(), rows.size() - 1), rows, 1));
+        thresholds.add(
+            buildThreshold(ThresholdedCount.ofRow(table, count.cell(), rows.size() - 1), rows, 1));
       } else {
-        gates.add(buildGate(count, rows, parameters.unitLimit));
+        thresholds.add(buildThreshold(count, rows, parameters.unitLimit));
       }
     }
-    return gates;
+    return thresholds;
   }
 
   /** One person adds at most {@code countPerPerson} to {@code count}. */
-  private SizedGate buildGate(GatedCount count, List<Row> rows, int countPerPerson) {
+  private SizedThreshold buildThreshold(
+      ThresholdedCount count, List<Row> rows, int countPerPerson) {
     ImmutableSortedMultiset<Double> scales =
         ImmutableSortedMultiset.copyOf(
             Stream.concat(count.added().stream(), count.subtracted().stream())
                 .map(index -> getScale(rows.get(index)))
                 .toList());
-    double gateDelta = parameters.delta * (1 - SAMPLER_DELTA_SHARE) / affectedGateCount;
+    double thresholdDelta = parameters.delta * (1 - SAMPLER_DELTA_SHARE) / affectedThresholdCount;
     long[] margins =
         marginsByScales.computeIfAbsent(
             scales,
             _ ->
                 new long[] {
-                  LaplaceTail.findMargin(scales, gateDelta), LaplaceTail.findMargin(scales, 0.05)
+                  LaplaceTail.findMargin(scales, thresholdDelta),
+                  LaplaceTail.findMargin(scales, 0.05)
                 });
     long perPerson = Math.multiplyExact(count.multiple(), countPerPerson);
     long minimum = Math.multiplyExact(perPerson, parameters.minCellSize);
     long threshold = Math.addExact(minimum, margins[0]);
     double maxNoise = MAX_NOISE_RATIO * scales.stream().mapToDouble(Double::doubleValue).sum();
     limitPopulation((double) perPerson, maxNoise + threshold);
-    return new SizedGate(
-        new Gate(
+    return new SizedThreshold(
+        new Threshold(
             toTerms(sumRows(count, rows)),
             minimum - perPerson + 1,
             List.copyOf(count.added()),
@@ -261,7 +272,7 @@ public final class DisclosureControl {
         Math.ceilDiv(threshold + margins[1] - 1, count.multiple()));
   }
 
-  private static LinearForm sumRows(GatedCount count, List<Row> rows) {
+  private static LinearForm sumRows(ThresholdedCount count, List<Row> rows) {
     var coefficients = new LinkedHashMap<LinearForm.Total, Long>();
     for (int sign : List.of(1, -1)) {
       for (int index : sign > 0 ? count.added() : count.subtracted()) {
@@ -281,7 +292,7 @@ public final class DisclosureControl {
   }
 
   private double getScale(Row row) {
-    return requireNonNull(allocations.get(row.block())).noiseScale();
+    return requireNonNull(allocations.get(row.vector())).noiseScale();
   }
 
   private List<Term> toTerms(LinearForm form) {

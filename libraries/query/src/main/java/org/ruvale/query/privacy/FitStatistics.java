@@ -17,21 +17,23 @@ import org.ruvale.query.measure.FollowUp;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.RegressionTerm;
 import org.ruvale.query.plan.ModelFit;
-import org.ruvale.query.privacy.Section.Block;
 import org.ruvale.query.privacy.Section.Row;
+import org.ruvale.query.privacy.Section.StatisticVector;
 
-/** The inputs of a Newton fit, and the gated counts that it starts from. */
+/** The inputs of a Newton fit, and the thresholded counts that it starts from. */
 final class FitStatistics {
 
   private FitStatistics() {}
 
   /**
-   * Rows: the non-events, the events, and any time steps. With follow-up only the events are gated.
+   * Rows: the non-events, the events, and any time steps. With follow-up only the events are
+   * thresholded.
    */
   static Section specifyStart(Measure.NewtonRegression regression) {
     FollowUp followUp = regression.followUp();
     if (followUp == null) {
-      return MeasureStatistics.gateEventAndComplement(List.of(), regression.event(), List.of());
+      return MeasureStatistics.thresholdEventAndComplement(
+          List.of(), regression.event(), List.of());
     }
     var starts = new ArrayList<>(List.of(0L));
     followUp.widths().forEach(width -> starts.add(starts.getLast() + width));
@@ -43,11 +45,11 @@ final class FitStatistics {
             starts);
     var time =
         new Row(
-            new Block("person time", end, 1),
+            new StatisticVector("person time", end, 1),
             LinearForm.sumProducts(min(add(start, followUp.offset()), constant(end)), TRUE));
     Section section =
-        MeasureStatistics.gateEventAndComplement(List.of(), regression.event(), List.of(time));
-    return new Section(section.rows(), List.of(section.gatedCounts().getLast()));
+        MeasureStatistics.thresholdEventAndComplement(List.of(), regression.event(), List.of(time));
+    return new Section(section.rows(), List.of(section.thresholdedCounts().getLast()));
   }
 
   static ModelFit.Design createDesign(Measure.NewtonRegression regression, Expression included) {

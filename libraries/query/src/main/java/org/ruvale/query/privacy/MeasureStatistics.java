@@ -19,11 +19,13 @@ import org.ruvale.query.measure.RegressionTerm;
 import org.ruvale.query.plan.Tabulation;
 import org.ruvale.query.plan.Tabulation.Factor;
 import org.ruvale.query.plan.Tabulation.Histogram;
-import org.ruvale.query.privacy.Section.Block;
-import org.ruvale.query.privacy.Section.GatedCount;
 import org.ruvale.query.privacy.Section.Row;
+import org.ruvale.query.privacy.Section.StatisticVector;
+import org.ruvale.query.privacy.Section.ThresholdedCount;
 
-/** The noised statistics, sensitivities, shares of epsilon and gated counts of each measure. */
+/**
+ * The noised statistics, sensitivities, shares of epsilon and thresholded counts of each measure.
+ */
 public final class MeasureStatistics {
   /** The largest range whose square, summed over 2^28 units, fits in a signed 64-bit integer. */
   private static final long MAX_BERNSTEIN_RANGE = 1 << 17;
@@ -38,16 +40,17 @@ public final class MeasureStatistics {
 
   static Section specifyMeasure(Measure measure) {
     return switch (measure) {
-      case Measure.Count() -> gateTotal(countCells(List.of()), List.of());
-      case Measure.Rate(Expression event) -> gateEventAndComplement(List.of(), event, List.of());
+      case Measure.Count() -> thresholdTotal(countCells(List.of()), List.of());
+      case Measure.Rate(Expression event) ->
+          thresholdEventAndComplement(List.of(), event, List.of());
       case Measure.StandardizedRate rate ->
-          gateEventAndComplement(rate.strata(), rate.event(), List.of());
+          thresholdEventAndComplement(rate.strata(), rate.event(), List.of());
       case Measure.Mean(BoundedValue value) -> specifyMean(value);
-      case Measure.Quantiles x -> gateTotal(countCells(List.of(x.bin())), List.of());
+      case Measure.Quantiles x -> thresholdTotal(countCells(List.of(x.bin())), List.of());
       case Measure.Incidence(BoundedValue days, Expression event) -> {
-        var block = new Block("person time", days.getRadius(), 1);
+        var vector = new StatisticVector("person time", days.getRadius(), 1);
         LinearForm centredTime = combineMoments(days, -days.getRadius(), days.getSlope(), 0);
-        yield gateEventAndComplement(List.of(), event, List.of(new Row(block, centredTime)));
+        yield thresholdEventAndComplement(List.of(), event, List.of(new Row(vector, centredTime)));
       }
       case Measure.Survival survival -> specifySurvival(survival);
       case Measure.LinearRegression regression -> new RegressionMoments(regression).toSection();
@@ -59,7 +62,7 @@ public final class MeasureStatistics {
               FollowUp followUp) -> {
         List<Factor> factors = covariates.stream().map(RegressionTerm::toFactor).toList();
         yield followUp == null
-            ? gateEventAndComplement(factors, event, List.of())
+            ? thresholdEventAndComplement(factors, event, List.of())
             : specifyFollowUp(factors, event, followUp);
       }
     };
@@ -87,7 +90,10 @@ public final class MeasureStatistics {
     return new long[][] {{range, -1, 0}, {0, 1, 0}, {square - square / 2, -2 * radius, 1}};
   }
 
-  /** If all but a few units are at one bound, the mean counts those few, so each side is gated. */
+  /**
+   * If all but a few units are at one bound, the mean counts those few, so each side is
+   * thresholded.
+   */
   private static Section specifyMean(BoundedValue value) {
     List<Long> values = listCountedValues(value);
     if (!values.isEmpty()) {
@@ -95,8 +101,9 @@ public final class MeasureStatistics {
     }
     long[][] coefficients = getMeanCoefficients(value);
     boolean bernstein = value.range() <= MAX_BERNSTEIN_RANGE;
-    var main = new Block(bernstein ? "moments" : "count and sum", coefficients[0][0], 3);
-    Block square = bernstein ? main : new Block("sum of squares", coefficients[2][0], 1);
+    var main = new StatisticVector(bernstein ? "moments" : "count and sum", coefficients[0][0], 3);
+    StatisticVector square =
+        bernstein ? main : new StatisticVector("sum of squares", coefficients[2][0], 1);
     var rows = new ArrayList<Row>();
     for (long[] row : coefficients) {
       rows.add(new Row(rows.size() < 2 ? main : square, combineMoments(value, row)));
@@ -104,25 +111,25 @@ public final class MeasureStatistics {
     return new Section(
         rows,
         List.of(
-            GatedCount.ofSum(bernstein ? List.of(0, 1) : List.of(0), main.sensitivity),
-            GatedCount.ofSum(bernstein ? List.of(1, 2) : List.of(1), main.sensitivity)));
+            ThresholdedCount.ofSum(bernstein ? List.of(0, 1) : List.of(0), main.sensitivity),
+            ThresholdedCount.ofSum(bernstein ? List.of(1, 2) : List.of(1), main.sensitivity)));
   }
 
-  /** Gates the units with each value if the result determines them, else those without it. */
+  /** Thresholds the units with each value if the result determines them, else those without it. */
   private static Section specifyDiscreteMean(Expression steps, List<Long> values) {
     int count = values.size();
     Expression level =
         step(steps, values.subList(1, count), LongStream.range(0, count).boxed().toList());
     List<Factor> table = List.of(new Factor(level, count));
-    var gates = new ArrayList<GatedCount>();
+    var thresholds = new ArrayList<ThresholdedCount>();
     for (Integer row : listIndexes(0, count)) {
-      gates.add(
+      thresholds.add(
           count <= MOMENT_COUNT
-              ? GatedCount.ofRow(table, row, row)
-              : GatedCount.ofSum(
+              ? ThresholdedCount.ofRow(table, row, row)
+              : ThresholdedCount.ofSum(
                   listIndexes(0, count).stream().filter(x -> !x.equals(row)).toList(), 1));
     }
-    return new Section(countCells(table), gates);
+    return new Section(countCells(table), thresholds);
   }
 
   /**
@@ -133,7 +140,7 @@ public final class MeasureStatistics {
   private static Section specifySurvival(Measure.Survival survival) {
     List<Row> cells = countCells(List.of(survival.slot(), new Factor(survival.event(), 2)));
     var rows = new ArrayList<Row>();
-    var flags = new ArrayList<List<GatedCount>>();
+    var flags = new ArrayList<List<ThresholdedCount>>();
     int slot = 0;
     for (List<Long> widths : survival.widths()) {
       int first = rows.size();
@@ -145,12 +152,12 @@ public final class MeasureStatistics {
       for (int index = slot; index <= slot + count; index++) {
         rows.add(cells.get(2 * index));
       }
-      flags.add(List.of(GatedCount.ofSum(listIndexes(first, first + count), 1)));
-      flags.add(List.of(GatedCount.ofSum(listIndexes(first + count, rows.size()), 1)));
+      flags.add(List.of(ThresholdedCount.ofSum(listIndexes(first, first + count), 1)));
+      flags.add(List.of(ThresholdedCount.ofSum(listIndexes(first + count, rows.size()), 1)));
       slot += count + 1;
     }
     rows.add(addRows(cells.get(2 * slot), cells.get(2 * slot + 1)));
-    return gateTotal(rows, flags);
+    return thresholdTotal(rows, flags);
   }
 
   /**
@@ -168,7 +175,7 @@ public final class MeasureStatistics {
       var digit = new Factor(remainder(divide(followUp.offset(), place), DIGIT_BASE), DIGIT_BASE);
       digits.add(new Histogram(Stream.concat(table.stream(), Stream.of(digit)).toList(), false));
     }
-    var block = new Block("events and person time", followUp.getUnitWeight(), 1);
+    var vector = new StatisticVector("events and person time", followUp.getUnitWeight(), 1);
     var rows = new ArrayList<Row>();
     var eventRows = new ArrayList<Integer>();
     for (int cell = 0, cellCount = Tabulation.countCells(table); cell < cellCount; cell++) {
@@ -176,44 +183,45 @@ public final class MeasureStatistics {
       LinearForm elapsed = LinearForm.ZERO;
       for (int value = 0; value < DIGIT_BASE; value++) {
         int digitCell = cell * DIGIT_BASE + value;
-        weight = weight.plus(LinearForm.of(digits.getFirst(), digitCell), block.sensitivity);
+        weight = weight.plus(LinearForm.of(digits.getFirst(), digitCell), vector.sensitivity);
         long coefficient = value * followUp.getStepWeight(cell / 2 % followUp.widths().size());
         for (Histogram digit : digits) {
           elapsed = elapsed.plus(LinearForm.of(digit, digitCell), coefficient);
           coefficient *= DIGIT_BASE;
         }
       }
-      rows.addAll(List.of(new Row(block, weight.plus(elapsed, -1)), new Row(block, elapsed)));
+      rows.addAll(List.of(new Row(vector, weight.plus(elapsed, -1)), new Row(vector, elapsed)));
       if (cell % 2 == 1) {
         eventRows.addAll(listIndexes(rows.size() - 2, rows.size()));
       }
     }
-    return new Section(rows, List.of(GatedCount.ofSum(eventRows, block.sensitivity)));
+    return new Section(rows, List.of(ThresholdedCount.ofSum(eventRows, vector.sensitivity)));
   }
 
-  private static Section gateTotal(List<Row> rows, List<List<GatedCount>> flags) {
-    var total = new GatedCount(List.of(), 0, listIndexes(0, rows.size()), List.of(), 1);
+  private static Section thresholdTotal(List<Row> rows, List<List<ThresholdedCount>> flags) {
+    var total = new ThresholdedCount(List.of(), 0, listIndexes(0, rows.size()), List.of(), 1);
     return new Section(rows, List.of(total), flags);
   }
 
   /** Rows: the non-events and the events of each stratum, then {@code extraRows}. */
-  static Section gateEventAndComplement(
+  static Section thresholdEventAndComplement(
       List<Factor> strata, Expression event, List<Row> extraRows) {
     List<Row> cells = countCells(LinearForm.appendCondition(strata, event));
-    var gates = new ArrayList<GatedCount>();
+    var thresholds = new ArrayList<ThresholdedCount>();
     for (int value = 0; value < 2; value++) {
       List<Integer> rows =
           IntStream.iterate(value, x -> x < cells.size(), x -> x + 2).boxed().toList();
-      gates.add(new GatedCount(List.of(new Factor(event, 2)), value, rows, List.of(), 1));
+      thresholds.add(
+          new ThresholdedCount(List.of(new Factor(event, 2)), value, rows, List.of(), 1));
     }
-    return new Section(Stream.concat(cells.stream(), extraRows.stream()).toList(), gates);
+    return new Section(Stream.concat(cells.stream(), extraRows.stream()).toList(), thresholds);
   }
 
   static List<Row> countCells(List<Factor> table) {
     var histogram = new Histogram(table, false);
-    var block = new Block("counts", 1, 3);
+    var vector = new StatisticVector("counts", 1, 3);
     return IntStream.range(0, histogram.getCellCount())
-        .mapToObj(cell -> new Row(block, LinearForm.of(histogram, cell)))
+        .mapToObj(cell -> new Row(vector, LinearForm.of(histogram, cell)))
         .toList();
   }
 
@@ -222,7 +230,7 @@ public final class MeasureStatistics {
   }
 
   private static Row addRows(Row left, Row right) {
-    return new Row(left.block(), left.value().plus(right.value(), 1));
+    return new Row(left.vector(), left.value().plus(right.value(), 1));
   }
 
   private static LinearForm combineMoments(BoundedValue value, long... coefficients) {

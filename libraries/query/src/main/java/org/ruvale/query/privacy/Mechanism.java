@@ -6,7 +6,7 @@ import org.ruvale.query.plan.Release;
 import org.ruvale.query.plan.Tabulation.Tally;
 
 /**
- * A study with its noise and gates.
+ * A study with its noise and thresholds.
  *
  * @param releases for each of {@code parts}, its statistics followed by any noisy person counts,
  *     and then its flags
@@ -25,14 +25,15 @@ public record Mechanism(
   /**
    * The layout of one section's releases.
    *
-   * @param unitWeight what one unit adds to a count in the section's first block
-   * @param likelyReleasedCount the smallest gated count that passes its gate in 95% of runs
+   * @param unitWeight what one unit adds to a count in the section's first vector
+   * @param likelyReleasedCount the smallest thresholded count that passes its threshold in 95% of
+   *     runs
    */
   public record Part(
       int statisticCount, int flagCount, long unitWeight, long likelyReleasedCount) {}
 
   /**
-   * A block of statistics and its part of epsilon.
+   * A vector of statistics and its part of epsilon.
    *
    * @param unitSensitivity the L1 bound of one unit's contribution
    */

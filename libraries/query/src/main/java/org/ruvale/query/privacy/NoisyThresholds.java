@@ -5,9 +5,9 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The noisy half of a gate, for sums that the estimators choose from released statistics. Too few
- * persons reach such a threshold with a probability below delta. The test is post-processing, so it
- * costs no privacy. It is not thread-safe.
+ * The noisy half of a threshold, for sums that the estimators choose from released statistics. Too
+ * few persons reach such a threshold with a probability below delta. The test is post-processing,
+ * so it costs no privacy. It is not thread-safe.
  */
 public final class NoisyThresholds {
   private final DisclosureControl.Parameters parameters;

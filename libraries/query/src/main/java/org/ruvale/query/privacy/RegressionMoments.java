@@ -15,19 +15,19 @@ import org.ruvale.query.measure.BoundedValue;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.RegressionTerm;
 import org.ruvale.query.plan.Tabulation.Factor;
-import org.ruvale.query.privacy.Section.Block;
-import org.ruvale.query.privacy.Section.GatedCount;
 import org.ruvale.query.privacy.Section.Row;
+import org.ruvale.query.privacy.Section.StatisticVector;
+import org.ruvale.query.privacy.Section.ThresholdedCount;
 
 /**
  * The statistics of a linear regression: the sums of products of <i>contrasts</i>. The contrast of
  * the intercept is 1, that of a number or Boolean is its centred value, and a multilevel term has
- * one indicator for each level. Each pair of terms is one block, whose sensitivity is the product
- * of the two radii. The count is gated, and one flag gates every cell of every table of two
- * discrete terms.
+ * one indicator for each level. Each pair of terms is one vector, whose sensitivity is the product
+ * of the two radii. The count is thresholded, and one flag thresholds every cell of every table of
+ * two discrete terms.
  */
 public final class RegressionMoments {
-  /** The weight of the blocks with the intercept or the outcome, on which the fit depends most. */
+  /** The weight of the vectors with the intercept or the outcome, on which the fit depends most. */
   private static final double MAIN_WEIGHT = 2;
 
   /** Term 0 is the intercept, then come the covariates, then the outcome. */
@@ -46,7 +46,7 @@ public final class RegressionMoments {
     for (int first = 0; first < terms.size(); first++) {
       for (int second = first; second < terms.size(); second++) {
         if (first != second || first == 0 || !terms.get(first).isDiscrete()) {
-          addBlock(first, second);
+          addVector(first, second);
         }
       }
     }
@@ -81,16 +81,16 @@ public final class RegressionMoments {
         discrete.add(term);
       }
     }
-    var counts = new ArrayList<GatedCount>();
+    var counts = new ArrayList<ThresholdedCount>();
     if (discrete.size() < 2) {
-      gateTable(0, discrete.isEmpty() ? 0 : discrete.getFirst(), counts);
+      thresholdTable(0, discrete.isEmpty() ? 0 : discrete.getFirst(), counts);
     }
     for (int i = 0; i < discrete.size(); i++) {
       for (int j = i + 1; j < discrete.size(); j++) {
-        gateTable(discrete.get(i), discrete.get(j), counts);
+        thresholdTable(discrete.get(i), discrete.get(j), counts);
       }
     }
-    return new Section(rows, List.of(GatedCount.ofRow(List.of(), 0, 0)), List.of(counts));
+    return new Section(rows, List.of(ThresholdedCount.ofRow(List.of(), 0, 0)), List.of(counts));
   }
 
   /** Returns the largest L1 norm of a term's contrasts on one unit. */
@@ -98,13 +98,13 @@ public final class RegressionMoments {
     return terms.get(term).isMultilevel() ? 1 : terms.get(term).value().getRadius();
   }
 
-  private void addBlock(int first, int second) {
+  private void addVector(int first, int second) {
     long product = Math.multiplyExact(getRadius(first), getRadius(second));
     // A square is never negative, so centring it halves its sensitivity.
     long centre = first == second && first > 0 ? terms.get(first).value().getSquareCentre() : 0;
     boolean main = first == 0 || (second == terms.size() - 1 && first != second);
-    var block =
-        new Block(
+    var vector =
+        new StatisticVector(
             terms.get(first).name() + " * " + terms.get(second).name(),
             product - centre,
             main ? MAIN_WEIGHT : 1);
@@ -119,7 +119,7 @@ public final class RegressionMoments {
           }
         }
         rowIndexes.put(List.of(left, right), rows.size());
-        rows.add(new Row(block, sum));
+        rows.add(new Row(vector, sum));
       }
     }
   }
@@ -151,7 +151,7 @@ public final class RegressionMoments {
     return features;
   }
 
-  private void gateTable(int first, int second, List<GatedCount> counts) {
+  private void thresholdTable(int first, int second, List<ThresholdedCount> counts) {
     var table = new ArrayList<Factor>();
     for (int term : List.of(first, second)) {
       if (term > 0) {
@@ -167,7 +167,7 @@ public final class RegressionMoments {
             right.forEach((b, rightSign) ->
                 (leftSign * rightSign > 0 ? added : subtracted).add(getRowIndex(a, b))));
         long multiple = (long) left.size() * right.size();
-        counts.add(new GatedCount(table, cell++, added, subtracted, multiple));
+        counts.add(new ThresholdedCount(table, cell++, added, subtracted, multiple));
       }
     }
   }

@@ -11,27 +11,28 @@ import org.ruvale.query.plan.Tabulation.Factor;
 /**
  * Statistics that are released together, and the counts that must all be large enough for that.
  *
- * @param flags further conjunctions of gates; a result shows a count of the rows only if it is
- *     among {@code gatedCounts} or its flag passed
+ * @param flags further conjunctions of thresholds; a result shows a count of the rows only if it is
+ *     among {@code thresholdedCounts} or its flag passed
  */
-record Section(List<Row> rows, List<GatedCount> gatedCounts, List<List<GatedCount>> flags) {
-  Section(List<Row> rows, List<GatedCount> gatedCounts) {
-    this(rows, gatedCounts, List.of());
+record Section(
+    List<Row> rows, List<ThresholdedCount> thresholdedCounts, List<List<ThresholdedCount>> flags) {
+  Section(List<Row> rows, List<ThresholdedCount> thresholdedCounts) {
+    this(rows, thresholdedCounts, List.of());
   }
 
   /**
    * Statistics that share one part of epsilon. One unit changes them by at most {@code sensitivity}
-   * in the L1 norm, over all groups. Blocks are compared by identity, because their names come from
-   * the query and two equal names must not share one part of epsilon.
+   * in the L1 norm, over all groups. Vectors are compared by identity, because their names come
+   * from the query and two equal names must not share one part of epsilon.
    */
-  static final class Block {
+  static final class StatisticVector {
     final String name;
     final long sensitivity;
 
-    /** The block's part of epsilon, relative to the section's other blocks. */
+    /** The vector's part of epsilon, relative to the section's other vectors. */
     final double weight;
 
-    Block(String name, long sensitivity, double weight) {
+    StatisticVector(String name, long sensitivity, double weight) {
       this.name = name;
       this.sensitivity = sensitivity;
       this.weight = weight;
@@ -39,7 +40,7 @@ record Section(List<Row> rows, List<GatedCount> gatedCounts, List<List<GatedCoun
   }
 
   /** One statistic. */
-  record Row(Block block, LinearForm value) {}
+  record Row(StatisticVector vector, LinearForm value) {}
 
   /**
    * The rows at {@code added} minus those at {@code subtracted}. Each unit adds from 0 to {@code
@@ -47,24 +48,24 @@ record Section(List<Row> rows, List<GatedCount> gatedCounts, List<List<GatedCoun
    *
    * @param table if not null, the sum is {@code multiple} times the units in {@code cell} of it
    */
-  record GatedCount(
+  record ThresholdedCount(
       @Nullable List<Factor> table,
       int cell,
       List<Integer> added,
       List<Integer> subtracted,
       long multiple) {
-    static GatedCount ofRow(List<Factor> table, int cell, int row) {
-      return new GatedCount(table, cell, List.of(row), List.of(), 1);
+    static ThresholdedCount ofRow(List<Factor> table, int cell, int row) {
+      return new ThresholdedCount(table, cell, List.of(row), List.of(), 1);
     }
 
-    static GatedCount ofSum(List<Integer> rows, long multiple) {
-      return new GatedCount(null, 0, rows, List.of(), multiple);
+    static ThresholdedCount ofSum(List<Integer> rows, long multiple) {
+      return new ThresholdedCount(null, 0, rows, List.of(), multiple);
     }
 
-    private GatedCount restrictTo(Expression condition) {
+    private ThresholdedCount restrictTo(Expression condition) {
       return table == null
           ? this
-          : new GatedCount(
+          : new ThresholdedCount(
               LinearForm.appendCondition(table, condition),
               2 * cell + 1,
               added,
@@ -73,8 +74,8 @@ record Section(List<Row> rows, List<GatedCount> gatedCounts, List<List<GatedCoun
     }
   }
 
-  Stream<GatedCount> streamAllGatedCounts() {
-    return Stream.concat(gatedCounts.stream(), flags.stream().flatMap(List::stream));
+  Stream<ThresholdedCount> streamAllThresholdedCounts() {
+    return Stream.concat(thresholdedCounts.stream(), flags.stream().flatMap(List::stream));
   }
 
   /** Returns this section over the units for which {@code condition} holds. */
@@ -83,8 +84,8 @@ record Section(List<Row> rows, List<GatedCount> gatedCounts, List<List<GatedCoun
       return this;
     }
     return new Section(
-        rows.stream().map(row -> new Row(row.block, row.value.restrictTo(condition))).toList(),
-        gatedCounts.stream().map(count -> count.restrictTo(condition)).toList(),
+        rows.stream().map(row -> new Row(row.vector, row.value.restrictTo(condition))).toList(),
+        thresholdedCounts.stream().map(count -> count.restrictTo(condition)).toList(),
         flags.stream()
             .map(flag -> flag.stream().map(count -> count.restrictTo(condition)).toList())
             .toList());
@@ -95,12 +96,14 @@ record Section(List<Row> rows, List<GatedCount> gatedCounts, List<List<GatedCoun
    * that those units add nothing to the other rows.
    */
   Section appendDisjointCount(Expression condition) {
-    Block block = rows.getFirst().block;
-    var row = new Row(block, LinearForm.UNIT_COUNT.restrictTo(condition).times(block.sensitivity));
-    List<GatedCount> flag = List.of(GatedCount.ofSum(List.of(rows.size()), block.sensitivity));
+    StatisticVector vector = rows.getFirst().vector;
+    var row =
+        new Row(vector, LinearForm.UNIT_COUNT.restrictTo(condition).times(vector.sensitivity));
+    List<ThresholdedCount> flag =
+        List.of(ThresholdedCount.ofSum(List.of(rows.size()), vector.sensitivity));
     return new Section(
         Stream.concat(rows.stream(), Stream.of(row)).toList(),
-        gatedCounts,
+        thresholdedCounts,
         Stream.concat(flags.stream(), Stream.of(flag)).toList());
   }
 }

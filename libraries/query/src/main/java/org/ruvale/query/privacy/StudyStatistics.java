@@ -16,9 +16,9 @@ import org.ruvale.query.measure.Study;
 import org.ruvale.query.measure.Study.AttritionStep;
 import org.ruvale.query.plan.ModelFit;
 import org.ruvale.query.plan.Tabulation.Factor;
-import org.ruvale.query.privacy.Section.Block;
-import org.ruvale.query.privacy.Section.GatedCount;
 import org.ruvale.query.privacy.Section.Row;
+import org.ruvale.query.privacy.Section.StatisticVector;
+import org.ruvale.query.privacy.Section.ThresholdedCount;
 
 /** Divides a query's epsilon among its measures, its attrition table and its truncated share. */
 final class StudyStatistics {
@@ -27,7 +27,7 @@ final class StudyStatistics {
   /**
    * A section with its share of epsilon.
    *
-   * @param prefix precedes the names of the section's blocks in a dry run
+   * @param prefix precedes the names of the section's vectors in a dry run
    * @param pooled whether the section covers all groups together
    * @param design the Newton fit that follows the section, within the same share
    */
@@ -86,22 +86,23 @@ final class StudyStatistics {
     List<Integer> all = MeasureStatistics.listIndexes(0, rows.size());
     return new Section(
         rows,
-        List.of(GatedCount.ofSum(all, 1)),
-        all.stream().map(row -> List.of(GatedCount.ofSum(List.of(row), 1))).toList());
+        List.of(ThresholdedCount.ofSum(all, 1)),
+        all.stream().map(row -> List.of(ThresholdedCount.ofSum(List.of(row), 1))).toList());
   }
 
   /**
-   * Rows: the sums of {@code maxExcess - excess} and of {@code excess}. The flag gates the last.
+   * Rows: the sums of {@code maxExcess - excess} and of {@code excess}. The flag thresholds the
+   * last.
    */
   private static Section specifyTruncation(Study.Truncation truncation) {
     int max = truncation.maxExcess();
-    var block = new Block("truncated records", max, 1);
+    var vector = new StatisticVector("truncated records", max, 1);
     LinearForm excess = LinearForm.sumProducts(truncation.excess(), TRUE);
     return new Section(
         List.of(
-            new Row(block, LinearForm.UNIT_COUNT.times(max).plus(excess, -1)),
-            new Row(block, excess)),
-        List.of(GatedCount.ofSum(List.of(0, 1), max)),
-        List.of(List.of(GatedCount.ofSum(List.of(1), max))));
+            new Row(vector, LinearForm.UNIT_COUNT.times(max).plus(excess, -1)),
+            new Row(vector, excess)),
+        List.of(ThresholdedCount.ofSum(List.of(0, 1), max)),
+        List.of(List.of(ThresholdedCount.ofSum(List.of(1), max))));
   }
 }

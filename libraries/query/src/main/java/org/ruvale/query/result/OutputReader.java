@@ -66,7 +66,7 @@ final class OutputReader {
 
   private static boolean readFlag(LongBuffer words) {
     long flag = words.get();
-    checkArgument(flag == 0 || flag == 1, "output has a gate flag that is not 0 or 1");
+    checkArgument(flag == 0 || flag == 1, "output has a threshold flag that is not 0 or 1");
     return flag == 1;
   }
 }

@@ -12,7 +12,7 @@ import org.ruvale.query.privacy.NoisyThresholds;
 /**
  * The noisy statistics of one measure in one group, which are 0 unless they {@code passed}, and
  * which of its flags passed. Rows of a table may be small counts: an estimator shows a count only
- * if a gate, a flag or {@link #provesMinimum} vouches for it.
+ * if a threshold, a flag or {@link #provesMinimum} vouches for it.
  *
  * @param fit the output of the measure's Newton fit, if it has one
  */
@@ -50,19 +50,19 @@ record Released(
     return Arrays.stream(values, from, to).sum();
   }
 
-  /** Returns the noise variance, in units, of a sum of statistics of the first block. */
+  /** Returns the noise variance, in units, of a sum of statistics of the first vector. */
   double getCountVariance(int termCount) {
     return termCount * getNoiseVariance(0) / part.unitWeight() / part.unitWeight();
   }
 
-  /** Returns the threshold, in units, of a sum of statistics of the first block. */
+  /** Returns the threshold, in units, of a sum of statistics of the first vector. */
   double getThreshold(int termCount) {
     var scales = ImmutableSortedMultiset.<Double>naturalOrder();
     scales.addCopies(getNoiseScale(0), Math.max(1, termCount));
     return thresholds.getThreshold(scales.build(), (double) part.unitWeight());
   }
 
-  /** Whether a noisy sum of statistics of the first block, in units, is of enough persons. */
+  /** Whether a noisy sum of statistics of the first vector, in units, is of enough persons. */
   boolean provesMinimum(double unitCount, int termCount) {
     return unitCount >= getThreshold(termCount);
   }
@@ -92,16 +92,17 @@ record Released(
   }
 
   /**
-   * Returns a gated count, or the minimum cell size if noise alone may have carried the count past
-   * its threshold. The overshoot is then independent of the true count, so it gives no lower bound.
+   * Returns a thresholded count, or the minimum cell size if noise alone may have carried the count
+   * past its threshold. The overshoot is then independent of the true count, so it gives no lower
+   * bound.
    */
   long getLowestPlausibleCount(int index) {
     double overshoot = MAX_OVERSHOOT_SCALES * getNoiseScale(index);
     boolean isMarginal =
-        release.gates().stream()
-            .filter(gate -> gate.statisticIndexes().equals(List.of(index)))
-            .anyMatch(
-                gate -> values[index] - gate.noisyThreshold() + 1 < (long) Math.ceil(overshoot));
+        release.thresholds().stream()
+            .filter(threshold -> threshold.statisticIndexes().equals(List.of(index)))
+            .anyMatch(threshold ->
+                values[index] - threshold.noisyThreshold() + 1 < (long) Math.ceil(overshoot));
     return isMarginal ? thresholds.getMinCellSize() : values[index];
   }
 

@@ -74,7 +74,8 @@ public final class ResultBuilder {
     summary.put(
         "gated_counts",
         study.entries().stream()
-            .map(x -> (study.usesNames() ? x.name() + ": " : "") + describeGatedCounts(x.measure()))
+            .map(x ->
+                (study.usesNames() ? x.name() + ": " : "") + describeThresholdedCounts(x.measure()))
             .collect(Collectors.joining("; ")));
     ArrayNode noise = summary.putArray("noise");
     for (Mechanism.Allocation allocation : query.mechanism().allocations()) {
@@ -108,7 +109,7 @@ public final class ResultBuilder {
         CohortTables.writeMissing(released, cell);
       }
     }
-    // The text depends on the query alone: which gate failed never leaves the circuit.
+    // The text depends on the query alone: which threshold failed never leaves the circuit.
     boolean isSelfExplanatory =
         entry.measure() instanceof Measure.Count || entry.measure() instanceof Measure.Rate;
     if (!isSelfExplanatory && cells.valueStream().allMatch(x -> x.get("suppressed").asBoolean())) {
@@ -118,12 +119,12 @@ public final class ResultBuilder {
               "a cell is released from about %d of these: %s; use larger groups or a larger epsilon"
                   .formatted(
                       groups.getFirst().part().likelyReleasedCount(),
-                      describeGatedCounts(entry.measure())));
+                      describeThresholdedCounts(entry.measure())));
     }
   }
 
   /** Names the counts of a group that must each reach {@code smallest_likely_cell}. */
-  private static String describeGatedCounts(Measure measure) {
+  private static String describeThresholdedCounts(Measure measure) {
     return switch (measure) {
       case Measure.Mean mean ->
           switch (MeasureStatistics.listCountedValues(mean.value()).size()) {

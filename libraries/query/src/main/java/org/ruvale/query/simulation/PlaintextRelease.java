@@ -9,7 +9,7 @@ import org.ruvale.query.fit.PlanFits;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Release;
 
-/** Adds noise to plaintext totals and applies the gates, as the aggregators do on shares. */
+/** Adds noise to plaintext totals and applies the thresholds, as the aggregators do on shares. */
 public final class PlaintextRelease {
   private PlaintextRelease() {}
 
@@ -65,11 +65,11 @@ public final class PlaintextRelease {
         }
         tested = noisy.length > 0 ? noisy : tested;
         boolean passed = true;
-        for (Release.Gate gate : release.gates()) {
+        for (Release.Threshold threshold : release.thresholds()) {
           passed &=
-              release.sumTerms(gate.exactValue(), totals, totalCount, group)
-                      >= gate.exactThreshold()
-                  && gate.sumStatistics(tested, 0) >= gate.noisyThreshold();
+              release.sumTerms(threshold.exactValue(), totals, totalCount, group)
+                      >= threshold.exactThreshold()
+                  && threshold.sumStatistics(tested, 0) >= threshold.noisyThreshold();
         }
         output.add(passed ? 1 : 0);
         for (long value : noisy) {

@@ -47,12 +47,12 @@ public record PlaintextUnits(List<long[]> rows, long[] frequencies) {
   long[] evaluatePass(FitPass pass, RandomGenerator random) {
     long[] statistics = computeStatistics(pass);
     int position = 0;
-    for (FitPass.Block block : pass.blocks()) {
+    for (FitPass.StatisticVector vector : pass.vectors()) {
       long side = 0;
-      for (int index = 0; index <= block.statistics().size(); index++) {
-        side += (long) (block.noiseScale() * random.nextExponential());
+      for (int index = 0; index <= vector.statistics().size(); index++) {
+        side += (long) (vector.noiseScale() * random.nextExponential());
       }
-      for (int index = 1; index <= block.statistics().size(); index++) {
+      for (int index = 1; index <= vector.statistics().size(); index++) {
         statistics[position++] += random.nextLong(side + index) - (side + index) / 2;
       }
     }

@@ -3,7 +3,7 @@ package org.ruvale.aggregator.column;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.aggregator.layout.BlockRows;
+import org.ruvale.aggregator.layout.ChunkRows;
 import org.ruvale.aggregator.layout.PlaneView;
 import org.ruvale.mpc.party.ShareChecksum;
 import org.ruvale.protocol.sharing.ColumnSharing;
@@ -21,7 +21,7 @@ public record ChunkShare(
     int rowCount,
     long[] words,
     long checksum,
-    @Nullable List<BlockRows> packedRows) {
+    @Nullable List<ChunkRows> packedRows) {
   public ChunkShare(ByteString chunkId, int rowCount, long[] words, long checksum) {
     this(chunkId, rowCount, words, checksum, null);
   }
@@ -39,16 +39,16 @@ public record ChunkShare(
     int wordCount =
         packedRows == null
             ? ColumnSharing.getWordCount(rowCount)
-            : BlockRows.countPackedWords(packedRows);
+            : ChunkRows.countPackedWords(packedRows);
     return new PlaneView(words, plane * wordCount, wordCount, packedRows);
   }
 
   /** Returns a share with only {@code rows} of this one, which must have all rows. */
-  public ChunkShare packRows(List<BlockRows> rows, int planeCount) {
-    int wordCount = BlockRows.countPackedWords(rows);
+  public ChunkShare packRows(List<ChunkRows> rows, int planeCount) {
+    int wordCount = ChunkRows.countPackedWords(rows);
     long[] packed = new long[planeCount * wordCount];
     for (int plane = 0; plane < planeCount; plane++) {
-      BlockRows.packPlane(rows, getPlane(plane), packed, plane * wordCount);
+      ChunkRows.packPlane(rows, getPlane(plane), packed, plane * wordCount);
     }
     return new ChunkShare(
         chunkId, rowCount, packed, ShareChecksum.sumWords(packed, 0, packed.length), rows);

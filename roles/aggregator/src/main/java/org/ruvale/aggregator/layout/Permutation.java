@@ -16,11 +16,11 @@ import org.ruvale.mpc.circuit.SharedArrayPool;
  * one byte for each row, since a pass costs the same for a byte as for a bit.
  */
 public final class Permutation {
-  /** Below this many needed rows, reading single bits is cheaper than transposing the block. */
+  /** Below this many needed rows, reading single bits is cheaper than transposing the chunk. */
   private static final int SPARSE_ROW_COUNT = 512;
 
-  /** The bytes of this many blocks stay in the second-level cache. */
-  private static final int BLOCKS_PER_TASK = 4;
+  /** The bytes of this many chunks stay in the second-level cache. */
+  private static final int CHUNKS_PER_TASK = 4;
 
   private static final SharedArrayPool<byte[]> BUFFERS =
       new SharedArrayPool<>(
@@ -32,11 +32,11 @@ public final class Permutation {
   private final Map<StagingIndex, byte[][]> stagingBuffers = new ConcurrentHashMap<>();
 
   /**
-   * Runs the first pass, in parallel. Rows outside {@code blocks} become zeros.
+   * Runs the first pass, in parallel. Rows outside {@code chunks} become zeros.
    *
-   * @param blocks each has the same {@code planeCount} planes
+   * @param chunks each has the same {@code planeCount} planes
    */
-  public Permutation(List<Slice> slices, List<SourceBlock> blocks, int planeCount) {
+  public Permutation(List<Slice> slices, List<SourceChunk> chunks, int planeCount) {
     this.planeCount = planeCount;
     int groupCount = Math.ceilDiv(planeCount, Byte.SIZE);
     List<StagingIndex> indexes =
@@ -48,10 +48,10 @@ public final class Permutation {
                     .mapToObj(_ -> allocateZeros(index.getStagingLength()))
                     .toArray(byte[][]::new))
             .toList();
-    Lists.partition(blocks, BLOCKS_PER_TASK).parallelStream()
-        .forEach(taskBlocks -> {
+    Lists.partition(chunks, CHUNKS_PER_TASK).parallelStream()
+        .forEach(taskChunks -> {
           for (int group = 0; group < groupCount; group++) {
-            stageBlocks(taskBlocks, group, indexes, buffers);
+            stageChunks(taskChunks, group, indexes, buffers);
           }
         });
     for (int i = 0; i < indexes.size(); i++) {
@@ -79,44 +79,44 @@ public final class Permutation {
     return buffer;
   }
 
-  /** Visits each index once for all blocks, whose rows are adjacent in it and in its buffer. */
-  private static void stageBlocks(
-      List<SourceBlock> blocks, int group, List<StagingIndex> indexes, List<byte[][]> buffers) {
-    List<SourceBlock> denseBlocks = new ArrayList<>();
-    List<byte[]> blockBytes = new ArrayList<>();
-    for (SourceBlock block : blocks) {
+  /** Visits each index once for all chunks, whose rows are adjacent in it and in its buffer. */
+  private static void stageChunks(
+      List<SourceChunk> chunks, int group, List<StagingIndex> indexes, List<byte[][]> buffers) {
+    List<SourceChunk> denseChunks = new ArrayList<>();
+    List<byte[]> chunkBytes = new ArrayList<>();
+    for (SourceChunk chunk : chunks) {
       int rowCount = 0;
       for (StagingIndex index : indexes) {
-        rowCount += index.countRows(block.site(), block.blockIndex());
+        rowCount += index.countRows(chunk.site(), chunk.chunkIndex());
       }
       if (rowCount == 0) {
         continue;
       }
       List<PlaneView> planes =
-          Lists.partition(block.planes(), Byte.SIZE).get(group).stream()
+          Lists.partition(chunk.planes(), Byte.SIZE).get(group).stream()
               .map(PlaneView::unpackRows)
               .toList();
       if (rowCount >= SPARSE_ROW_COUNT) {
-        denseBlocks.add(block);
-        blockBytes.add(allocateZeros(SourceBlocks.BLOCK_ROWS));
+        denseChunks.add(chunk);
+        chunkBytes.add(allocateZeros(SourceChunks.CHUNK_ROWS));
         for (int bit = 0; bit < planes.size(); bit++) {
-          BitTransposer.insertPlane(planes.get(bit), bit, blockBytes.getLast());
+          BitTransposer.insertPlane(planes.get(bit), bit, chunkBytes.getLast());
         }
       } else {
         for (int i = 0; i < indexes.size(); i++) {
-          indexes.get(i).stageBits(block.site(), block.blockIndex(), planes, buffers.get(i)[group]);
+          indexes.get(i).stageBits(chunk.site(), chunk.chunkIndex(), planes, buffers.get(i)[group]);
         }
       }
     }
     for (int i = 0; i < indexes.size(); i++) {
-      for (int dense = 0; dense < denseBlocks.size(); dense++) {
-        SourceBlock block = denseBlocks.get(dense);
+      for (int dense = 0; dense < denseChunks.size(); dense++) {
+        SourceChunk chunk = denseChunks.get(dense);
         indexes
             .get(i)
             .stageBytes(
-                block.site(), block.blockIndex(), blockBytes.get(dense), buffers.get(i)[group]);
+                chunk.site(), chunk.chunkIndex(), chunkBytes.get(dense), buffers.get(i)[group]);
       }
     }
-    blockBytes.forEach(BUFFERS::release);
+    chunkBytes.forEach(BUFFERS::release);
   }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param packedRows if not null, the words have only these rows, until {@link #unpackRows}
  */
 public record PlaneView(
-    long[] words, int offset, int wordCount, @Nullable List<BlockRows> packedRows) {
+    long[] words, int offset, int wordCount, @Nullable List<ChunkRows> packedRows) {
   public PlaneView(long[] words, int offset, int wordCount) {
     this(words, offset, wordCount, null);
   }
@@ -17,7 +17,7 @@ public record PlaneView(
   PlaneView unpackRows() {
     return packedRows == null
         ? this
-        : new PlaneView(BlockRows.unpackPlane(packedRows, words, offset), 0, BlockRows.BLOCK_WORDS);
+        : new PlaneView(ChunkRows.unpackPlane(packedRows, words, offset), 0, ChunkRows.CHUNK_WORDS);
   }
 
   int getBit(int row) {

@@ -16,7 +16,7 @@ import java.util.function.Supplier;
 public final class RowSet {
   private final Set<Slice> slices;
   private final ByteString id;
-  private final Map<Integer, Supplier<List<BlockRows>>> blocksBySite = new ConcurrentHashMap<>();
+  private final Map<Integer, Supplier<List<ChunkRows>>> chunksBySite = new ConcurrentHashMap<>();
 
   RowSet(List<Slice> members) {
     slices = Set.copyOf(members);
@@ -39,26 +39,26 @@ public final class RowSet {
     return candidates.stream().anyMatch(slices::contains);
   }
 
-  /** Returns a site's rows by block index, up to the last block that has one. */
-  public List<BlockRows> getBlocks(int site) {
-    return blocksBySite
-        .computeIfAbsent(site, _ -> Suppliers.memoize(() -> collectBlocks(site)))
+  /** Returns a site's rows by chunk index, up to the last chunk that has one. */
+  public List<ChunkRows> getChunks(int site) {
+    return chunksBySite
+        .computeIfAbsent(site, _ -> Suppliers.memoize(() -> collectChunks(site)))
         .get();
   }
 
-  private List<BlockRows> collectBlocks(int site) {
-    int blockCount = slices.stream().mapToInt(slice -> slice.countBlocks(site)).max().orElse(0);
+  private List<ChunkRows> collectChunks(int site) {
+    int chunkCount = slices.stream().mapToInt(slice -> slice.countChunks(site)).max().orElse(0);
     List<StagingIndex> indexes =
         slices.stream().flatMap(slice -> slice.getStagingIndexes().stream()).toList();
-    List<BlockRows> blocks = new ArrayList<>();
-    long[] mask = new long[BlockRows.BLOCK_WORDS];
-    for (int block = 0; block < blockCount; block++) {
+    List<ChunkRows> chunks = new ArrayList<>();
+    long[] mask = new long[ChunkRows.CHUNK_WORDS];
+    for (int chunk = 0; chunk < chunkCount; chunk++) {
       Arrays.fill(mask, 0);
       for (StagingIndex index : indexes) {
-        index.markRows(site, block, mask);
+        index.markRows(site, chunk, mask);
       }
-      blocks.add(BlockRows.compressMask(mask));
+      chunks.add(ChunkRows.compressMask(mask));
     }
-    return blocks;
+    return chunks;
   }
 }

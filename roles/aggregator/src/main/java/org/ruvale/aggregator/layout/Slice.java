@@ -36,7 +36,7 @@ public final class Slice {
   private final Id id;
   private final SliceRange range;
   private final short[] sites;
-  private final SourceBlocks blocks;
+  private final SourceChunks chunks;
   private final int[] laneByPerson;
   private final long[] occupiedSlots;
   private final boolean hasPadding;
@@ -48,7 +48,7 @@ public final class Slice {
     id = range.getId();
     SlotRows slotRows =
         range.segment().readRows(range.bucket(), range.firstPerson(), range.personCount());
-    blocks = new SourceBlocks(slotRows);
+    chunks = new SourceChunks(slotRows);
     laneByPerson =
         new Prg(id.deriveSeed(new byte[0]).asBytes()).drawPermutation(range.personCount());
     occupiedSlots = new long[getPlaneWordCount()];
@@ -61,7 +61,7 @@ public final class Slice {
       for (int person = 0, i = getFirstElement(slot); person < range.personCount(); person++, i++) {
         if (sites[i] >= 0) {
           int position = getPosition(slot, person);
-          rowNumbers[position] = blocks.getRowNumber(sites[i], rows[i]);
+          rowNumbers[position] = chunks.getRowNumber(sites[i], rows[i]);
           occupiedSlots[position / Long.SIZE] |= 1L << position;
           rowCount++;
         }
@@ -72,7 +72,7 @@ public final class Slice {
         SliceRange.divideEvenly(getPlaneWordCount(), StagingIndex.MAX_POSITION_COUNT / Long.SIZE);
     for (int from = 0; from < rowNumbers.length; from += step * Long.SIZE) {
       int to = Math.min(rowNumbers.length, from + step * Long.SIZE);
-      stagingIndexes.add(new StagingIndex(blocks, rowNumbers, from, to));
+      stagingIndexes.add(new StagingIndex(chunks, rowNumbers, from, to));
     }
   }
 
@@ -84,9 +84,9 @@ public final class Slice {
     return range.segment();
   }
 
-  /** Returns the number of a site's blocks up to the last that has a row of this slice. */
-  int countBlocks(int site) {
-    return blocks.countBlocks(site);
+  /** Returns the number of a site's chunks up to the last that has a row of this slice. */
+  int countChunks(int site) {
+    return chunks.countChunks(site);
   }
 
   public int getSlotCount() {

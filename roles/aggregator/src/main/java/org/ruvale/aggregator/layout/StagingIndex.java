@@ -5,7 +5,7 @@ import java.util.List;
 
 /**
  * The two-pass permutation that fills a range of a plane's positions. The first pass visits each
- * block of site rows once, and appends the range's rows to a staging buffer. The second pass
+ * chunk of site rows once, and appends the range's rows to a staging buffer. The second pass
  * reorders that buffer, which fits the processor's cache.
  */
 final class StagingIndex {
@@ -14,14 +14,14 @@ final class StagingIndex {
 
   private static final int CACHE_LINE_BYTES = 64;
 
-  private final SourceBlocks blocks;
+  private final SourceChunks chunks;
   private final int firstWord;
 
-  /** Block b fills the staging buffer from element b up to element b + 1. */
+  /** Chunk b fills the staging buffer from element b up to element b + 1. */
   private final int[] stagingOffsets;
 
-  /** For each staging element, its row within its block. */
-  private final char[] blockRows;
+  /** For each staging element, its row within its chunk. */
+  private final char[] chunkRows;
 
   /**
    * For each position, its staging element. Padding names one further element, which stays zero.
@@ -34,70 +34,70 @@ final class StagingIndex {
   /**
    * Indexes the positions from {@code from} to {@code to}, both multiples of 64.
    *
-   * @param rowNumbers for each position of the plane, its {@link SourceBlocks#getRowNumber}, or -1
+   * @param rowNumbers for each position of the plane, its {@link SourceChunks#getRowNumber}, or -1
    */
-  StagingIndex(SourceBlocks blocks, long[] rowNumbers, int from, int to) {
-    this.blocks = blocks;
+  StagingIndex(SourceChunks chunks, long[] rowNumbers, int from, int to) {
+    this.chunks = chunks;
     firstWord = from / Long.SIZE;
-    stagingOffsets = new int[blocks.getBlockCount() + 1];
+    stagingOffsets = new int[chunks.getChunkCount() + 1];
     for (int position = from; position < to; position++) {
       if (rowNumbers[position] >= 0) {
-        stagingOffsets[(int) (rowNumbers[position] / SourceBlocks.BLOCK_ROWS) + 1]++;
+        stagingOffsets[(int) (rowNumbers[position] / SourceChunks.CHUNK_ROWS) + 1]++;
       }
     }
-    for (int block = 1; block < stagingOffsets.length; block++) {
-      stagingOffsets[block] += stagingOffsets[block - 1];
+    for (int chunk = 1; chunk < stagingOffsets.length; chunk++) {
+      stagingOffsets[chunk] += stagingOffsets[chunk - 1];
     }
-    blockRows = new char[stagingOffsets[stagingOffsets.length - 1]];
+    chunkRows = new char[stagingOffsets[stagingOffsets.length - 1]];
     stagingIndexes = new int[to - from];
-    Arrays.fill(stagingIndexes, blockRows.length);
+    Arrays.fill(stagingIndexes, chunkRows.length);
     int[] nextOffsets = stagingOffsets.clone();
     for (int position = from; position < to; position++) {
       if (rowNumbers[position] >= 0) {
-        int element = nextOffsets[(int) (rowNumbers[position] / SourceBlocks.BLOCK_ROWS)]++;
+        int element = nextOffsets[(int) (rowNumbers[position] / SourceChunks.CHUNK_ROWS)]++;
         stagingIndexes[position - from] = element;
-        blockRows[element] = (char) (rowNumbers[position] % SourceBlocks.BLOCK_ROWS);
+        chunkRows[element] = (char) (rowNumbers[position] % SourceChunks.CHUNK_ROWS);
       }
     }
   }
 
   int getStagingLength() {
-    return blockRows.length + 1;
+    return chunkRows.length + 1;
   }
 
-  int countRows(int site, int blockIndex) {
-    int block = blocks.findBlockNumber(site, blockIndex);
-    return block < 0 ? 0 : stagingOffsets[block + 1] - stagingOffsets[block];
+  int countRows(int site, int chunkIndex) {
+    int chunk = chunks.findChunkNumber(site, chunkIndex);
+    return chunk < 0 ? 0 : stagingOffsets[chunk + 1] - stagingOffsets[chunk];
   }
 
-  /** Sets the bit of each of the range's rows in a block. */
-  void markRows(int site, int blockIndex, long[] mask) {
-    int block = blocks.findBlockNumber(site, blockIndex);
-    if (block >= 0) {
-      for (int i = stagingOffsets[block], end = stagingOffsets[block + 1]; i < end; i++) {
-        mask[blockRows[i] / Long.SIZE] |= 1L << blockRows[i];
+  /** Sets the bit of each of the range's rows in a chunk. */
+  void markRows(int site, int chunkIndex, long[] mask) {
+    int chunk = chunks.findChunkNumber(site, chunkIndex);
+    if (chunk >= 0) {
+      for (int i = stagingOffsets[chunk], end = stagingOffsets[chunk + 1]; i < end; i++) {
+        mask[chunkRows[i] / Long.SIZE] |= 1L << chunkRows[i];
       }
     }
   }
 
-  /** First pass: copies the range's rows from a block that has one byte for each row. */
-  void stageBytes(int site, int blockIndex, byte[] blockBytes, byte[] staging) {
-    int block = blocks.findBlockNumber(site, blockIndex);
-    if (block >= 0) {
-      for (int i = stagingOffsets[block], end = stagingOffsets[block + 1]; i < end; i++) {
-        staging[i] = blockBytes[blockRows[i]];
+  /** First pass: copies the range's rows from a chunk that has one byte for each row. */
+  void stageBytes(int site, int chunkIndex, byte[] chunkBytes, byte[] staging) {
+    int chunk = chunks.findChunkNumber(site, chunkIndex);
+    if (chunk >= 0) {
+      for (int i = stagingOffsets[chunk], end = stagingOffsets[chunk + 1]; i < end; i++) {
+        staging[i] = chunkBytes[chunkRows[i]];
       }
     }
   }
 
-  /** First pass for a block of which few rows are needed: reads single bits of its planes. */
-  void stageBits(int site, int blockIndex, List<PlaneView> planes, byte[] staging) {
-    int block = blocks.findBlockNumber(site, blockIndex);
-    if (block >= 0) {
-      for (int i = stagingOffsets[block]; i < stagingOffsets[block + 1]; i++) {
+  /** First pass for a chunk of which few rows are needed: reads single bits of its planes. */
+  void stageBits(int site, int chunkIndex, List<PlaneView> planes, byte[] staging) {
+    int chunk = chunks.findChunkNumber(site, chunkIndex);
+    if (chunk >= 0) {
+      for (int i = stagingOffsets[chunk]; i < stagingOffsets[chunk + 1]; i++) {
         int value = 0;
         for (int bit = 0; bit < planes.size(); bit++) {
-          value |= planes.get(bit).getBit(blockRows[i]) << bit;
+          value |= planes.get(bit).getBit(chunkRows[i]) << bit;
         }
         staging[i] = (byte) value;
       }
@@ -121,7 +121,7 @@ final class StagingIndex {
   /** Reads the buffer sequentially, which loads it much faster than the gather's random reads. */
   private void prefetchStaging(byte[] staging) {
     int sum = 0;
-    for (int i = 0; i < blockRows.length; i += CACHE_LINE_BYTES) {
+    for (int i = 0; i < chunkRows.length; i += CACHE_LINE_BYTES) {
       sum += staging[i];
     }
     prefetchSink = sum;

@@ -87,7 +87,7 @@ final class FitStage {
             .map(shares ->
                 runner.runLane(
                     party -> QueryCircuit.openFitPass(party, pass, totals.getSums(), shares))),
-        pass.blocks().stream().mapToInt(block -> block.statistics().size()).sum());
+        pass.vectors().stream().mapToInt(vector -> vector.statistics().size()).sum());
   }
 
   private PartialSums sumUnits(FitPass pass) {

@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.ruvale.aggregator.column.ChunkShare;
-import org.ruvale.aggregator.layout.BlockRows;
+import org.ruvale.aggregator.layout.ChunkRows;
 import org.ruvale.aggregator.link.PeerStream;
 import org.ruvale.protocol.sharing.ColumnSharing;
 import org.ruvale.protocol.wire.AggregatorPackedColumn;
@@ -15,10 +15,10 @@ import org.ruvale.protocol.wire.AggregatorRowRequest.ColumnRows;
 /**
  * The transfer of some rows of one site's column to another shard.
  *
- * @param rowSets for each row set that lacks the column, the site's rows by block
+ * @param rowSets for each row set that lacks the column, the site's rows by chunk
  */
-record PackedColumn(int planeCount, List<List<BlockRows>> rowSets) {
-  PackedColumn(Task task, ColumnRows column, List<List<BlockRows>> allRowSets) {
+record PackedColumn(int planeCount, List<List<ChunkRows>> rowSets) {
+  PackedColumn(Task task, ColumnRows column, List<List<ChunkRows>> allRowSets) {
     this(
         task.columns().get(column.getColumnIndex()).getPlaneCount(),
         column.getRowSetIndexesList().stream().map(allRowSets::get).toList());
@@ -28,7 +28,7 @@ record PackedColumn(int planeCount, List<List<BlockRows>> rowSets) {
   long sendChunks(PeerStream stream, List<ChunkShare> chunks) {
     List<ChunkShare> packed =
         IntStream.range(0, chunks.size())
-            .mapToObj(index -> chunks.get(index).packRows(listBlockRows(index), planeCount))
+            .mapToObj(index -> chunks.get(index).packRows(listChunkRows(index), planeCount))
             .toList();
     var header = AggregatorPackedColumn.newBuilder();
     packed.forEach(chunk -> header.addChunkIds(chunk.chunkId()).addChecksums(chunk.checksum()));
@@ -42,8 +42,8 @@ record PackedColumn(int planeCount, List<List<BlockRows>> rowSets) {
     AggregatorPackedColumn header = AggregatorPackedColumn.parseFrom(stream.receiveMessage());
     List<ChunkShare> chunks = new ArrayList<>();
     for (int index = 0; index < ColumnSharing.getChunkCount(watermark); index++) {
-      List<BlockRows> rows = listBlockRows(index);
-      long[] words = new long[planeCount * BlockRows.countPackedWords(rows)];
+      List<ChunkRows> rows = listChunkRows(index);
+      long[] words = new long[planeCount * ChunkRows.countPackedWords(rows)];
       stream.receive(MemorySegment.ofArray(words));
       chunks.add(
           new ChunkShare(
@@ -56,10 +56,10 @@ record PackedColumn(int planeCount, List<List<BlockRows>> rowSets) {
     return chunks;
   }
 
-  private List<BlockRows> listBlockRows(int blockIndex) {
+  private List<ChunkRows> listChunkRows(int chunkIndex) {
     return rowSets.stream()
-        .filter(blocks -> blockIndex < blocks.size())
-        .map(blocks -> blocks.get(blockIndex))
+        .filter(chunks -> chunkIndex < chunks.size())
+        .map(chunks -> chunks.get(chunkIndex))
         .toList();
   }
 }

@@ -12,7 +12,7 @@ import org.ruvale.aggregator.column.SiteContribution;
 import org.ruvale.aggregator.layout.Permutation;
 import org.ruvale.aggregator.layout.PlaneView;
 import org.ruvale.aggregator.layout.Slice;
-import org.ruvale.aggregator.layout.SourceBlock;
+import org.ruvale.aggregator.layout.SourceChunk;
 
 /** This operator's 2-of-2 shares of the missing columns, on their way into layout order. */
 final class PermutedShares {
@@ -39,11 +39,11 @@ final class PermutedShares {
           }
         });
     columnsBySlices.forEach((slices, columns) -> {
-      List<SourceBlock> blocks = new ArrayList<>();
-      contributions.forEach(site -> addBlocks(site, columns, heldColumns, blocks));
+      List<SourceChunk> chunks = new ArrayList<>();
+      contributions.forEach(site -> addChunks(site, columns, heldColumns, chunks));
       int planeCount = columns.stream().mapToInt(this::getPlaneCount).sum();
       groups.add(
-          new Group(columns, Set.copyOf(slices), new Permutation(slices, blocks, planeCount)));
+          new Group(columns, Set.copyOf(slices), new Permutation(slices, chunks, planeCount)));
     });
   }
 
@@ -64,21 +64,21 @@ final class PermutedShares {
     return planesByColumn;
   }
 
-  private void addBlocks(
+  private void addChunks(
       SiteContribution site,
       List<Integer> columns,
       List<Integer> heldColumns,
-      List<SourceBlock> blocks) {
-    for (int blockIndex = 0; blockIndex < site.chunksByColumn().getFirst().size(); blockIndex++) {
+      List<SourceChunk> chunks) {
+    for (int chunkIndex = 0; chunkIndex < site.chunksByColumn().getFirst().size(); chunkIndex++) {
       List<PlaneView> planes = new ArrayList<>();
       for (int column : columns) {
         int heldIndex = Collections.binarySearch(heldColumns, column);
-        ChunkShare chunk = site.chunksByColumn().get(heldIndex).get(blockIndex);
+        ChunkShare chunk = site.chunksByColumn().get(heldIndex).get(chunkIndex);
         for (int plane = 0; plane < getPlaneCount(column); plane++) {
           planes.add(chunk.getPlane(plane));
         }
       }
-      blocks.add(new SourceBlock(site.sitePosition(), blockIndex, planes));
+      chunks.add(new SourceChunk(site.sitePosition(), chunkIndex, planes));
     }
   }
 

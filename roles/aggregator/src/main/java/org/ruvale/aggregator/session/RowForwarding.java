@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 import org.ruvale.aggregator.column.ChunkShare;
 import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.column.RowShareStore;
-import org.ruvale.aggregator.layout.BlockRows;
+import org.ruvale.aggregator.layout.ChunkRows;
 import org.ruvale.aggregator.layout.RowSet;
 import org.ruvale.aggregator.link.PeerStream;
 import org.ruvale.aggregator.link.SessionFailure;
@@ -31,7 +31,7 @@ import org.ruvale.protocol.wire.ControlWatermark;
  * its messages follow from the layout and the plan. Thread-safe.
  */
 public final class RowForwarding {
-  private static final int BLOCK_OVERHEAD_BYTES = 64;
+  private static final int CHUNK_OVERHEAD_BYTES = 64;
 
   private record SiteRowsKey(ByteString rowSetId, String site) {}
 
@@ -40,13 +40,13 @@ public final class RowForwarding {
   private final Counter forwardedBytes;
 
   /** The other shards' rows of the sites that this worker fetches. */
-  private final Cache<SiteRowsKey, List<BlockRows>> peerRows =
+  private final Cache<SiteRowsKey, List<ChunkRows>> peerRows =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(Runtime.getRuntime().maxMemory() / 50)
-          .weigher((SiteRowsKey _, List<BlockRows> blocks) ->
-              BLOCK_OVERHEAD_BYTES * (blocks.size() + 3)
-                  + blocks.stream().mapToInt(BlockRows::countBytes).sum())
+          .weigher((SiteRowsKey _, List<ChunkRows> chunks) ->
+              CHUNK_OVERHEAD_BYTES * (chunks.size() + 3)
+                  + chunks.stream().mapToInt(ChunkRows::countBytes).sum())
           .build();
 
   public RowForwarding(NodeContext context, RowShareStore store) {
@@ -76,20 +76,20 @@ public final class RowForwarding {
     if (sites.isEmpty()) {
       return List.of();
     }
-    List<List<BlockRows>> allRows =
+    List<List<ChunkRows>> allRows =
         sites.stream()
             .map(this::getSitePosition)
-            .flatMap(position -> task.rowSets().stream().map(rowSet -> rowSet.getBlocks(position)))
+            .flatMap(position -> task.rowSets().stream().map(rowSet -> rowSet.getChunks(position)))
             .toList();
     for (int index : BitSet.valueOf(stream.receiveMessage()).stream().toArray()) {
       stream.sendMessage(
           AggregatorSiteRows.newBuilder()
-              .addAllBlocks(Lists.transform(allRows.get(index), BlockRows::encodeRows))
+              .addAllChunks(Lists.transform(allRows.get(index), ChunkRows::encodeRows))
               .build()
               .toByteArray());
     }
     List<List<List<ChunkShare>>> chunksBySite = new ArrayList<>();
-    for (List<List<BlockRows>> siteRows : Lists.partition(allRows, task.rowSets().size())) {
+    for (List<List<ChunkRows>> siteRows : Lists.partition(allRows, task.rowSets().size())) {
       long rowCount = sites.get(chunksBySite.size()).getRowCount();
       List<List<ChunkShare>> chunksByColumn = new ArrayList<>();
       for (ColumnRows column : request.getColumnsList()) {
@@ -153,30 +153,30 @@ public final class RowForwarding {
   }
 
   /** Returns the rows of each site in each row set, and asks only for those that are not cached. */
-  private List<List<BlockRows>> receiveRows(PeerStream stream, AggregatorRowRequest request)
+  private List<List<ChunkRows>> receiveRows(PeerStream stream, AggregatorRowRequest request)
       throws InvalidProtocolBufferException {
     List<SiteRowsKey> keys =
         request.getSitesList().stream()
             .flatMap(
                 site -> request.getRowSetIdsList().stream().map(id -> new SiteRowsKey(id, site)))
             .toList();
-    Map<SiteRowsKey, List<BlockRows>> cachedRows = peerRows.getAllPresent(keys);
+    Map<SiteRowsKey, List<ChunkRows>> cachedRows = peerRows.getAllPresent(keys);
     BitSet unknownIndexes = new BitSet();
     IntStream.range(0, keys.size())
         .filter(index -> !cachedRows.containsKey(keys.get(index)))
         .forEach(unknownIndexes::set);
     stream.sendMessage(unknownIndexes.toByteArray());
-    List<List<BlockRows>> allRows = new ArrayList<>();
+    List<List<ChunkRows>> allRows = new ArrayList<>();
     for (SiteRowsKey key : keys) {
-      List<BlockRows> blocks = cachedRows.get(key);
-      if (blocks == null) {
-        blocks =
-            AggregatorSiteRows.parseFrom(stream.receiveMessage()).getBlocksList().stream()
-                .map(BlockRows::decodeRows)
+      List<ChunkRows> chunks = cachedRows.get(key);
+      if (chunks == null) {
+        chunks =
+            AggregatorSiteRows.parseFrom(stream.receiveMessage()).getChunksList().stream()
+                .map(ChunkRows::decodeRows)
                 .toList();
-        peerRows.put(key, blocks);
+        peerRows.put(key, chunks);
       }
-      allRows.add(blocks);
+      allRows.add(chunks);
     }
     return allRows;
   }

@@ -118,11 +118,11 @@ class LayoutCacheTest {
           .as("the file's head, and 6 bytes a slot")
           .isLessThan((4 << 20) + 6 * 440_000);
       for (RowSet rowSet : cache.getShard(epoch, shard).join().rowSets()) {
-        List<BlockRows> blocks = rowSet.getBlocks(1);
-        for (int block = 0; block < blocks.size(); block++) {
-          BlockRows rows = blocks.get(block);
+        List<ChunkRows> chunks = rowSet.getChunks(1);
+        for (int chunk = 0; chunk < chunks.size(); chunk++) {
+          ChunkRows rows = chunks.get(chunk);
           for (int entry = 0; entry < rows.masks().length; entry++) {
-            coveredWords[block * BlockRows.BLOCK_WORDS + rows.wordIndexes()[entry]] ^=
+            coveredWords[chunk * ChunkRows.CHUNK_WORDS + rows.wordIndexes()[entry]] ^=
                 rows.masks()[entry];
           }
         }

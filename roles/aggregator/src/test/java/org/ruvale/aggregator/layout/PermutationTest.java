@@ -36,7 +36,7 @@ class PermutationTest {
     List<MaskedSegment> segments =
         IntStream.range(0, 3).mapToObj(i -> createSegment(i, maxPersonCount, random)).toList();
     EpochLayout layout = createLayout(segments, maxSlotCount);
-    List<SourceBlock> blocks = createBlocks(planeCount);
+    List<SourceChunk> chunks = createChunks(planeCount);
     for (boolean isPacked : List.of(false, true)) {
       List<List<Integer>> actualPersons = new ArrayList<>();
       for (int position = 0; position < 3; position++) {
@@ -44,7 +44,7 @@ class PermutationTest {
         var permutation =
             new Permutation(
                 shard.chunks().stream().flatMap(chunk -> chunk.slices().stream()).toList(),
-                isPacked ? blocks.stream().map(block -> packBlock(block, shard)).toList() : blocks,
+                isPacked ? chunks.stream().map(chunk -> packChunk(chunk, shard)).toList() : chunks,
                 planeCount);
         shard.chunks().forEach(chunk -> readPersons(chunk, permutation, planeCount, actualPersons));
       }
@@ -69,21 +69,21 @@ class PermutationTest {
     return new EpochLayout(liveMasks, maxSlotCount, new SliceLoader(Runnable::run));
   }
 
-  /** Keeps only the rows of {@code shard}, as the worker that forwards the block does. */
-  private static SourceBlock packBlock(SourceBlock block, ShardLayout shard) {
-    List<BlockRows> rows =
+  /** Keeps only the rows of {@code shard}, as the worker that forwards the chunk does. */
+  private static SourceChunk packChunk(SourceChunk chunk, ShardLayout shard) {
+    List<ChunkRows> rows =
         shard.rowSets().stream()
             .flatMap(
-                rowSet -> rowSet.getBlocks(block.site()).stream().skip(block.blockIndex()).limit(1))
-            .map(part -> BlockRows.decodeRows(part.encodeRows()))
+                rowSet -> rowSet.getChunks(chunk.site()).stream().skip(chunk.chunkIndex()).limit(1))
+            .map(part -> ChunkRows.decodeRows(part.encodeRows()))
             .toList();
     List<PlaneView> planes = new ArrayList<>();
-    for (PlaneView plane : block.planes()) {
-      long[] packed = new long[1 + BlockRows.countPackedWords(rows)];
-      BlockRows.packPlane(rows, plane, packed, 1);
+    for (PlaneView plane : chunk.planes()) {
+      long[] packed = new long[1 + ChunkRows.countPackedWords(rows)];
+      ChunkRows.packPlane(rows, plane, packed, 1);
       planes.add(new PlaneView(packed, 1, packed.length - 1, rows));
     }
-    return new SourceBlock(block.site(), block.blockIndex(), planes);
+    return new SourceChunk(chunk.site(), chunk.chunkIndex(), planes);
   }
 
   private static int computeValue(int site, int row, int planeCount) {
@@ -127,25 +127,25 @@ class PermutationTest {
     }
   }
 
-  private static List<SourceBlock> createBlocks(int planeCount) {
-    List<SourceBlock> blocks = new ArrayList<>();
+  private static List<SourceChunk> createChunks(int planeCount) {
+    List<SourceChunk> chunks = new ArrayList<>();
     for (int site = 0; site < EXCLUDED_SITE; site++) {
-      for (int block = 0; block < ColumnSharing.getChunkCount(SITE_ROW_COUNTS[site]); block++) {
-        int rowCount = ColumnSharing.getRowCount(block, SITE_ROW_COUNTS[site]);
+      for (int chunk = 0; chunk < ColumnSharing.getChunkCount(SITE_ROW_COUNTS[site]); chunk++) {
+        int rowCount = ColumnSharing.getRowCount(chunk, SITE_ROW_COUNTS[site]);
         int wordCount = ColumnSharing.getWordCount(rowCount);
         long[] words = new long[planeCount * wordCount];
         List<PlaneView> planes = new ArrayList<>();
         for (int plane = 0; plane < planeCount; plane++) {
           for (int row = 0; row < rowCount; row++) {
-            long value = computeValue(site, block * ColumnSharing.CHUNK_ROWS + row, planeCount);
+            long value = computeValue(site, chunk * ColumnSharing.CHUNK_ROWS + row, planeCount);
             words[plane * wordCount + row / 64] |= (value >> plane & 1) << row;
           }
           planes.add(new PlaneView(words, plane * wordCount, wordCount));
         }
-        blocks.add(new SourceBlock(site, block, planes));
+        chunks.add(new SourceChunk(site, chunk, planes));
       }
     }
-    return blocks;
+    return chunks;
   }
 
   /** Reads each slot as its value, or as -1 minus its value if it is not occupied. */

@@ -28,7 +28,7 @@ class ShardTest {
     Shard before = Shard.createHome(tripleCount, 0);
     for (Integer lostPosition : before.triplePositions()) {
       List<Integer> positions = new ArrayList<>(before.triplePositions());
-      positions.remove(lostPosition);
+      positions.remove(/* element */ lostPosition);
       Shard after = new Shard(tripleCount, positions, 0);
       for (int key = 0; key < KEY_COUNT; key++) {
         assertThat(before.getOwnerIndex(key))

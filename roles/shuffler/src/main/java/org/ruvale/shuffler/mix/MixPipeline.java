@@ -2,7 +2,6 @@ package org.ruvale.shuffler.mix;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -94,7 +93,7 @@ final class MixPipeline {
 
   /** Returns for each linker of {@code masks} whether it has staged the mix. */
   private Map<String, Future<Boolean>> startStagings(LinkerMix mix, Map<String, Long> masks) {
-    String source = Iterables.get(masks.keySet(), mix.getPosition().getMixCount() % masks.size());
+    String source = List.copyOf(masks.keySet()).get(mix.getPosition().getMixCount() % masks.size());
     LinkerMix reference =
         LinkerMix.newBuilder()
             .setPreviousPosition(mix.getPreviousPosition())

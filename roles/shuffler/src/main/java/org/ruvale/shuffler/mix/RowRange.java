@@ -66,11 +66,11 @@ public record RowRange(Generation base, List<Integer> endRows, long networkRowCo
     int partCount = countParts(MAX_COUNTED_PART_ROWS);
     for (int index = 0; index < partCount; index++) {
       for (int site = 0; site < endRows.size(); site++) {
-        for (SiteCiphertextRun block :
+        for (SiteCiphertextRun run :
             pullRuns(source, site, createRequest(site, index, partCount).setTokensOnly(true))) {
-          BitSet withdrawals = BitSet.valueOf(block.getWithdrawals().asReadOnlyByteBuffer());
-          ByteBuffer tokens = block.getRecordTokens().asReadOnlyByteBuffer();
-          for (int row = 0; row < block.getRowCount(); row++) {
+          BitSet withdrawals = BitSet.valueOf(run.getWithdrawals().asReadOnlyByteBuffer());
+          ByteBuffer tokens = run.getRecordTokens().asReadOnlyByteBuffer();
+          for (int row = 0; row < run.getRowCount(); row++) {
             RecordToken token = RecordToken.readToken(tokens);
             if (base.ledger().containsToken(token)) {
               knownTokens.get(site).add(token.low());

@@ -51,14 +51,15 @@ record AttritionCheck(JsonNode query, List<Strata> remaining) {
       }
       long count = remaining.get(step).countUnits();
       boolean isShown = !row.node().path("count").isNull();
-      row.checkGate(isShown, termCount, count - nextShownCount, (double) (count - nextShownCount));
+      row.checkThreshold(
+          isShown, termCount, count - nextShownCount, (double) (count - nextShownCount));
       if (isShown) {
         row.getField("count").expectNumber((double) count, tolerance);
         nextShownCount = count;
       }
       long excluded = remaining.get(step - 1).countUnits() - count;
       CellCheck field = row.getField("excluded");
-      field.checkGate(!field.node().isNull(), 1, excluded, isShown ? (double) excluded : 0);
+      field.checkThreshold(!field.node().isNull(), 1, excluded, isShown ? (double) excluded : 0);
       if (!field.node().isNull()) {
         field.expectCount(excluded, 1);
       }

@@ -25,10 +25,13 @@ record CellCheck(JsonNode node, String path, NoiseBound noise, List<String> mism
     mismatches.add(path + ": " + message);
   }
 
-  /** Checks {@code suppressed} as {@link #checkGate} does, and returns whether there are values. */
-  boolean checkSuppression(int termCount, long personCount, double gatedSum) {
+  /**
+   * Checks {@code suppressed} as {@link #checkThreshold} does, and returns whether there are
+   * values.
+   */
+  boolean checkSuppression(int termCount, long personCount, double thresholdedSum) {
     boolean released = !node.path("suppressed").asBoolean(false);
-    checkGate(released, termCount, personCount, gatedSum);
+    checkThreshold(released, termCount, personCount, thresholdedSum);
     if (!released && node.path("count").isNumber()) {
       reportMismatch("is suppressed, but has a count");
     }
@@ -36,16 +39,20 @@ record CellCheck(JsonNode node, String path, NoiseBound noise, List<String> mism
   }
 
   /**
-   * Checks that a release describes enough persons, and that it happened if its gates surely pass.
+   * Checks that a release describes enough persons, and that it happened if its thresholds surely
+   * pass.
    *
    * @param personCount the smallest count that the release would show
-   * @param gatedSum a lower bound of each gated sum of {@code termCount} statistics, in units
+   * @param thresholdedSum a lower bound of each thresholded sum of {@code termCount} statistics, in
+   *     units
    */
-  void checkGate(boolean released, int termCount, long personCount, double gatedSum) {
-    if (released ? personCount < MIN_CELL_SIZE : gatedSum >= noise.getCertainCount(termCount)) {
+  void checkThreshold(boolean released, int termCount, long personCount, double thresholdedSum) {
+    if (released
+        ? personCount < MIN_CELL_SIZE
+        : thresholdedSum >= noise.getCertainCount(termCount)) {
       reportMismatch(
           (released ? "is released" : "is suppressed")
-              + ", but its smallest gated count is "
+              + ", but its smallest thresholded count is "
               + personCount);
     }
   }

@@ -61,10 +61,11 @@ record LinearRegressionMeasure(List<Term> terms) implements Measure {
     cell.getField("count").expectCount(strata.countUnits(), 1);
     boolean hasMoments = !cell.node().path("xtx").isNull();
     long smallestCount = findSmallestTableCell(columns, strata);
-    boolean hasOtherGates =
+    boolean hasOtherThresholds =
         terms.stream().anyMatch(Term::numeric) || cell.noise().includesMissing();
     cell.getField("xtx")
-        .checkGate(hasMoments, 4, smallestCount, hasOtherGates ? 0 : (double) smallestCount);
+        .checkThreshold(
+            hasMoments, 4, smallestCount, hasOtherThresholds ? 0 : (double) smallestCount);
     RealMatrix moments = MatrixUtils.createRealMatrix(size + 1, size + 1);
     double largestMagnitude = 1;
     for (int row = 0; row <= size; row++) {

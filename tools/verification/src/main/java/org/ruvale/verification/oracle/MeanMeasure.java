@@ -7,7 +7,7 @@ import tools.jackson.databind.JsonNode;
 record MeanMeasure(Term value, double min, double max) implements Measure {
   private static final double EPSILON_DIVISOR = 4;
 
-  /** Up to this many values, a mean may gate the persons with or without each of them. */
+  /** Up to this many values, a mean may threshold the persons with or without each of them. */
   private static final int MAX_COUNTED_VALUES = 8;
 
   MeanMeasure(JsonNode definition, ExpressionTranslator expressions) {

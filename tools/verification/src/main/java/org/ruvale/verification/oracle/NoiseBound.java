@@ -10,7 +10,7 @@ package org.ruvale.verification.oracle;
 record NoiseBound(double scale, double delta, int unitLimit, boolean includesMissing) {
   private static final double LOG_INVERSE_FAILURE_PROBABILITY = 28.4;
 
-  /** With several units for each person, part of the epsilon may go to the gates. */
+  /** With several units for each person, part of the epsilon may go to the thresholds. */
   static NoiseBound createBound(double epsilon, double delta, int unitLimit) {
     return new NoiseBound(unitLimit / epsilon * (unitLimit > 1 ? 2 : 1), delta, unitLimit, false);
   }
@@ -25,7 +25,9 @@ record NoiseBound(double scale, double delta, int unitLimit, boolean includesMis
     return scale * (LOG_INVERSE_FAILURE_PROBABILITY + 11 * Math.sqrt(termCount - 1.0));
   }
 
-  /** Returns the units from which a sum surely passes its gate, for up to a million gates. */
+  /**
+   * Returns the units from which a sum surely passes its threshold, for up to a million thresholds.
+   */
   double getCertainCount(int termCount) {
     double margin = 1 + Math.floor(scale * Math.log(1e6 / delta) * Math.sqrt(termCount));
     return unitLimit * CellCheck.MIN_CELL_SIZE + margin + Math.floor(getTolerance(termCount));

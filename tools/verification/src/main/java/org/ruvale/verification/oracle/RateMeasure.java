@@ -2,7 +2,7 @@ package org.ruvale.verification.oracle;
 
 import java.util.List;
 
-/** {@code {type: rate}}: events and non-events are both gated. */
+/** {@code {type: rate}}: events and non-events are both thresholded. */
 record RateMeasure(String event) implements Measure {
   @Override
   public List<String> listKeys() {

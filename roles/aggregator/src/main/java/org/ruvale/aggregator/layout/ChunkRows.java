@@ -7,14 +7,14 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Some rows of one block, as the non-zero words of a bit mask. A <em>packed</em> plane has only the
+ * Some rows of one chunk, as the non-zero words of a bit mask. A <em>packed</em> plane has only the
  * bits of these rows, in order.
  */
-public record BlockRows(char[] wordIndexes, long[] masks, int rowCount) {
-  static final int BLOCK_WORDS = SourceBlocks.BLOCK_ROWS / Long.SIZE;
+public record ChunkRows(char[] wordIndexes, long[] masks, int rowCount) {
+  static final int CHUNK_WORDS = SourceChunks.CHUNK_ROWS / Long.SIZE;
   private static final int ENTRY_BYTES = Character.BYTES + Long.BYTES;
 
-  static BlockRows compressMask(long[] mask) {
+  static ChunkRows compressMask(long[] mask) {
     int entryCount = 0;
     for (long word : mask) {
       entryCount += word == 0 ? 0 : 1;
@@ -27,14 +27,14 @@ public record BlockRows(char[] wordIndexes, long[] masks, int rowCount) {
         masks[entry++] = mask[word];
       }
     }
-    return new BlockRows(wordIndexes, masks);
+    return new ChunkRows(wordIndexes, masks);
   }
 
-  private BlockRows(char[] wordIndexes, long[] masks) {
+  private ChunkRows(char[] wordIndexes, long[] masks) {
     this(wordIndexes, masks, Arrays.stream(masks).mapToInt(Long::bitCount).sum());
   }
 
-  public static BlockRows decodeRows(ByteString encoding) {
+  public static ChunkRows decodeRows(ByteString encoding) {
     ByteBuffer buffer = encoding.asReadOnlyByteBuffer();
     char[] wordIndexes = new char[encoding.size() / ENTRY_BYTES];
     long[] masks = new long[wordIndexes.length];
@@ -42,7 +42,7 @@ public record BlockRows(char[] wordIndexes, long[] masks, int rowCount) {
       wordIndexes[entry] = buffer.getChar();
       masks[entry] = buffer.getLong();
     }
-    return new BlockRows(wordIndexes, masks);
+    return new ChunkRows(wordIndexes, masks);
   }
 
   public ByteString encodeRows() {
@@ -58,9 +58,9 @@ public record BlockRows(char[] wordIndexes, long[] masks, int rowCount) {
   }
 
   /** Returns the size of a plane that is packed for each of {@code parts} in turn. */
-  public static int countPackedWords(List<BlockRows> parts) {
+  public static int countPackedWords(List<ChunkRows> parts) {
     int rowCount = 0;
-    for (BlockRows part : parts) {
+    for (ChunkRows part : parts) {
       rowCount += part.rowCount;
     }
     return Math.ceilDiv(rowCount, Long.SIZE);
@@ -68,9 +68,9 @@ public record BlockRows(char[] wordIndexes, long[] masks, int rowCount) {
 
   /** Packs {@code plane} into the zeros of {@code packed} from {@code firstWord}. */
   public static void packPlane(
-      List<BlockRows> parts, PlaneView plane, long[] packed, int firstWord) {
+      List<ChunkRows> parts, PlaneView plane, long[] packed, int firstWord) {
     int position = firstWord * Long.SIZE;
-    for (BlockRows part : parts) {
+    for (ChunkRows part : parts) {
       for (int entry = 0; entry < part.masks.length; entry++) {
         int word = Objects.checkIndex(part.wordIndexes[entry], plane.wordCount());
         long bits = Long.compress(plane.words()[plane.offset() + word], part.masks[entry]);
@@ -82,11 +82,11 @@ public record BlockRows(char[] wordIndexes, long[] masks, int rowCount) {
     }
   }
 
-  /** Inverts {@link #packPlane}; the other rows of the block become zeros. */
-  static long[] unpackPlane(List<BlockRows> parts, long[] packed, int firstWord) {
-    long[] plane = new long[BLOCK_WORDS];
+  /** Inverts {@link #packPlane}; the other rows of the chunk become zeros. */
+  static long[] unpackPlane(List<ChunkRows> parts, long[] packed, int firstWord) {
+    long[] plane = new long[CHUNK_WORDS];
     int position = firstWord * Long.SIZE;
-    for (BlockRows part : parts) {
+    for (ChunkRows part : parts) {
       for (int entry = 0; entry < part.masks.length; entry++) {
         int end = position + Long.bitCount(part.masks[entry]);
         long bits =

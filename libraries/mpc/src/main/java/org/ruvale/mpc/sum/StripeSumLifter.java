@@ -1,6 +1,6 @@
 package org.ruvale.mpc.sum;
 
-import static org.ruvale.mpc.sum.Tile.BLOCK_COUNT;
+import static org.ruvale.mpc.sum.Tile.STRIPE_COUNT;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,21 +15,21 @@ import org.ruvale.mpc.party.Replicator.PairShare;
 import org.ruvale.mpc.party.SharedPlane;
 
 /**
- * Adds block sums, whose doubles are shared in small rings, into totals that are shared modulo
+ * Adds stripe sums, whose doubles are shared in small rings, into totals that are shared modulo
  * 2^64.
  *
  * <p>The dealer splits its share between the two others. Their two shares have equal parity, so
- * they halve them locally, rounding in opposite directions. A block sum's top bit is zero, so the
+ * they halve them locally, rounding in opposite directions. A stripe sum's top bit is zero, so the
  * halves overflow the ring exactly if either has its top bit set. Each adds its shares as integers,
  * and a Boolean circuit counts the overflows.
  */
-final class BlockSumLifter {
+final class StripeSumLifter {
   private final Party party;
   private final int dealer;
   private final int[] ringWidths;
   private final RingCodec codec;
 
-  /** This and the next three have one element for each pair and block. */
+  /** This and the next three have one element for each pair and stripe. */
   private final int[] dealerPart;
 
   private final int[] ringMasks;
@@ -38,24 +38,24 @@ final class BlockSumLifter {
   /** Element g has the top bits of the 64 tiles from tile {@code 64 * g} on. */
   private final long[][] topBits;
 
-  BlockSumLifter(Party party, int dealer, int[] ringWidths, int tileCount) {
+  StripeSumLifter(Party party, int dealer, int[] ringWidths, int tileCount) {
     this.party = party;
     this.dealer = dealer;
     this.ringWidths = ringWidths;
     this.codec = new RingCodec(ringWidths);
-    this.dealerPart = new int[ringWidths.length * BLOCK_COUNT];
+    this.dealerPart = new int[ringWidths.length * STRIPE_COUNT];
     this.ringMasks = new int[dealerPart.length];
     this.shareSums = new long[dealerPart.length];
     this.topBits = new long[Math.ceilDiv(tileCount, Long.SIZE)][dealerPart.length];
-    Arrays.setAll(ringMasks, index -> (1 << (ringWidths[index / BLOCK_COUNT] - 1)) - 1);
+    Arrays.setAll(ringMasks, index -> (1 << (ringWidths[index / STRIPE_COUNT] - 1)) - 1);
   }
 
-  /** Takes this party's additive shares of twice a tile's block sums, in (pair, block) order. */
-  void addTile(int tile, int[] blockSums) {
+  /** Takes this party's additive shares of twice a tile's stripe sums, in (pair, stripe) order. */
+  void addTile(int tile, int[] stripeSums) {
     if (party.getIndex() == dealer) {
       codec.fillRandom(party.getPrg(Peer.PREVIOUS), dealerPart);
       for (int index = 0; index < dealerPart.length; index++) {
-        dealerPart[index] = blockSums[index] - dealerPart[index];
+        dealerPart[index] = stripeSums[index] - dealerPart[index];
       }
       codec.send(party, Peer.NEXT, dealerPart);
       return;
@@ -69,7 +69,7 @@ final class BlockSumLifter {
     long[] bits = topBits[tile / Long.SIZE];
     for (int index = 0; index < dealerPart.length; index++) {
       long share =
-          (((long) blockSums[index] + dealerPart[index] + rounding) >> 1) & ringMasks[index];
+          (((long) stripeSums[index] + dealerPart[index] + rounding) >> 1) & ringMasks[index];
       shareSums[index] += share;
       bits[index] |= (((ringMasks[index] >>> 1) - share) >>> 63) << tile;
     }
@@ -77,7 +77,7 @@ final class BlockSumLifter {
 
   /** Returns additive shares of each pair's total. */
   long[] finish(PlanePool pool) {
-    int wordsPerPair = topBits.length * BLOCK_COUNT;
+    int wordsPerPair = topBits.length * STRIPE_COUNT;
     SharedPlane overflows = computeOverflows(wordsPerPair);
     List<ParityCounter.Input> inputs = new ArrayList<>();
     for (int pair = 0; pair < ringWidths.length; pair++) {
@@ -90,7 +90,7 @@ final class BlockSumLifter {
     Arrays.setAll(
         totals,
         pair ->
-            Arrays.stream(shareSums, pair * BLOCK_COUNT, (pair + 1) * BLOCK_COUNT).sum()
+            Arrays.stream(shareSums, pair * STRIPE_COUNT, (pair + 1) * STRIPE_COUNT).sum()
                 - (counts[pair][0] << (ringWidths[pair] - 1)));
     return totals;
   }
@@ -100,8 +100,8 @@ final class BlockSumLifter {
     long[] bits = new long[ringWidths.length * wordsPerPair];
     for (int pair = 0; pair < ringWidths.length; pair++) {
       for (int group = 0; group < topBits.length; group++) {
-        int to = pair * wordsPerPair + group * BLOCK_COUNT;
-        System.arraycopy(topBits[group], pair * BLOCK_COUNT, bits, to, BLOCK_COUNT);
+        int to = pair * wordsPerPair + group * STRIPE_COUNT;
+        System.arraycopy(topBits[group], pair * STRIPE_COUNT, bits, to, STRIPE_COUNT);
       }
     }
     long[] zeros = new long[bits.length];
