@@ -375,7 +375,8 @@ class GatewayApiTest {
       assertThat(getPath(0, path, 0).response().statusCode()).as(template).isIn(200, 204);
     }
     JsonNode canonical = getPath(0, getProjectPath() + "/queries", 0).json().at("/queries/0/query");
-    var querySchema = SCHEMAS.getSchema(getPath(0, "/v1/query.schema.json", 0).json());
+    var querySchema =
+        OpenApiValidator.SCHEMAS.getSchema(getPath(0, "/v1/query.schema.json", 0).json());
     assertThat(querySchema.validate(canonical)).isEmpty();
     assertThat(querySchema.validate(((ObjectNode) canonical).put("epsilom", 1))).isNotEmpty();
   }

@@ -11,7 +11,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Asserts that responses match the schemas of an OpenAPI document. */
 record OpenApiValidator(JsonNode openApi) {
-  private static final SchemaRegistry SCHEMAS =
+  static final SchemaRegistry SCHEMAS =
       SchemaRegistry.withDefaultDialect(SpecificationVersion.DRAFT_2020_12);
 
   void validateResponse(HttpResponse<String> response, JsonNode body) {

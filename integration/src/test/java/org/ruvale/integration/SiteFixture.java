@@ -35,7 +35,7 @@ abstract class SiteFixture {
   private int queryCount;
 
   @BeforeAll
-  static void loadCluster() throws Exception {
+  void loadCluster() throws Exception {
     cluster =
         TestCluster.start(
             "site",
@@ -50,7 +50,7 @@ abstract class SiteFixture {
   }
 
   @AfterAll
-  static void stopCluster() throws Exception {
+  void stopCluster() throws Exception {
     cluster.close();
   }
 
