@@ -33,6 +33,7 @@ import org.ruvale.cluster.provision.Profiles;
 import org.ruvale.protocol.config.ConfigFiles;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.control.EpochNumber;
 import org.ruvale.protocol.control.QueryId;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.wire.ControlQuery;
@@ -178,7 +179,7 @@ class QueryLifecycleTest {
                 .getControl()
                 .readState()
                 .retainedEpochs()
-                .equals(List.of(pinned, latest)));
+                .equals(List.of(new EpochNumber(pinned), new EpochNumber(latest))));
     restartNodes(Role.AGGREGATOR);
 
     assertThat(researcher.runQuery(BY_SITE).parseBody().path("epoch").asLong()).isEqualTo(pinned);
@@ -216,7 +217,12 @@ class QueryLifecycleTest {
         "the epoch is no longer pinned",
         TIMEOUT,
         () ->
-            !cluster.admin.getControl().readState().retainedEpochs().contains(debited.getEpoch()));
+            !cluster
+                .admin
+                .getControl()
+                .readState()
+                .retainedEpochs()
+                .contains(EpochNumber.fromQuery(debited)));
     assertThat(assertRefusal(BY_SITE, "epoch_expired").path("debited").asBoolean()).isTrue();
     assertSpent("1");
     researcher.runQuery(

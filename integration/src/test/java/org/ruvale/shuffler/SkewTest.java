@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.shuffler.TestEncodings.createEncoding;
 
 import com.google.common.collect.Lists;
+import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.crypto.tink.util.SecretBytes;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -36,6 +38,8 @@ import org.ruvale.synthetic.SyntheticRecord.Truth;
 
 /** Oversized blocks cost a bounded number of comparisons, on all linkers alike. */
 class SkewTest {
+  private static final SecretBytes LINKAGE_KEY =
+      SecretBytes.copyFrom(new byte[32], InsecureSecretKeyAccess.get());
   private static final EncodingSettings SETTINGS =
       new EncodingSettings(1_000_000, List.of(), NameTable.getBuiltIn());
 
@@ -172,7 +176,7 @@ class SkewTest {
 
   private static byte[] encodeIdentity(Identity identity) {
     byte[] encoding = new byte[SETTINGS.getEncodingBytes()];
-    new Encoder(new byte[32], "site", SETTINGS, NameCounts.EMPTY).encode(identity, encoding, 0);
+    new Encoder(LINKAGE_KEY, "site", SETTINGS, NameCounts.EMPTY).encode(identity, encoding, 0);
     return encoding;
   }
 
@@ -232,7 +236,7 @@ class SkewTest {
     NameCounts.Builder counts = NameCounts.builder(identities.size());
     identities.forEach(counts::add);
 
-    Encoder encoder = new Encoder(new byte[32], "site", SETTINGS, counts.build());
+    Encoder encoder = new Encoder(LINKAGE_KEY, "site", SETTINGS, counts.build());
     List<Long> rowIds = new ArrayList<>();
     for (Identity identity : identities) {
       byte[] encoding = new byte[SETTINGS.getEncodingBytes()];

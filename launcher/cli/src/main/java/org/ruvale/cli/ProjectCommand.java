@@ -13,6 +13,7 @@ import org.ruvale.client.Profile;
 import org.ruvale.cluster.AdminClient;
 import org.ruvale.protocol.control.AuditEntries;
 import org.ruvale.protocol.control.Budget;
+import org.ruvale.protocol.control.EpochNumber;
 import org.ruvale.protocol.control.QueryId;
 import org.ruvale.protocol.wire.ControlResponse;
 import picocli.CommandLine.Command;
@@ -107,7 +108,8 @@ final class ProjectCommand {
     checkArgument(epoch > 0, "--epoch is %s; epochs start at 1", epoch);
     try (AdminClient admin = target.profile.connectAdmin()) {
       output.printDocument(
-          AuditEntries.describeProject(admin.getProjects().pinEpoch(target.name, epoch, days)));
+          AuditEntries.describeProject(
+              admin.getProjects().pinEpoch(target.name, new EpochNumber(epoch), days)));
     }
   }
 
@@ -115,7 +117,8 @@ final class ProjectCommand {
   void unpinEpoch(@Mixin Target target, @Mixin OutputOption output) throws IOException {
     try (AdminClient admin = target.profile.connectAdmin()) {
       output.printDocument(
-          AuditEntries.describeProject(admin.getProjects().pinEpoch(target.name, 0, 0)));
+          AuditEntries.describeProject(
+              admin.getProjects().pinEpoch(target.name, EpochNumber.NONE, 0)));
     }
   }
 

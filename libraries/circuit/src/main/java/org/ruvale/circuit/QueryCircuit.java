@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
+import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.crypto.tink.util.SecretBytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -158,7 +160,7 @@ public final class QueryCircuit {
    * @param layoutDigest determines each chunk's persons and their records
    */
   public List<Padding> samplePaddings(
-      Party party, int chunkCount, byte[] operatorNoiseKey, byte[] layoutDigest) {
+      Party party, int chunkCount, SecretBytes operatorNoiseKey, byte[] layoutDigest) {
     CapacityNoise noise = requireNonNull(plan.selection()).capacityNoise();
     PairKeys keys = exchangeNoiseKeys(party, PADDING_LABEL, operatorNoiseKey, layoutDigest);
     return Padding.sample(party, keys, noise.scale(), noise.offset(), noise.width(), chunkCount);
@@ -229,7 +231,7 @@ public final class QueryCircuit {
    * @param operatorNoiseKey a long-lived key that only this party's operator knows
    */
   public SharedPlane release(
-      Party party, long[] partial, byte[] operatorNoiseKey, byte[] epochContentDigest) {
+      Party party, long[] partial, SecretBytes operatorNoiseKey, byte[] epochContentDigest) {
     checkArgument(
         partial.length == getPartialLength(),
         "partial has %s totals, expected %s",
@@ -259,7 +261,7 @@ public final class QueryCircuit {
    * the pass.
    */
   public long[] sampleFitNoise(
-      Party party, FitPass pass, byte[] operatorNoiseKey, byte[] epochContentDigest) {
+      Party party, FitPass pass, SecretBytes operatorNoiseKey, byte[] epochContentDigest) {
     byte[] dataDigest = Bytes.concat(pass.computeDigest().asBytes(), epochContentDigest);
     return CubeNoise.sample(
         party,
@@ -282,9 +284,9 @@ public final class QueryCircuit {
   }
 
   private PairKeys exchangeNoiseKeys(
-      Party party, String label, byte[] operatorNoiseKey, byte[] dataDigest) {
+      Party party, String label, SecretBytes operatorNoiseKey, byte[] dataDigest) {
     return party.exchangeKeys(
-        Hashing.hmacSha256(operatorNoiseKey)
+        Hashing.hmacSha256(operatorNoiseKey.toByteArray(InsecureSecretKeyAccess.get()))
             .newHasher()
             .putString(label, UTF_8)
             .putBytes(plan.digest().asBytes())

@@ -2,6 +2,7 @@ package org.ruvale.circuit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.crypto.tink.util.SecretBytes;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -80,7 +81,7 @@ class CapacityAuditTest {
     return new InMemoryNetwork()
         .runParties(party -> {
           int index = party.getIndex();
-          byte[] key = {(byte) (index == partyWithOtherKey ? 9 : index)};
+          SecretBytes key = TestRuns.createKey(index == partyWithOtherKey ? 9 : index);
           return party.openSums(
               listShares(
                   new QueryCircuit(plan, index)

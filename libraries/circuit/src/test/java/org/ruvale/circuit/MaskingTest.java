@@ -77,7 +77,7 @@ class MaskingTest {
               .forEach(derivation -> derivation.derive(party, chunks.getLast()));
           long[] partial =
               circuit.evaluateJobs(party, planJobs(party, circuit, chunks), 0).totals();
-          circuit.release(party, partial, new byte[] {(byte) index}, new byte[1]);
+          circuit.release(party, partial, TestRuns.createKey(index), new byte[1]);
           return link.received().toByteArray();
         });
     return BitSet.valueOf(transcripts.get(receiver));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.query.expression.Expressions.FALSE;
 import static org.ruvale.query.expression.Expressions.TRUE;
 
+import com.google.crypto.tink.util.SecretBytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -126,7 +127,7 @@ class ReleaseTest {
           new InMemoryNetwork()
               .runParties(party -> {
                 QueryCircuit circuit = new QueryCircuit(noiseOnly, party.getIndex());
-                byte[] key = {KEY_BYTES[party.getIndex()]};
+                SecretBytes key = TestRuns.createKey(KEY_BYTES[party.getIndex()]);
                 return circuit
                     .release(party, new long[circuit.getPartialLength()], key, new byte[1])
                     .own();
@@ -169,7 +170,7 @@ class ReleaseTest {
                     .release(
                         party,
                         List.of(first, second, third).get(party.getIndex()),
-                        new byte[] {keyBytes[party.getIndex()]},
+                        TestRuns.createKey(keyBytes[party.getIndex()]),
                         new byte[] {(byte) epoch})
                     .own());
     assertThat(shares).allMatch(share -> LongStream.of(share).noneMatch(word -> word == 0));

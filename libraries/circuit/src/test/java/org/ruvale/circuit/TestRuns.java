@@ -1,5 +1,7 @@
 package org.ruvale.circuit;
 
+import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.crypto.tink.util.SecretBytes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -11,6 +13,10 @@ import org.ruvale.mpc.party.Party;
 /** One party's steps before {@link QueryCircuit#evaluateJobs}. */
 final class TestRuns {
   private TestRuns() {}
+
+  static SecretBytes createKey(int value) {
+    return SecretBytes.copyFrom(new byte[] {(byte) value}, InsecureSecretKeyAccess.get());
+  }
 
   static List<ChunkJob> planDenseJobs(Party party, QueryCircuit circuit, List<Chunk> chunks) {
     return circuit.selectPersons(party, chunks, 0).stream()
@@ -25,7 +31,7 @@ final class TestRuns {
       List<Chunk> chunks,
       BiFunction<Chunk, Capacity, ChunkJob> createJob) {
     List<SelectedChunk> selected = circuit.selectPersons(party, chunks, 0);
-    byte[] operatorKey = {(byte) party.getIndex()};
+    SecretBytes operatorKey = createKey(party.getIndex());
     List<Padding> paddings = circuit.samplePaddings(party, chunks.size(), operatorKey, new byte[1]);
     List<Capacity> capacities = QueryCircuit.openCapacities(party, selected, paddings);
     List<ChunkJob> jobs = new ArrayList<>();

@@ -6,6 +6,7 @@ import static org.ruvale.encoding.Fingerprints.hashParts;
 import static org.ruvale.encoding.Fingerprints.hashText;
 import static org.ruvale.linkage.EncodingLayout.ENTRY_WORDS;
 
+import com.google.crypto.tink.util.SecretBytes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.nio.ByteBuffer;
@@ -39,7 +40,7 @@ public final class Encoder {
   private final List<BlockKind> blockKinds = new ArrayList<>();
 
   public Encoder(
-      byte[] linkageKey, String siteName, EncodingSettings settings, NameCounts nameCounts) {
+      SecretBytes linkageKey, String siteName, EncodingSettings settings, NameCounts nameCounts) {
     checkArgument(!siteName.isEmpty(), "siteName is empty");
     this.entryWriter = new EntryWriter(linkageKey);
     this.site = hashText(siteName);

@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.crypto.tink.util.SecretBytes;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
@@ -63,14 +65,17 @@ final class EntryWriter {
   private long randomBits;
 
   @SuppressWarnings("InsecureCryptoUsage") // ECB evaluates the function; it encrypts no message.
-  EntryWriter(byte[] linkageKey) {
+  EntryWriter(SecretBytes linkageKey) {
     checkArgument(
-        linkageKey.length == KEY_BYTES,
+        linkageKey.size() == KEY_BYTES,
         "linkageKey has %s bytes, expected %s",
-        linkageKey.length,
+        linkageKey.size(),
         KEY_BYTES);
     String label = "ruvale encoding " + EncodingLayout.VERSION;
-    byte[] key = Hashing.hmacSha256(linkageKey).hashString(label, UTF_8).asBytes();
+    byte[] key =
+        Hashing.hmacSha256(linkageKey.toByteArray(InsecureSecretKeyAccess.get()))
+            .hashString(label, UTF_8)
+            .asBytes();
     try {
       cipher = Cipher.getInstance("AES/ECB/NoPadding");
       cipher.init(Cipher.ENCRYPT_MODE, new SecretKeySpec(key, "AES"));

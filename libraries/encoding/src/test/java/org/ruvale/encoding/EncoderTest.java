@@ -3,6 +3,7 @@ package org.ruvale.encoding;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.encoding.TestIdentities.LARGE_NETWORK;
+import static org.ruvale.encoding.TestIdentities.LINKAGE_KEY;
 import static org.ruvale.encoding.TestIdentities.encodeIdentity;
 import static org.ruvale.encoding.TestIdentities.encodeLine;
 import static org.ruvale.encoding.TestIdentities.parseIdentity;
@@ -13,6 +14,8 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.crypto.tink.util.SecretBytes;
 import java.io.StringReader;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -83,14 +86,19 @@ class EncoderTest {
   void sharesNoTokenAcrossKeys() {
     byte[] otherKey = new byte[32];
     otherKey[0] = 1;
-    var encoder = new Encoder(otherKey, "site", LARGE_NETWORK, NameCounts.EMPTY);
+    var encoder =
+        new Encoder(
+            SecretBytes.copyFrom(otherKey, InsecureSecretKeyAccess.get()),
+            "site",
+            LARGE_NETWORK,
+            NameCounts.EMPTY);
     assertThat(getTokens(encodeIdentity(encoder, parseIdentity("r", LINE))))
         .doesNotContainAnyElementsOf(getTokens(encodeLine(LARGE_NETWORK, "r", LINE)));
   }
 
   @Test
   void sharesAllBlocksButThatOfThePatientNumberAcrossSites() {
-    var encoder = new Encoder(new byte[32], "other", LARGE_NETWORK, NameCounts.EMPTY);
+    var encoder = new Encoder(LINKAGE_KEY, "other", LARGE_NETWORK, NameCounts.EMPTY);
     byte[] left = encodeLine(LARGE_NETWORK, "r", LINE + "|p1");
     byte[] right = encodeIdentity(encoder, parseIdentity("r", LINE + "|p1"));
     assertThat(Arrays.mismatch(left, right)).isBetween(0, ENTRY_BYTES - 1);
@@ -190,7 +198,7 @@ class EncoderTest {
       String date = "%d-05-%02d".formatted(1940 + row / 10, 10 + row % 10);
       counts.add(parseIdentity("r" + row, "Ada|Okafor|" + date + "||||"));
     }
-    var encoder = new Encoder(new byte[32], "site", LARGE_NETWORK, counts.build());
+    var encoder = new Encoder(LINKAGE_KEY, "site", LARGE_NETWORK, counts.build());
     Set<Long> common = getTokens(encodeIdentity(encoder, parseIdentity("r1", LINE)));
     Set<Long> dateless = getTokens(encodeLine(LARGE_NETWORK, "r2", "Ada|Okafor|||||"));
     assertThat(getTokens(encodeLine(LARGE_NETWORK, "r1", LINE))).containsAnyElementsOf(dateless);
@@ -213,7 +221,7 @@ class EncoderTest {
     var settings =
         new EncodingSettings(
             1000, List.of(IdentifierKind.PERSONAL), NameTable.getBuiltIn(), true, true);
-    var encoder = new Encoder(new byte[32], "site", settings, NameCounts.EMPTY);
+    var encoder = new Encoder(LINKAGE_KEY, "site", settings, NameCounts.EMPTY);
     var random = new SplittableRandom(1);
     for (int row = 0; row < 3000; row++) {
       String[] cells = new String[9];

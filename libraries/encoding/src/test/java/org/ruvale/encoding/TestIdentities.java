@@ -1,10 +1,14 @@
 package org.ruvale.encoding;
 
 import com.google.common.base.Splitter;
+import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.crypto.tink.util.SecretBytes;
 import java.util.List;
 
 /** Identities from one line of text, and their encodings. */
 final class TestIdentities {
+  static final SecretBytes LINKAGE_KEY =
+      SecretBytes.copyFrom(new byte[32], InsecureSecretKeyAccess.get());
   static final EncodingSettings LARGE_NETWORK =
       new EncodingSettings(18_000_000, List.of(), NameTable.getBuiltIn());
 
@@ -28,7 +32,7 @@ final class TestIdentities {
 
   static byte[] encodeLine(EncodingSettings settings, String recordId, String line) {
     return encodeIdentity(
-        new Encoder(new byte[32], "site", settings, NameCounts.EMPTY),
+        new Encoder(LINKAGE_KEY, "site", settings, NameCounts.EMPTY),
         parseIdentity(recordId, line));
   }
 

@@ -13,6 +13,7 @@ import org.ruvale.aggregator.column.SliceShareCache;
 import org.ruvale.aggregator.layout.LayoutCache;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.control.EpochNumber;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.layout.RetainedManifests;
 import org.slf4j.Logger;
@@ -31,7 +32,7 @@ final class CacheEvictor implements AutoCloseable {
   private final LayoutCache layouts;
   private final SliceShareCache sliceShares;
   private final Thread thread;
-  private List<Long> retainedEpochs = List.of();
+  private List<EpochNumber> retainedEpochs = List.of();
   private Set<ByteString> retainedSegments = Set.of();
 
   CacheEvictor(ControlClient control, LayoutCache layouts, SliceShareCache sliceShares) {
@@ -72,7 +73,7 @@ final class CacheEvictor implements AutoCloseable {
   }
 
   /** Evicts only what was retained before, since a query can use an epoch after {@code epochs}. */
-  private void evictExpiredEntries(List<Long> epochs) throws IOException {
+  private void evictExpiredEntries(List<EpochNumber> epochs) throws IOException {
     Set<ByteString> segments =
         manifests.readManifests(epochs).stream()
             .flatMap(manifest -> manifest.getSegmentDigestsList().stream())

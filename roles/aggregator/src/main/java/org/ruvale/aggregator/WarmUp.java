@@ -6,6 +6,7 @@ import com.google.common.base.Splitter;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.Maps;
 import com.google.common.io.Resources;
+import com.google.crypto.tink.util.SecretBytes;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
@@ -100,19 +101,20 @@ final class WarmUp {
 
   private static List<String> runParty(Party party, Plan plan, List<Chunk> chunks) {
     QueryCircuit circuit = new QueryCircuit(plan, party.getIndex());
-    byte[] key = {0};
+    SecretBytes key = SecretBytes.randomBytes(32);
+    byte[] digest = {0};
     List<SelectedChunk> selected = circuit.selectPersons(party, chunks, 0);
     List<ChunkJob> jobs = selected.stream().map(x -> ChunkJob.createDense(x.chunk())).toList();
     if (circuit.hasCapacity(WORD_COUNT)) {
       List<Capacity> capacities =
           QueryCircuit.openCapacities(
-              party, selected, circuit.samplePaddings(party, chunks.size(), key, key));
+              party, selected, circuit.samplePaddings(party, chunks.size(), key, digest));
       jobs =
           IntStream.range(0, chunks.size())
               .mapToObj(i -> circuit.planJob(selected.get(i).chunk(), capacities.get(i), true, i))
               .toList();
     }
-    var _ = circuit.release(party, circuit.evaluateJobs(party, jobs, 0).totals(), key, key);
+    var _ = circuit.release(party, circuit.evaluateJobs(party, jobs, 0).totals(), key, digest);
     return jobs.stream().map(job -> job.route().getName()).toList();
   }
 

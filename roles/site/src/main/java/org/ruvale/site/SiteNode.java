@@ -2,7 +2,6 @@ package org.ruvale.site;
 
 import static java.util.stream.Collectors.toMap;
 
-import com.google.crypto.tink.InsecureSecretKeyAccess;
 import io.grpc.Channel;
 import io.javalin.Javalin;
 import io.micrometer.core.instrument.Gauge;
@@ -97,9 +96,7 @@ public final class SiteNode implements RoleServer {
     settings = context.getSettings(SiteSettings.DEFAULT);
     InputFormat format = parseSettings(settings::toInputFormat);
     secrets =
-        SiteSecrets.derive(
-            purpose -> context.keys().deriveKey(purpose).toByteArray(InsecureSecretKeyAccess.get()),
-            context.network().aggregatorOperators());
+        SiteSecrets.derive(context.keys()::deriveKey, context.network().aggregatorOperators());
     directory = new SiteDirectory(context.dataDirectory());
     store = new ReplicatedStore(openSegmentStore(directory), context.self().name(), this::getPeers);
     control = ControlClient.create(context);

@@ -5,10 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
+import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.crypto.tink.util.SecretBytes;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Function;
+import org.ruvale.protocol.security.SecretKeys;
 import org.ruvale.site.input.NumericText;
 
 /**
@@ -32,9 +35,11 @@ public record SiteSecrets(
    * @param operators the aggregator operators. Their order decides who gets a column's seed and who
    *     its masked planes, so another order needs other masks.
    */
-  public static SiteSecrets derive(Function<String, byte[]> deriveKey, List<String> operators) {
-    Function<String, HashFunction> derive = deriveKey.andThen(Hashing::hmacSha256);
-    ByteBuffer orderKey = ByteBuffer.wrap(deriveKey.apply("record key"));
+  public static SiteSecrets derive(
+      Function<String, SecretBytes> deriveKey, List<String> operators) {
+    Function<String, HashFunction> derive = deriveKey.andThen(SecretKeys::createHmac);
+    ByteBuffer orderKey =
+        ByteBuffer.wrap(deriveKey.apply("record key").toByteArray(InsecureSecretKeyAccess.get()));
     return new SiteSecrets(
         derive.apply("record token"),
         Hashing.sipHash24(orderKey.getLong(), orderKey.getLong()),

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.hash.Hashing;
+import com.google.crypto.tink.util.SecretBytes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.ruvale.protocol.security.SecretKeys;
 
 class SiteSecretsTest {
   @Test
@@ -17,7 +19,7 @@ class SiteSecretsTest {
     assertThat(after.recordTokens().hashInt(1)).isEqualTo(before.recordTokens().hashInt(1));
   }
 
-  private static byte[] deriveKey(String purpose) {
-    return Hashing.sha256().hashString(purpose, UTF_8).asBytes();
+  private static SecretBytes deriveKey(String purpose) {
+    return SecretKeys.createKey(Hashing.sha256().hashString(purpose, UTF_8));
   }
 }

@@ -3,6 +3,8 @@ package org.ruvale.protocol.control;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.crypto.tink.util.SecretBytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.security.MessageDigest;
@@ -10,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import org.ruvale.protocol.security.SecretKeys;
 import org.ruvale.protocol.wire.AdmissionClaims;
 import org.ruvale.protocol.wire.AdmissionTicket;
 import org.ruvale.protocol.wire.ControlQuery;
@@ -52,8 +55,10 @@ public final class AdmissionTickets {
     for (String site : sites) {
       state
           .findRegister(getRegisterKey(site))
-          .ifPresent(
-              key -> ticket.putTagsBySite(site, computeTag(key.getValue(), ticket.getClaims())));
+          .map(register ->
+              SecretBytes.copyFrom(
+                  register.getValue().toByteArray(), InsecureSecretKeyAccess.get()))
+          .ifPresent(key -> ticket.putTagsBySite(site, computeTag(key, ticket.getClaims())));
     }
     return ticket.build();
   }
@@ -73,7 +78,7 @@ public final class AdmissionTickets {
    * expired.
    */
   public static Optional<AdmissionClaims> verifyTicket(
-      AdmissionTicket ticket, String site, ByteString key, Instant now) {
+      AdmissionTicket ticket, String site, SecretBytes key, Instant now) {
     if (!MessageDigest.isEqual(
         computeTag(key, ticket.getClaims()).toByteArray(),
         ticket.getTagsBySiteOrDefault(site, ByteString.EMPTY).toByteArray())) {
@@ -87,8 +92,8 @@ public final class AdmissionTickets {
     }
   }
 
-  private static ByteString computeTag(ByteString key, ByteString claims) {
+  private static ByteString computeTag(SecretBytes key, ByteString claims) {
     return ByteString.copyFrom(
-        Hashing.hmacSha256(key.toByteArray()).hashBytes(claims.toByteArray()).asBytes());
+        SecretKeys.createHmac(key).hashBytes(claims.toByteArray()).asBytes());
   }
 }

@@ -56,7 +56,7 @@ public final class ControlClient implements AutoCloseable {
   private final PositionStore positions;
   private final LeaderConnection connection;
   private final StateWatcher watcher;
-  private final Cache<Long, ControlEpoch> epochs =
+  private final Cache<EpochNumber, ControlEpoch> epochs =
       CacheBuilder.newBuilder().maximumSize(64).build();
   private final ScheduledExecutorService flusher =
       Executors.newSingleThreadScheduledExecutor(
@@ -194,13 +194,14 @@ public final class ControlClient implements AutoCloseable {
   /**
    * Returns an epoch, from memory if possible; else {@code EPOCH_EXPIRED} or {@code _UNAVAILABLE}.
    */
-  public ControlEpoch getEpoch(long number) {
+  public ControlEpoch getEpoch(EpochNumber number) {
     ControlEpoch epoch =
         findState()
             .map(NetworkState::latestEpoch)
-            .filter(latest -> number > 0 && latest.getNumber() == number)
+            .filter(latest -> number.value() > 0 && latest.getNumber() == number.value())
             .or(() -> Optional.ofNullable(epochs.getIfPresent(number)))
-            .orElseGet(() -> executeRequest(createRequest().setGetEpoch(number)).getEpochs(0));
+            .orElseGet(
+                () -> executeRequest(createRequest().setGetEpoch(number.value())).getEpochs(0));
     epochs.put(number, epoch);
     return epoch;
   }
@@ -242,15 +243,19 @@ public final class ControlClient implements AutoCloseable {
    * fails with {@code NOT_DEBITED} or {@code NOT_FOUND} otherwise.
    */
   public ControlQuery confirmDebit(
-      QueryId queryId, ByteString planDigest, long epoch, BigDecimal epsilon, BigDecimal delta) {
+      QueryId queryId,
+      ByteString planDigest,
+      EpochNumber epoch,
+      BigDecimal epsilon,
+      BigDecimal delta) {
     ControlQuery query = getQuery(queryId);
     if (!QueryStates.isDebited(query)
         || !query.getPlanDigest().equals(planDigest)
-        || query.getEpoch() != epoch
+        || !EpochNumber.fromQuery(query).equals(epoch)
         || !Budget.fromMessage(query.getCost()).equals(new Budget(epsilon, delta))) {
       throw new ControlException(
           ErrorCode.NOT_DEBITED,
-          "Query %s has no debit for this plan and cost at epoch %d".formatted(queryId, epoch));
+          "Query %s has no debit for this plan and cost at epoch %s".formatted(queryId, epoch));
     }
     return query;
   }

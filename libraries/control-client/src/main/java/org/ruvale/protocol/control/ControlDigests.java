@@ -47,12 +47,14 @@ public final class ControlDigests {
   }
 
   /** Returns the 32 hexadecimal digits that identify a query. */
-  public static String computeQueryId(String project, ByteString identityDigest, long epoch) {
-    return startDigest("query", ByteString.copyFromUtf8(project), identityDigest)
-        .putLong(epoch)
-        .hash()
-        .toString()
-        .substring(0, 32);
+  public static QueryId computeQueryId(
+      String project, ByteString identityDigest, EpochNumber epoch) {
+    return new QueryId(
+        startDigest("query", ByteString.copyFromUtf8(project), identityDigest)
+            .putLong(epoch.value())
+            .hash()
+            .toString()
+            .substring(0, 32));
   }
 
   private static Hasher startDigest(String domain, ByteString... fields) {

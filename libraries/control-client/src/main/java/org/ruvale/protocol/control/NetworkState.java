@@ -26,7 +26,7 @@ public record NetworkState(
     long index,
     ImmutableSortedMap<String, ControlWatermark> heads,
     ControlEpoch latestEpoch,
-    List<Long> retainedEpochs,
+    List<EpochNumber> retainedEpochs,
     ControlLease lease,
     ImmutableSortedMap<String, ControlRegister> registers) {
 
@@ -95,7 +95,9 @@ public record NetworkState(
         update.getPosition().getIndex(),
         ImmutableSortedMap.copyOfSorted(newHeads),
         update.hasLatestEpoch() ? update.getLatestEpoch() : latestEpoch,
-        update.getRetainedEpochsCount() > 0 ? update.getRetainedEpochsList() : retainedEpochs,
+        update.getRetainedEpochsCount() > 0
+            ? update.getRetainedEpochsList().stream().map(EpochNumber::new).toList()
+            : retainedEpochs,
         update.hasLease() ? update.getLease() : lease,
         ImmutableSortedMap.copyOfSorted(newRegisters));
   }

@@ -66,9 +66,10 @@ public record ProjectClient(ControlClient control) {
     return control.executeRequest(request).getProjectsList();
   }
 
-  /** Makes {@code epoch} the project's default for {@code days}; epoch 0 removes the pin. */
-  public ControlProject pinEpoch(String project, long epoch, int days) {
-    var pin = ControlPinEpoch.newBuilder().setProject(project).setEpoch(epoch).setDays(days);
+  /** Makes {@code epoch} the project's default for {@code days}; {@code NONE} removes the pin. */
+  public ControlProject pinEpoch(String project, EpochNumber epoch, int days) {
+    var pin =
+        ControlPinEpoch.newBuilder().setProject(project).setEpoch(epoch.value()).setDays(days);
     return executeRequest(ControlRequest.newBuilder().setPinEpoch(pin));
   }
 

@@ -3,8 +3,8 @@ package org.ruvale.protocol.error;
 import java.util.List;
 import org.ruvale.protocol.wire.ControlError;
 
-/** This node's refusal of a client's request. The message is sent to the client. */
-public final class RefusedException extends RuntimeException {
+/** The refusal of a request. The message is sent to the client. */
+public class RefusedException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   private final ControlError error;
@@ -14,8 +14,20 @@ public final class RefusedException extends RuntimeException {
   }
 
   public RefusedException(ErrorCode code, String message, List<String> sites) {
-    super(message);
-    error = code.createError(message, sites);
+    this(code.createError(message, sites));
+  }
+
+  protected RefusedException(ControlError error) {
+    super(error.getMessage());
+    this.error = error;
+  }
+
+  public ErrorCode getCode() {
+    return ErrorCode.fromError(error);
+  }
+
+  public boolean hasCode(ErrorCode code) {
+    return code.matchesError(error);
   }
 
   public ControlError getError() {

@@ -1,17 +1,20 @@
 package org.ruvale.aggregator.layout;
 
-import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.Expiry;
-import com.github.benmanes.caffeine.cache.Scheduler;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.protocol.control.EpochNumber;
 import org.ruvale.protocol.layout.LayoutReader;
+import org.ruvale.protocol.node.Caches;
 import org.ruvale.protocol.wire.ControlEpoch;
 
 /**
@@ -33,7 +36,7 @@ public final class LayoutCache {
 
   private static final int MAX_RECENT_SHARD_COUNT = 2;
 
-  private record Entry(ControlEpoch epoch, EpochLayout layout, Duration idleTimeout) {}
+  private record Entry(ControlEpoch epoch, EpochLayout layout) {}
 
   private final LayoutReader reader;
   private final int maxSlotCount;
@@ -41,14 +44,15 @@ public final class LayoutCache {
   private final Executor executor;
   private final SliceLoader sliceLoader;
   private final Cache<Shard, Shard> recentShards =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
+      CacheBuilder.newBuilder()
           .maximumSize(MAX_RECENT_SHARD_COUNT)
           .expireAfterWrite(REQUESTED_IDLE_TIMEOUT)
           .build();
-  private final AsyncLoadingCache<ControlEpoch, Entry> entries;
+  private final Cache<ControlEpoch, CompletableFuture<EpochLayout>> requestedLayouts =
+      createCache(REQUESTED_IDLE_TIMEOUT);
+  private final Cache<ControlEpoch, EpochLayout> supersededLayouts;
 
-  /** Is not in {@code entries}, and never expires. */
+  /** Is in neither cache, and never expires. */
   private volatile @Nullable Entry latestEntry;
 
   public LayoutCache(LayoutReader reader, int maxSlotCount, Executor executor) {
@@ -62,14 +66,7 @@ public final class LayoutCache {
     sliceLoader = new SliceLoader(executor);
     this.maxSlotCount = maxSlotCount;
     this.supersededIdleTimeout = supersededIdleTimeout;
-    entries =
-        Caffeine.newBuilder()
-            .executor(executor)
-            .maximumSize(MAX_LAYOUT_COUNT)
-            .expireAfter(Expiry.accessing((ControlEpoch _, Entry entry) -> entry.idleTimeout()))
-            // Without a scheduler, an expired entry stays until the next epoch.
-            .scheduler(Scheduler.systemScheduler())
-            .buildAsync(this::readEntry);
+    supersededLayouts = createCache(supersededIdleTimeout);
   }
 
   public CompletableFuture<ShardLayout> getShard(ControlEpoch epoch, Shard shard) {
@@ -79,9 +76,15 @@ public final class LayoutCache {
 
   private CompletableFuture<EpochLayout> getLayout(ControlEpoch epoch) {
     Entry latest = latestEntry;
-    return latest != null && latest.epoch().getLayoutDigest().equals(epoch.getLayoutDigest())
-        ? CompletableFuture.completedFuture(latest.layout())
-        : entries.get(epoch).thenApply(Entry::layout);
+    if (latest != null && latest.epoch().getLayoutDigest().equals(epoch.getLayoutDigest())) {
+      return CompletableFuture.completedFuture(latest.layout());
+    }
+    EpochLayout superseded = supersededLayouts.getIfPresent(epoch);
+    if (superseded != null) {
+      scheduleCleanUp(supersededLayouts, supersededIdleTimeout);
+      return CompletableFuture.completedFuture(superseded);
+    }
+    return requestLayout(epoch);
   }
 
   /**
@@ -94,18 +97,22 @@ public final class LayoutCache {
     boolean isSmall = layout.countSlots() <= MAX_WHOLE_LAYOUT_BATCH_COUNT * maxSlotCount;
     var _ = layout.loadShard(isSmall ? Shard.WHOLE : homeShard);
     recentShards.asMap().keySet().forEach(layout::loadShard);
-    Entry next = new Entry(epoch, layout, supersededIdleTimeout);
+    Entry next = new Entry(epoch, layout);
     Entry previous = latestEntry;
     if (previous != null) {
-      entries.synchronous().put(previous.epoch(), previous);
+      supersededLayouts.put(previous.epoch(), previous.layout());
+      scheduleCleanUp(supersededLayouts, supersededIdleTimeout);
     }
     latestEntry = next;
-    entries.synchronous().invalidate(epoch);
+    supersededLayouts.invalidate(epoch);
+    requestedLayouts.invalidate(epoch);
   }
 
   /** Evicts the layouts of these epochs. A running query keeps its own reference. */
-  public void evictEpochs(Set<Long> epochNumbers) {
-    entries.asMap().keySet().removeIf(epoch -> epochNumbers.contains(epoch.getNumber()));
+  public void evictEpochs(Set<EpochNumber> epochNumbers) {
+    for (Cache<ControlEpoch, ?> cache : List.of(supersededLayouts, requestedLayouts)) {
+      cache.asMap().keySet().removeIf(epoch -> epochNumbers.contains(EpochNumber.fromEpoch(epoch)));
+    }
   }
 
   /** Returns the number of slots in the newest loaded layout. */
@@ -120,8 +127,40 @@ public final class LayoutCache {
     return latest == null ? 0 : latest.layout().countLoadedSlots();
   }
 
-  private Entry readEntry(ControlEpoch epoch) throws IOException {
-    EpochLayout layout = new EpochLayout(reader.openSegments(epoch), maxSlotCount, sliceLoader);
-    return new Entry(epoch, layout, REQUESTED_IDLE_TIMEOUT);
+  /** Shares one read among concurrent callers, and forgets a failed one. */
+  private CompletableFuture<EpochLayout> requestLayout(ControlEpoch epoch) {
+    CompletableFuture<EpochLayout> layout =
+        Caches.getOrLoad(
+            requestedLayouts,
+            epoch,
+            () -> CompletableFuture.supplyAsync(() -> readLayout(epoch), executor));
+    scheduleCleanUp(requestedLayouts, REQUESTED_IDLE_TIMEOUT);
+    return layout.whenComplete((_, error) -> {
+      if (error != null) {
+        requestedLayouts.asMap().remove(epoch, layout);
+      }
+    });
+  }
+
+  private EpochLayout readLayout(ControlEpoch epoch) {
+    try {
+      return new EpochLayout(reader.openSegments(epoch), maxSlotCount, sliceLoader);
+    } catch (IOException e) {
+      throw new CompletionException(e);
+    }
+  }
+
+  private static <V> Cache<ControlEpoch, V> createCache(Duration idleTimeout) {
+    return CacheBuilder.newBuilder()
+        .concurrencyLevel(1)
+        .maximumSize(MAX_LAYOUT_COUNT)
+        .expireAfterAccess(idleTimeout)
+        .build();
+  }
+
+  /** The cache itself would keep an expired layout on the heap until its next use. */
+  private static void scheduleCleanUp(Cache<ControlEpoch, ?> cache, Duration idleTimeout) {
+    CompletableFuture.delayedExecutor(idleTimeout.toMillis() + 1, MILLISECONDS)
+        .execute(cache::cleanUp);
   }
 }

@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.session;
 
+import com.google.crypto.tink.util.SecretBytes;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -22,7 +23,7 @@ record CohortPlanner(Task task, QueryCircuit circuit) {
   }
 
   /** Samples for the whole layout, so that a chunk's padding does not depend on the shards. */
-  List<Padding> samplePaddings(Party party, byte[] operatorNoiseKey) {
+  List<Padding> samplePaddings(Party party, SecretBytes operatorNoiseKey) {
     return circuit.samplePaddings(
         party, task.layoutChunkCount(), operatorNoiseKey, task.chunkingDigest().asBytes());
   }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.control.EpochNumber;
 import org.ruvale.protocol.control.LedgerJournal;
 import org.ruvale.protocol.control.QueryId;
 import org.ruvale.protocol.error.ErrorCode;
@@ -21,7 +22,7 @@ public record DebitVerifier(ControlClient control, LedgerJournal debits) {
           control.confirmDebit(
               new QueryId(task.request().getQueryId()),
               ByteString.copyFrom(task.query().plan().digest().asBytes()),
-              task.epoch().getNumber(),
+              EpochNumber.fromEpoch(task.epoch()),
               task.query().epsilon(),
               task.query().delta());
     } catch (ControlException e) {

@@ -76,8 +76,7 @@ final class FitStage {
         isFirstShard
             ? Optional.of(
                 runner.startLane(party ->
-                    circuit.sampleFitNoise(
-                        party, pass, runner.worker().exportNoiseKey(), contentDigest)))
+                    circuit.sampleFitNoise(party, pass, runner.worker().noiseKey(), contentDigest)))
             : Optional.empty();
     PartialSums totals = sumUnits(pass);
     totals.collectAtFirstShard(isFirstShard, shardStreams, task);

@@ -91,8 +91,7 @@ final class Session {
     Optional<CompletableFuture<List<Padding>>> paddings =
         Optional.of(planner)
             .filter(CohortPlanner::hasCapacities)
-            .map(_ ->
-                runner.startLane(party -> planner.samplePaddings(party, worker.exportNoiseKey())));
+            .map(_ -> runner.startLane(party -> planner.samplePaddings(party, worker.noiseKey())));
     InputPlan plan = runner.compute(() -> InputPlan.create(task, circuit, agreement.inventory()));
     List<SiteContribution> contributions = fetchMissingColumns(plan);
     timer.endPhase("fetch");
@@ -260,8 +259,8 @@ final class Session {
     }
     byte[] contentDigest = task.epoch().getContentDigest().toByteArray();
     return Optional.of(
-        runner.runLane(party ->
-            circuit.release(party, sums.getSums(), worker.exportNoiseKey(), contentDigest)));
+        runner.runLane(
+            party -> circuit.release(party, sums.getSums(), worker.noiseKey(), contentDigest)));
   }
 
   private void buildDerivations(List<PlannedChunk> chunks, Agreement agreement) {

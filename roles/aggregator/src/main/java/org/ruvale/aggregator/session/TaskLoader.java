@@ -12,6 +12,7 @@ import org.ruvale.protocol.admission.AdmittedPlans;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.control.EpochNumber;
 import org.ruvale.protocol.control.SitePolicies;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.node.NodeContext;
@@ -34,7 +35,7 @@ public record TaskLoader(NodeContext context, ControlClient control, LayoutCache
             Kind.SITE_DENIED, site, "Site " + site + " declines project " + request.getProject());
       }
     }
-    ControlEpoch epoch = readEpoch(request.getEpoch());
+    ControlEpoch epoch = readEpoch(new EpochNumber(request.getEpoch()));
     ShardLayout shardLayout = loadShard(epoch, shard, links);
     if (shardLayout.layout().getPersonCount() > query.plan().maxPersonCount()) {
       throw new SessionFailure(
@@ -71,7 +72,7 @@ public record TaskLoader(NodeContext context, ControlClient control, LayoutCache
     }
   }
 
-  private ControlEpoch readEpoch(long number) {
+  private ControlEpoch readEpoch(EpochNumber number) {
     try {
       return control.getEpoch(number);
     } catch (ControlException e) {

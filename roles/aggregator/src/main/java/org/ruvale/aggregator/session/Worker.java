@@ -1,6 +1,5 @@
 package org.ruvale.aggregator.session;
 
-import com.google.crypto.tink.InsecureSecretKeyAccess;
 import com.google.crypto.tink.util.SecretBytes;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
@@ -51,10 +50,5 @@ public record Worker(
     }
     return new SessionFailure(
         Kind.TRANSIENT, "A worker failed with " + error.getClass().getSimpleName());
-  }
-
-  /** Returns the bytes from which the circuits derive a query's noise keys. */
-  byte[] exportNoiseKey() {
-    return noiseKey.toByteArray(InsecureSecretKeyAccess.get());
   }
 }

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.ruvale.protocol.control.EpochNumber;
 import org.ruvale.protocol.layout.Layout;
 import org.ruvale.protocol.layout.LayoutFileSource;
 import org.ruvale.protocol.layout.LayoutReader;
@@ -62,7 +63,7 @@ class LayoutCacheTest {
     cache.loadLatest(createEpoch(2, List.of(writeSegment(2)), List.of()), Shard.WHOLE);
     assertThat(isCollectable(slice)).isFalse();
 
-    cache.evictEpochs(Set.of(1L));
+    cache.evictEpochs(Set.of(new EpochNumber(1)));
     assertThat(isCollectable(slice)).as("by a single collection").isTrue();
     assertThat(cache.countLatestSlots()).as("the cache is still reachable").isPositive();
   }
@@ -78,7 +79,7 @@ class LayoutCacheTest {
       System.gc();
       ControlEpoch epoch = createEpoch(number, List.of(remaining, writeSegment(number)), List.of());
       cache.loadLatest(epoch, Shard.WHOLE);
-      cache.evictEpochs(Set.of(number - 1L));
+      cache.evictEpochs(Set.of(new EpochNumber(number - 1L)));
       assertThat(referenceSlice(cache, epoch).get()).isNotNull().isSameAs(slice.get());
     }
     assertThat(fileReads.count(remaining)).isEqualTo(1);

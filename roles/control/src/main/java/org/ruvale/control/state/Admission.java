@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.control.ControlDigests;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.control.EpochNumber;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.wire.ControlAdmitQuery;
@@ -119,7 +120,9 @@ record Admission(Transaction transaction, ControlLogEntry entry, long logIndex) 
   private ControlQuery.Builder createQuery(
       ControlAdmitQuery request, ControlProject project, ByteString identity, long epoch) {
     return startAttempt(request.getQuery().toBuilder(), project)
-        .setId(ControlDigests.computeQueryId(project.getName(), identity, epoch))
+        .setId(
+            ControlDigests.computeQueryId(project.getName(), identity, new EpochNumber(epoch))
+                .text())
         .setEpoch(epoch)
         .setCost(Budget.fromMessage(request.getQuery().getCost()).toMessage())
         .setProject(project.getName())

@@ -74,7 +74,7 @@ public record Visibility(Principal caller) {
       update.setLatestEpoch(filterEpoch(after.latestEpoch()));
     }
     if (!after.retainedEpochs().equals(before.retainedEpochs())) {
-      update.addAllRetainedEpochs(after.retainedEpochs());
+      after.retainedEpochs().forEach(epoch -> update.addRetainedEpochs(epoch.value()));
     }
     if (caller.role() != Role.SITE && after.lease().getToken() != before.lease().getToken()) {
       update.setLease(after.lease());

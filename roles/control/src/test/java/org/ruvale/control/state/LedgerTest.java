@@ -24,6 +24,7 @@ import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.control.ControlDigests;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.Credentials;
+import org.ruvale.protocol.control.EpochNumber;
 import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.control.SitePolicies;
 import org.ruvale.protocol.error.ErrorCode;
@@ -134,13 +135,15 @@ class LedgerTest {
     driver.publishNextEpoch();
     driver.timeMillis += Duration.ofHours(2).toMillis();
     driver.expireEntries();
-    assertThat(driver.getNetwork().retainedEpochs()).containsExactly(1L, 3L);
+    assertThat(driver.getNetwork().retainedEpochs())
+        .map(EpochNumber::value)
+        .containsExactly(1L, 3L);
     assertRefused(ErrorCode.EPOCH_EXPIRED, () -> admitQuery("other", 1, "0.1"));
     assertRefused(ErrorCode.EPOCH_UNAVAILABLE, () -> admitQuery("other", 4, "0.1"));
 
     storeResult(query, "result");
     driver.expireEntries();
-    assertThat(driver.getNetwork().retainedEpochs()).containsExactly(3L);
+    assertThat(driver.getNetwork().retainedEpochs()).map(EpochNumber::value).containsExactly(3L);
     assertThat(admitQuery("plan", 1, "0.1").getState()).isEqualTo(CONTROL_QUERY_RELEASED);
   }
 
@@ -238,12 +241,14 @@ class LedgerTest {
     driver.publishNextEpoch();
     driver.timeMillis += Duration.ofHours(71).toMillis();
     driver.expireEntries();
-    assertThat(driver.getNetwork().retainedEpochs()).containsExactly(1L, 2L);
+    assertThat(driver.getNetwork().retainedEpochs())
+        .map(EpochNumber::value)
+        .containsExactly(1L, 2L);
 
     driver.timeMillis += Duration.ofHours(1).toMillis();
     driver.expireEntries();
 
-    assertThat(driver.getNetwork().retainedEpochs()).containsExactly(2L);
+    assertThat(driver.getNetwork().retainedEpochs()).map(EpochNumber::value).containsExactly(2L);
     assertRefused(ErrorCode.EPOCH_EXPIRED, () -> admitQuery("plan", 0, "0.25"));
     assertThat(getProject().getSpent().getEpsilon()).isEqualTo("0.25");
   }
@@ -274,7 +279,7 @@ class LedgerTest {
     driver.timeMillis += Duration.ofDays(5).toMillis();
     driver.expireEntries();
 
-    assertThat(driver.getNetwork().retainedEpochs()).containsExactly(2L);
+    assertThat(driver.getNetwork().retainedEpochs()).map(EpochNumber::value).containsExactly(2L);
     assertThat(admitQuery("plan", 0, "0.1").getEpoch()).isEqualTo(2);
     assertRefused(ErrorCode.EPOCH_EXPIRED, () -> pinEpoch(1, 1));
   }

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.protocol.control.Credentials;
+import org.ruvale.protocol.control.EpochNumber;
 import org.ruvale.protocol.control.Restores;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.wire.ControlAddToken;
@@ -107,7 +108,9 @@ class RestoreStateTest {
     driver.publishEmptyEpoch();
     driver.expireEntries();
 
-    assertThat(driver.getNetwork().retainedEpochs()).containsExactly(LOST_EPOCH + 1);
+    assertThat(driver.getNetwork().retainedEpochs())
+        .map(EpochNumber::value)
+        .containsExactly(LOST_EPOCH + 1);
     assertThat(admitQuery("a").getRefusal().getCode()).isEqualTo(ErrorCode.EPOCH_EXPIRED.getText());
     assertThat(getProject().getSpent().getEpsilon()).isEqualTo("1");
   }

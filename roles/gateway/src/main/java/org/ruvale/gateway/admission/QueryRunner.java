@@ -18,6 +18,7 @@ import org.ruvale.gateway.execution.ExecutionRequest;
 import org.ruvale.gateway.execution.QueryExecutor;
 import org.ruvale.protocol.admission.AdmittedPlans;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.control.EpochNumber;
 import org.ruvale.protocol.control.QueryId;
 import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.error.ErrorCode;
@@ -197,7 +198,10 @@ public final class QueryRunner {
           ledger.storeResult(
               query,
               ResultDocuments.buildResult(
-                  compiled, query, ledger.control().getEpoch(query.getEpoch()), output));
+                  compiled,
+                  query,
+                  ledger.control().getEpoch(EpochNumber.fromQuery(query)),
+                  output));
       Failpoints.hit("gateway.stored");
       return response;
     } finally {
@@ -212,7 +216,7 @@ public final class QueryRunner {
         QueryId.fromQuery(query),
         compiled.canonicalText(),
         AdmittedPlans.fromQuery(query),
-        query.getEpoch(),
+        EpochNumber.fromQuery(query),
         getWeight(compiled),
         context.clock().instant().plus(timeout),
         query.getTicket());
@@ -243,7 +247,6 @@ public final class QueryRunner {
   private static ControlError describeFailure(ControlQuery query, RuntimeException exception) {
     Throwable failure = exception instanceof CompletionException ? exception.getCause() : exception;
     return switch (failure) {
-      case ControlException e -> e.getError();
       case RefusedException e -> e.getError();
       case CancellationException _ -> ErrorCode.UNAVAILABLE.createError("The gateway is stopping");
       case null, default -> {

@@ -1,7 +1,8 @@
 package org.ruvale.gateway.admission;
 
-import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.List;
@@ -20,25 +21,34 @@ public final class ReadinessProbe {
   private static final Duration TIMEOUT = Duration.ofMillis(1500);
 
   private final NodeContext context;
-  private final AsyncLoadingCache<NodeDescriptor, Boolean> readiness;
+  private final LoadingCache<NodeDescriptor, Boolean> readiness;
 
   public ReadinessProbe(NodeContext context) {
     this.context = context;
     readiness =
-        Caffeine.newBuilder()
+        CacheBuilder.newBuilder()
             .refreshAfterWrite(REFRESH_INTERVAL)
             .expireAfterWrite(MAX_AGE)
-            .executor(Thread::startVirtualThread)
-            .buildAsync(this::probeNode);
+            .build(
+                CacheLoader.asyncReloading(
+                    CacheLoader.from(this::probeNode), Thread::startVirtualThread));
   }
 
   /** Probes {@code nodes} concurrently and returns the ready ones, in order. */
   public List<NodeDescriptor> listReadyNodes(List<NodeDescriptor> nodes) {
-    List<CompletableFuture<Boolean>> answers = nodes.stream().map(readiness::get).toList();
+    List<CompletableFuture<Boolean>> answers = nodes.stream().map(this::getReadiness).toList();
     return IntStream.range(0, nodes.size())
         .filter(index -> answers.get(index).join())
         .mapToObj(nodes::get)
         .toList();
+  }
+
+  private CompletableFuture<Boolean> getReadiness(NodeDescriptor node) {
+    Boolean isReady = readiness.getIfPresent(node);
+    return isReady != null
+        ? CompletableFuture.completedFuture(isReady)
+        : CompletableFuture.supplyAsync(
+            () -> readiness.getUnchecked(node), Thread::startVirtualThread);
   }
 
   private boolean probeNode(NodeDescriptor node) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import org.ruvale.protocol.admission.AdmittedPlans;
 import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.control.ControlDigests;
+import org.ruvale.protocol.control.EpochNumber;
 import org.ruvale.protocol.wire.ControlAdmitQuery;
 import org.ruvale.protocol.wire.ControlCredential;
 import org.ruvale.query.CompiledQuery;
@@ -13,11 +14,11 @@ import org.ruvale.query.syntax.CanonicalQuery;
 /**
  * A query as a client has sent it.
  *
- * @param epoch overrides the document's epoch unless it is 0
+ * @param epoch overrides the document's epoch unless it is {@code NONE}
  * @param timeout the time after which a query that is not debited is refused
  */
 public record Submission(
-    ControlCredential credential, String document, long epoch, Duration timeout) {
+    ControlCredential credential, String document, EpochNumber epoch, Duration timeout) {
 
   /** Returns a request that has the query's identity, and nothing that needs the compiler. */
   ControlAdmitQuery.Builder createLookup(CanonicalQuery canonical) {
@@ -31,7 +32,7 @@ public record Submission(
         .getQueryBuilder()
         .setIdentityDigest(ControlDigests.hashQueryText(canonical.text()))
         .setTitle(canonical.title())
-        .setEpoch(epoch == 0 ? canonical.epoch().orElse(0) : epoch);
+        .setEpoch(epoch.equals(EpochNumber.NONE) ? canonical.epoch().orElse(0) : epoch.value());
     return request;
   }
 

@@ -91,7 +91,7 @@ final class Attempt {
             .setQueryId(query.queryId().text())
             .setQuery(query.canonicalQuery())
             .setAdmittedPlan(query.admittedPlan())
-            .setEpoch(query.epoch())
+            .setEpoch(query.epoch().value())
             .addAllShards(shards)
             .setSessionId(sessionId)
             .setWeight(query.getPrice())

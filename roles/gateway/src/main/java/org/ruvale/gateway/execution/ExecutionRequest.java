@@ -1,6 +1,7 @@
 package org.ruvale.gateway.execution;
 
 import java.time.Instant;
+import org.ruvale.protocol.control.EpochNumber;
 import org.ruvale.protocol.control.QueryId;
 import org.ruvale.protocol.wire.AdmissionTicket;
 import org.ruvale.protocol.wire.AggregatorAdmittedPlan;
@@ -19,7 +20,7 @@ public record ExecutionRequest(
     QueryId queryId,
     String canonicalQuery,
     AggregatorAdmittedPlan admittedPlan,
-    long epoch,
+    EpochNumber epoch,
     long weight,
     Instant deadline,
     AdmissionTicket ticket) {

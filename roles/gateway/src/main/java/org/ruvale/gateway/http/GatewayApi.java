@@ -19,6 +19,7 @@ import org.ruvale.gateway.admission.QueryService;
 import org.ruvale.gateway.admission.Submission;
 import org.ruvale.protocol.control.AuditEntries;
 import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.control.EpochNumber;
 import org.ruvale.protocol.control.ProjectClient;
 import org.ruvale.protocol.control.QueryId;
 import org.ruvale.protocol.control.QueryStates;
@@ -103,7 +104,7 @@ public final class GatewayApi {
         new Submission(
             credential,
             text,
-            Requests.readNumber(http, "epoch", 0, Long.MAX_VALUE),
+            new EpochNumber(Requests.readNumber(http, "epoch", 0, Long.MAX_VALUE)),
             Duration.ofSeconds(
                 Requests.readNumber(
                     http, "timeout", DEFAULT_TIMEOUT_SECONDS, MAX_TIMEOUT_SECONDS)));
@@ -122,7 +123,7 @@ public final class GatewayApi {
   private JsonNode listEpochs(ControlProject project) {
     List<ControlEpoch> epochs = new ArrayList<>(control.listEpochs());
     if (project.hasPin() && project.getPin().getEpoch() < epochs.getFirst().getNumber()) {
-      epochs.addFirst(control.getEpoch(project.getPin().getEpoch()));
+      epochs.addFirst(control.getEpoch(new EpochNumber(project.getPin().getEpoch())));
     }
     return Documents.describeEpochs(epochs);
   }

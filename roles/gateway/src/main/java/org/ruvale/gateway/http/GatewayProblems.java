@@ -3,7 +3,6 @@ package org.ruvale.gateway.http;
 import io.javalin.http.HttpResponseException;
 import org.ruvale.gateway.admission.UnfinishedQueryException;
 import org.ruvale.gateway.execution.OverloadedException;
-import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.QueryId;
 import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.error.ErrorCode;
@@ -38,7 +37,6 @@ final class GatewayProblems {
   static Problem describeException(Exception exception) {
     String detail = String.valueOf(exception.getMessage());
     return switch (exception) {
-      case ControlException e -> Problem.fromError(e.getError());
       case RefusedException e -> Problem.fromError(e.getError());
       case UnfinishedQueryException e -> describeQueryError(e.getError(), e.getQueryId(), true);
       case OverloadedException e ->

@@ -2,6 +2,8 @@ package org.ruvale.shuffler.mix;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.crypto.tink.util.SecretBytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.nio.ByteBuffer;
@@ -11,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.ruvale.protocol.mix.TransportCipher;
+import org.ruvale.protocol.security.SecretKeys;
 import org.ruvale.shuffler.ledger.RecordLedger;
 import org.ruvale.shuffler.ledger.RecordToken;
 
@@ -34,7 +37,7 @@ record Mix(
    *
    * @param allRows has the rows of each record in the order of their site's log
    */
-  static Mix shuffleRows(List<MixRow> allRows, byte[] key) {
+  static Mix shuffleRows(List<MixRow> allRows, SecretBytes key) {
     List<MixRow> rows = new ArrayList<>();
     List<RecordToken> withdrawals = new ArrayList<>();
     Set<RecordToken> seenTokens = new HashSet<>();
@@ -50,9 +53,12 @@ record Mix(
     }
     ByteBuffer rowIdBytes = ByteBuffer.allocate(rows.size() * Long.BYTES);
     rows.forEach(row -> rowIdBytes.putLong(row.rowId()));
-    HashCode digest = Hashing.hmacSha256(key).hashBytes(rowIdBytes.array());
+    HashCode digest = SecretKeys.createHmac(key).hashBytes(rowIdBytes.array());
     // The mix id that linkers see derives from the digest, so the permutation has its own key.
-    byte[] permutationKey = Hashing.hmacSha256(digest.asBytes()).hashBytes(key).asBytes();
+    byte[] permutationKey =
+        Hashing.hmacSha256(digest.asBytes())
+            .hashBytes(key.toByteArray(InsecureSecretKeyAccess.get()))
+            .asBytes();
     Collections.shuffle(rows, new KeyedRandom(permutationKey));
     return packRows(digest, rows, withdrawals);
   }

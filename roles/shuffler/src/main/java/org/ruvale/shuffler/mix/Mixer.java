@@ -1,7 +1,6 @@
 package org.ruvale.shuffler.mix;
 
 import com.google.common.hash.Hashing;
-import com.google.crypto.tink.InsecureSecretKeyAccess;
 import com.google.crypto.tink.util.SecretBytes;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongPredicate;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.node.TaskGroup;
+import org.ruvale.protocol.security.SecretKeys;
 import org.ruvale.protocol.wire.LinkerMix;
 import org.ruvale.protocol.wire.LinkerPosition;
 import org.ruvale.protocol.wire.ShufflerGeneration;
@@ -97,10 +97,8 @@ public record Mixer(
       RowRange range, int mixCount, ByteString nonce, Producer<List<MixRow>> rowsByMix)
       throws IOException, InterruptedException {
     Generation base = range.base();
-    byte[] key =
-        Hashing.hmacSha256(mixKey.toByteArray(InsecureSecretKeyAccess.get()))
-            .hashBytes(nonce.toByteArray())
-            .asBytes();
+    SecretBytes key =
+        SecretKeys.createKey(SecretKeys.createHmac(mixKey).hashBytes(nonce.toByteArray()));
     RecordLedger ledger = base.ledger();
     base.rollBackLedger();
     ledger.ensureCapacity(Math.toIntExact(ledger.getSerialCount() + range.countRows()));

@@ -3,6 +3,8 @@ package org.ruvale.shuffler.mix;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.protocol.layout.RowIds.packRowId;
 
+import com.google.common.hash.HashCode;
+import com.google.crypto.tink.util.SecretBytes;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -10,11 +12,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.ruvale.protocol.mix.TransportCipher;
+import org.ruvale.protocol.security.SecretKeys;
 import org.ruvale.protocol.wire.SiteCiphertextRun;
 import org.ruvale.shuffler.ledger.RecordToken;
 
 class MixTest {
-  private static final byte[] KEY = {1};
+  private static final SecretBytes KEY = SecretKeys.createKey(HashCode.fromBytes(new byte[] {1}));
 
   @Test
   void keepsTheLastRowOfEachRecordWithItsCiphertext() {
@@ -40,7 +43,9 @@ class MixTest {
     long[] order = Mix.shuffleRows(rows, KEY).rowIds();
 
     assertThat(Mix.shuffleRows(rows, KEY).rowIds()).isEqualTo(order);
-    assertThat(Mix.shuffleRows(rows, new byte[] {2}).rowIds())
+    assertThat(
+            Mix.shuffleRows(rows, SecretKeys.createKey(HashCode.fromBytes(new byte[] {2})))
+                .rowIds())
         .containsExactlyInAnyOrder(order)
         .isNotEqualTo(order);
   }

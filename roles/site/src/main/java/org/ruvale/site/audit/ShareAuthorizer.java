@@ -2,6 +2,7 @@ package org.ruvale.site.audit;
 
 import com.google.common.base.Ascii;
 import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.crypto.tink.util.SecretBytes;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -31,7 +32,7 @@ public final class ShareAuthorizer {
   private final String site;
   private final ControlClient control;
   private final AuditLog auditLog;
-  private final ByteString ticketKey;
+  private final SecretBytes ticketKey;
   private final Counter ledgerReadCount;
   private final Counter refusalCount;
 
@@ -40,12 +41,7 @@ public final class ShareAuthorizer {
     this.control = control;
     this.auditLog = auditLog;
     site = context.self().organization();
-    ticketKey =
-        ByteString.copyFrom(
-            context
-                .keys()
-                .deriveKey("admission ticket")
-                .toByteArray(InsecureSecretKeyAccess.get()));
+    ticketKey = context.keys().deriveKey("admission ticket");
     ledgerReadCount = context.metrics().counter("ruvale.site.ledger.reads");
     refusalCount = context.metrics().counter("ruvale.site.refused.requests");
   }
@@ -55,7 +51,8 @@ public final class ShareAuthorizer {
     String key = AdmissionTickets.getRegisterKey(site);
     if (control.getState().findRegister(key).isEmpty()) {
       try {
-        control.writeRegister(key, 0, ticketKey);
+        control.writeRegister(
+            key, 0, ByteString.copyFrom(ticketKey.toByteArray(InsecureSecretKeyAccess.get())));
       } catch (ControlException e) {
         // After a conflict, another replica has written the same key.
         if (!e.hasCode(ErrorCode.CONFLICT)) {

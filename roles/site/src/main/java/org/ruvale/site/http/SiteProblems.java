@@ -25,7 +25,7 @@ final class SiteProblems {
           Problem.fromCode(ErrorCode.INVALID_BATCH, detail)
               .withField("error_count", e.getErrorCount())
               .withField("errors", SiteApi.JSON.valueToTree(e.getErrors()));
-      case RefusedException e -> Problem.fromError(e.getError());
+
       case DiskFullException _ -> Problem.fromCode(ErrorCode.DISK_FULL, detail);
       case ControlException e when e.hasCode(ErrorCode.INVALID_REQUEST) ->
           Problem.fromCode(ErrorCode.INVALID_REQUEST, detail);
@@ -33,6 +33,7 @@ final class SiteProblems {
         LOGGER.warn("A request failed: {}", exception.toString());
         yield Problem.fromCode(ErrorCode.UNAVAILABLE, detail);
       }
+      case RefusedException e -> Problem.fromError(e.getError());
       default -> {
         // The message is left out of the log, as it could quote a cell.
         LOGGER.error(

@@ -3,10 +3,9 @@ package org.ruvale.site.linkage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.ruvale.protocol.mix.TransportCipher.RECORD_TOKEN_BYTES;
 
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
-import com.google.common.hash.Hashing;
-import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.crypto.tink.util.SecretBytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
@@ -25,6 +24,8 @@ import org.ruvale.encoding.Identity;
 import org.ruvale.encoding.NameCounts;
 import org.ruvale.linkage.EncodingLayout;
 import org.ruvale.protocol.mix.TransportCipher;
+import org.ruvale.protocol.node.Caches;
+import org.ruvale.protocol.security.SecretKeys;
 import org.ruvale.protocol.wire.SiteCiphertextRun;
 import org.ruvale.protocol.wire.SiteCollisionCounts;
 import org.ruvale.protocol.wire.SiteCollisionRequest;
@@ -43,7 +44,9 @@ public final class EncodingSource {
   private final LinkageKeys keys;
   private final BatchLog log;
   private final RecordIndex recordIndex;
-  private final LoadingCache<Long, NameCounts> nameCountsByHorizon;
+  private final NameCountStore nameCountStore;
+  private final Cache<Long, NameCounts> nameCountsByHorizon =
+      CacheBuilder.newBuilder().maximumSize(2).build();
 
   /** The inputs of an encoding, beside the row and the keys. */
   public record Parameters(
@@ -66,10 +69,7 @@ public final class EncodingSource {
     this.keys = keys;
     this.log = log;
     this.recordIndex = recordIndex;
-    nameCountsByHorizon =
-        Caffeine.newBuilder()
-            .maximumSize(2)
-            .build(horizon -> nameCounts.getCounts(horizon, this::countNames));
+    nameCountStore = nameCounts;
   }
 
   /**
@@ -119,8 +119,14 @@ public final class EncodingSource {
       return SiteCollisionCounts.getDefaultInstance();
     }
     BitSet liveRows = recordIndex.findLiveRows(endRow);
-    return new SiteCollisionSource(settings, nameCountsByHorizon.get(NameCounts.getHorizon(endRow)))
+    return new SiteCollisionSource(settings, getNameCounts(endRow))
         .countCollisions(readIdentities(liveRows), liveRows.cardinality());
+  }
+
+  private NameCounts getNameCounts(long endRow) {
+    long horizon = NameCounts.getHorizon(endRow);
+    return Caches.getOrLoad(
+        nameCountsByHorizon, horizon, () -> nameCountStore.getCounts(horizon, this::countNames));
   }
 
   private Worker acquireWorker(
@@ -129,8 +135,7 @@ public final class EncodingSource {
       LinkageKeys.Keys versionKeys,
       EncodingSettings settings,
       SiteEncodingRequest request) {
-    NameCounts nameCounts =
-        nameCountsByHorizon.get(NameCounts.getHorizon(rowGroup.batch().getEndRow()));
+    NameCounts nameCounts = getNameCounts(rowGroup.batch().getEndRow());
     Worker worker = idleWorkers.poll();
     if (worker != null && worker.nameCounts().equals(nameCounts)) {
       return worker;
@@ -138,24 +143,22 @@ public final class EncodingSource {
     return new Worker(
         nameCounts,
         new Encoder(
-            applySalt(
-                versionKeys.linkageKey().toByteArray(InsecureSecretKeyAccess.get()),
-                request.getSalt()),
+            applySalt(versionKeys.linkageKey(), request.getSalt()),
             parameters.site(),
             settings,
             nameCounts),
         new TransportCipher(versionKeys.transportKey()));
   }
 
-  private static byte[] applySalt(byte[] linkageKey, ByteString salt) {
+  private static SecretBytes applySalt(SecretBytes linkageKey, ByteString salt) {
     return salt.isEmpty()
         ? linkageKey
-        : Hashing.hmacSha256(linkageKey)
-            .newHasher()
-            .putString("generation salt", UTF_8)
-            .putBytes(salt.toByteArray())
-            .hash()
-            .asBytes();
+        : SecretKeys.createKey(
+            SecretKeys.createHmac(linkageKey)
+                .newHasher()
+                .putString("generation salt", UTF_8)
+                .putBytes(salt.toByteArray())
+                .hash());
   }
 
   private SiteCiphertextRun encodeRowGroup(

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.ruvale.protocol.sharing.ColumnSharing.CHUNK_ROWS;
 import static org.ruvale.protocol.sharing.MaskStreams.SEED_BYTES;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.ContiguousSet;
 import com.google.common.collect.Iterables;
 import com.google.common.hash.HashCode;
@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.ruvale.circuit.expression.ExpressionCircuit;
+import org.ruvale.protocol.node.Caches;
 import org.ruvale.protocol.sharing.ColumnSharing;
 import org.ruvale.protocol.sharing.MaskStreams;
 import org.ruvale.protocol.wire.SiteColumnChunk;
@@ -51,8 +52,7 @@ public final class ColumnShareSource {
   private final HashFunction maskFunction;
   private final LongFunction<ByteString> getChainedDigestOfRow;
   private final Cache<ChunkKey, SharedChunk> chunks =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
+      CacheBuilder.newBuilder()
           .maximumWeight(MAX_CACHED_BYTES)
           .weigher((ChunkKey _, SharedChunk chunk) -> 256 + chunk.maskedPlanes().size())
           .expireAfterWrite(CACHE_LIFETIME)
@@ -97,7 +97,8 @@ public final class ColumnShareSource {
         index -> {
           var key = new ChunkKey(columnDigest, index, ColumnSharing.getRowCount(index, watermark));
           SharedChunk shared =
-              chunks.get(key, _ -> shareChunk(key, circuit.get(), snapshot.chunks().get(index)));
+              Caches.getOrLoad(
+                  chunks, key, () -> shareChunk(key, circuit.get(), snapshot.chunks().get(index)));
           var message =
               SiteColumnChunk.newBuilder()
                   .setChunkIndex(index)

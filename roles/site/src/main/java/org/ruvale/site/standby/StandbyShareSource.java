@@ -3,8 +3,8 @@ package org.ruvale.site.standby;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.ruvale.protocol.sharing.MaskStreams.SEED_BYTES;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hasher;
 import com.google.protobuf.ByteString;
@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import org.ruvale.circuit.expression.CodeListCircuit;
+import org.ruvale.protocol.node.Caches;
 import org.ruvale.protocol.sharing.ColumnSharing;
 import org.ruvale.protocol.sharing.MaskStreams;
 import org.ruvale.protocol.sharing.StandbyChunks;
@@ -41,7 +42,8 @@ public final class StandbyShareSource {
 
   // All workers ask for the same chunks at about the same time.
   private final Cache<StandbyChunkRequest, StandbyChunk> sharings =
-      Caffeine.newBuilder()
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
           .maximumSize(4)
           .expireAfterWrite(Duration.ofSeconds(5))
           .softValues()
@@ -64,7 +66,8 @@ public final class StandbyShareSource {
       ByteString chainedDigest,
       int operatorIndex) {
     return StandbyChunks.selectShares(
-        sharings.get(request, _ -> createSharing(request, layout, chunk, chainedDigest)),
+        Caches.getOrLoad(
+            sharings, request, () -> createSharing(request, layout, chunk, chainedDigest)),
         operatorIndex);
   }
 

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.ruvale.protocol.security.SecretKeys;
 import org.ruvale.protocol.sharing.StandbyLayout;
 import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.query.schema.DataDictionary;
@@ -49,7 +50,8 @@ public final class TestSite {
     segmentDirectory = directory.getSegmentDirectory();
     secrets =
         SiteSecrets.derive(
-            purpose -> Hashing.sha256().hashString(name + purpose, UTF_8).asBytes(), List.of());
+            purpose -> SecretKeys.createKey(Hashing.sha256().hashString(name + purpose, UTF_8)),
+            List.of());
     store = FileStore.open(segmentDirectory, 0);
     log =
         new BatchLog(

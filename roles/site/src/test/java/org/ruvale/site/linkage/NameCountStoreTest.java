@@ -2,6 +2,8 @@ package org.ruvale.site.linkage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.crypto.tink.util.SecretBytes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +19,8 @@ import org.ruvale.encoding.NameTable;
 import org.ruvale.storage.FileStore;
 
 class NameCountStoreTest {
+  private static final SecretBytes LINKAGE_KEY =
+      SecretBytes.copyFrom(new byte[32], InsecureSecretKeyAccess.get());
   private final List<Long> countedHorizons = new ArrayList<>();
 
   @Test
@@ -49,7 +53,7 @@ class NameCountStoreTest {
   private static byte[] encodeIdentity(NameCounts counts) {
     var settings = new EncodingSettings(1_000_000, List.of(), NameTable.getBuiltIn());
     byte[] encoding = new byte[settings.getEncodingBytes()];
-    new Encoder(new byte[32], "site", settings, counts).encode(createIdentity(0), encoding, 0);
+    new Encoder(LINKAGE_KEY, "site", settings, counts).encode(createIdentity(0), encoding, 0);
     return encoding;
   }
 

@@ -1,5 +1,7 @@
 package org.ruvale.verification.evaluation;
 
+import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.crypto.tink.util.SecretBytes;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
@@ -56,7 +58,9 @@ final class InMemoryOptions {
     byte[] linkageKey = new byte[32];
     new SplittableRandom(seed).nextBytes(linkageKey);
     return InMemoryReport.measureLinkage(
-        records, new EncodingSettings(expectedPeople, List.of(), readNameTable()), linkageKey);
+        records,
+        new EncodingSettings(expectedPeople, List.of(), readNameTable()),
+        SecretBytes.copyFrom(linkageKey, InsecureSecretKeyAccess.get()));
   }
 
   private NameTable readNameTable() throws IOException {

@@ -13,6 +13,7 @@ import org.ruvale.cluster.NodeProcess;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.control.EpochNumber;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.layout.Bucket;
 import org.ruvale.protocol.layout.Layout;
@@ -109,7 +110,7 @@ public final class LinkReader implements AutoCloseable {
 
   /** Reads an epoch that is still inside the retention window. */
   public Snapshot readSnapshot(long epochNumber) throws IOException {
-    ControlEpoch epoch = control.getEpoch(epochNumber);
+    ControlEpoch epoch = control.getEpoch(new EpochNumber(epochNumber));
     return new Snapshot(cluster.getNetwork().sites(), epoch, layouts.readLayout(epoch));
   }
 

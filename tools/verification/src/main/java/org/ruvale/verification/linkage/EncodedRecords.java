@@ -1,5 +1,6 @@
 package org.ruvale.verification.linkage;
 
+import com.google.crypto.tink.util.SecretBytes;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
@@ -16,7 +17,7 @@ public record EncodedRecords(
     EncodingTable table, int[] personIds, short[] siteIndexes, double encoderCoreSeconds) {
   /** Encodes as the sites would if each ingested its records in one batch. */
   public static EncodedRecords encode(
-      LabelledRecords records, EncodingSettings settings, byte[] linkageKey) {
+      LabelledRecords records, EncodingSettings settings, SecretBytes linkageKey) {
     int[][] firstRows = computeFirstRows(records);
     NameCounts[] counts = countNames(records, firstRows);
     int recordCount = Arrays.stream(firstRows[records.chunkCount()]).sum();

@@ -1,5 +1,6 @@
 package org.ruvale.verification.linkage;
 
+import com.google.crypto.tink.util.SecretBytes;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.ruvale.encoding.EncodingSettings;
@@ -34,7 +35,7 @@ public record InMemoryReport(
 
   /** Encodes and links as a cluster would if all sites ingested their records for one epoch. */
   public static InMemoryReport measureLinkage(
-      LabelledRecords records, EncodingSettings settings, byte[] linkageKey) {
+      LabelledRecords records, EncodingSettings settings, SecretBytes linkageKey) {
     BlockingChoice network = BlockingChoice.selectBlocking(records, settings);
     EncodedRecords encoded = EncodedRecords.encode(records, network.settings(), linkageKey);
     EncodingTable table = encoded.table();

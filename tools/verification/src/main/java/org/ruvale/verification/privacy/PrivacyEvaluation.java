@@ -1,6 +1,7 @@
 package org.ruvale.verification.privacy;
 
 import com.google.common.hash.Hashing;
+import com.google.crypto.tink.util.SecretBytes;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.encoding.EncodingSettings;
 import org.ruvale.linkage.LinkageModel;
+import org.ruvale.protocol.security.SecretKeys;
 import org.ruvale.synthetic.Population;
 import org.ruvale.verification.linkage.BlockingChoice;
 import org.ruvale.verification.linkage.EncodedRecords;
@@ -213,7 +215,8 @@ final class PrivacyEvaluation {
   }
 
   private EncodingTable encodeTable(LabelledRecords rows, EncodingSettings settings, long key) {
-    byte[] linkageKey = Hashing.sha256().hashLong(key + population.seed()).asBytes();
+    SecretBytes linkageKey =
+        SecretKeys.createKey(Hashing.sha256().hashLong(key + population.seed()));
     return EncodedRecords.encode(rows, settings, linkageKey).table();
   }
 }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.ruvale.protocol.security.SecretKeys;
 import org.ruvale.shuffler.mix.Mixer;
 import org.ruvale.site.SiteSecrets;
 import org.ruvale.synthetic.Population;
@@ -65,7 +66,8 @@ final class SortedFiles {
         population.sites().stream()
             .map(site ->
                 SiteSecrets.derive(
-                    purpose -> Hashing.sha256().hashString(site + purpose, UTF_8).asBytes(),
+                    purpose ->
+                        SecretKeys.createKey(Hashing.sha256().hashString(site + purpose, UTF_8)),
                     List.of()))
             .toList();
     Interner<String> distinctValues = Interners.newStrongInterner();

@@ -1,6 +1,8 @@
 package org.ruvale.verification.bench;
 
 import com.google.common.collect.Lists;
+import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.crypto.tink.util.SecretBytes;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
@@ -132,7 +134,8 @@ public final class CircuitBenchmark {
       InMemoryNetwork network, Party party, Plan plan, List<Chunk> chunks, String route) {
     int index = party.getIndex();
     QueryCircuit circuit = new QueryCircuit(plan, index);
-    byte[] key = {(byte) index};
+    SecretBytes key =
+        SecretBytes.copyFrom(new byte[] {(byte) index}, InsecureSecretKeyAccess.get());
     List<SelectedChunk> selected = new ArrayList<>();
     int selectionRounds = 0;
     for (List<Chunk> batch : Lists.partition(chunks, CHUNKS_PER_BATCH)) {

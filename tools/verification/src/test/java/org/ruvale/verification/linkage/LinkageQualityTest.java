@@ -3,6 +3,8 @@ package org.ruvale.verification.linkage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.crypto.tink.util.SecretBytes;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +26,8 @@ import org.ruvale.verification.linkage.LabelledRecords.Row;
 
 /** Regression bounds for the default settings, on small standard populations. */
 class LinkageQualityTest {
+  private static final SecretBytes LINKAGE_KEY =
+      SecretBytes.copyFrom(new byte[32], InsecureSecretKeyAccess.get());
   private static final EncodingSettings DEFAULTS =
       new EncodingSettings(18_000_000, List.of(), NameTable.getBuiltIn());
 
@@ -129,7 +133,7 @@ class LinkageQualityTest {
   @Test
   void keepsTheRecallOfTheModelFor18MillionPeople() {
     EncodedRecords encoded =
-        EncodedRecords.encode(generateRecords(10_000, false), DEFAULTS, new byte[32]);
+        EncodedRecords.encode(generateRecords(10_000, false), DEFAULTS, LINKAGE_KEY);
     LinkageModel model = LinkageModel.createDefault(DEFAULTS.expectedPeople());
     var linkage = new InMemoryLinkage(encoded.table(), new BlockIndex(encoded.table()), model);
     PairCounts pairs = PairCounts.countAll(encoded.personIds(), linkage.clusterRecords(model));
@@ -173,6 +177,6 @@ class LinkageQualityTest {
   }
 
   private static InMemoryReport measureLinkage(LabelledRecords records) {
-    return InMemoryReport.measureLinkage(records, DEFAULTS, new byte[32]);
+    return InMemoryReport.measureLinkage(records, DEFAULTS, LINKAGE_KEY);
   }
 }
