@@ -127,6 +127,7 @@ public final class QueryCircuit {
     if (programs.selection().isEmpty()) {
       return chunks.stream().map(chunk -> new SelectedChunk(chunk, 0)).toList();
     }
+    int dealer = assignRoles(party, batchIndex);
     SelectionProgram selection = programs.selection().orElseThrow();
     ShareChecksum checksum = new ShareChecksum();
     for (Chunk chunk : chunks) {
@@ -139,7 +140,7 @@ public final class QueryCircuit {
     long[] counts =
         SelectionProgram.countLanes(
             party,
-            Math.floorMod(batchIndex, Party.COUNT),
+            dealer,
             members.stream().filter(plane -> hasCapacity(plane.own().length)).toList());
     checksum.verify(party);
     List<SelectedChunk> selected = new ArrayList<>();
@@ -219,7 +220,7 @@ public final class QueryCircuit {
 
   /** Cuts the batch into passes whose intermediate planes have about {@code maxWords} words. */
   BatchResult evaluateJobs(Party party, List<ChunkJob> jobs, int batchIndex, long maxWords) {
-    return new BatchEvaluator(party, programs, Math.floorMod(batchIndex, Party.COUNT), maxWords)
+    return new BatchEvaluator(party, programs, assignRoles(party, batchIndex), maxWords)
         .evaluateJobs(jobs);
   }
 
@@ -281,6 +282,12 @@ public final class QueryCircuit {
   /** Returns additive shares of the totals, in (group, total) order. */
   long[] finishTotals(Party party, long[] partial) {
     return tally.finishTotals(party, partial);
+  }
+
+  /** Spreads the batches over both directions of each link, and returns this batch's dealer. */
+  private static int assignRoles(Party party, int batchIndex) {
+    party.setReshareTarget(batchIndex % 2 == 0 ? Peer.NEXT : Peer.PREVIOUS);
+    return Math.floorMod(batchIndex, Party.COUNT);
   }
 
   private PairKeys exchangeNoiseKeys(

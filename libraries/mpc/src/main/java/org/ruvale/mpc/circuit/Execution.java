@@ -136,9 +136,9 @@ public final class Execution {
     for (int index = position; isInRound(index, round); index++) {
       Instruction reshare = program.instructions[index];
       int length = reshare.rowCount() * wordCount;
-      long[] own = pool.allocate(length);
-      party.sendRerandomized(registers[reshare.operands()[0]], own, length);
-      registers[reshare.target()] = own;
+      long[] share = pool.allocate(length);
+      party.sendRerandomized(registers[reshare.operands()[0]], share, length);
+      registers[getShareRegister(reshare, party.getReshareTarget())] = share;
       releaseOperands(index);
     }
   }
@@ -147,10 +147,15 @@ public final class Execution {
     for (; isInRound(position, round); position++) {
       Instruction reshare = program.instructions[position];
       int length = reshare.rowCount() * wordCount;
-      long[] previous = pool.allocate(length);
-      party.receive(Peer.PREVIOUS, previous, length);
-      registers[reshare.target() + 1] = previous;
+      long[] share = pool.allocate(length);
+      party.receiveRerandomized(share, length);
+      registers[getShareRegister(reshare, party.getReshareTarget().getOpposite())] = share;
     }
+  }
+
+  /** Returns the register of the share that this party has in common with {@code peer}. */
+  private static int getShareRegister(Instruction reshare, Peer peer) {
+    return reshare.target() + (peer == Peer.NEXT ? 0 : 1);
   }
 
   private boolean isInRound(int index, int round) {

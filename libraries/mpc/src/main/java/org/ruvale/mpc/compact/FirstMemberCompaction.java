@@ -140,10 +140,11 @@ public final class FirstMemberCompaction {
     for (PlaneTable.Field field : table.fields()) {
       int length = field.rowCount() * outputWordCount;
       SharedPlane output = SharedPlane.allocate(length);
+      long[] share = output.getCommonShare(party.getReshareTarget());
       for (int row = 0; row < field.rowCount(); row++) {
-        extractRow(field.plane(), row, checksum, stripes, output.own());
+        extractRow(field.plane(), row, checksum, stripes, share);
       }
-      party.sendRerandomized(output.own(), output.own(), length);
+      party.sendRerandomized(share, share, length);
       outputFields.add(new PlaneTable.Field(output, field.rowCount()));
     }
     pool.release(stripes);
@@ -193,7 +194,8 @@ public final class FirstMemberCompaction {
 
   private Optional<PlaneTable> receiveFields(Party party) {
     for (PlaneTable.Field field : outputFields) {
-      party.receive(Peer.PREVIOUS, field.plane().previous(), field.plane().previous().length);
+      long[] share = field.plane().getCommonShare(party.getReshareTarget().getOpposite());
+      party.receiveRerandomized(share, share.length);
     }
     byte[] expected = digestWords(remaining.own());
     byte[] received = new byte[expected.length];

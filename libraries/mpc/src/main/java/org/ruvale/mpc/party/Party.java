@@ -24,6 +24,7 @@ public final class Party {
   private final Prg previousPrg;
   private final byte[] plainBlock = new byte[BLOCK_WORDS * Long.BYTES];
   private final byte[] maskedBlock = new byte[BLOCK_WORDS * Long.BYTES];
+  private Peer reshareTarget = Peer.NEXT;
 
   /**
    * Creates party {@code index} (0, 1 or 2).
@@ -52,19 +53,37 @@ public final class Party {
     return PairKeys.exchange(link, ownKey);
   }
 
+  /** Returns the peer that receives what {@link #sendRerandomized} sends. */
+  public Peer getReshareTarget() {
+    return reshareTarget;
+  }
+
   /**
-   * Adds a fresh sharing of zero to an additive XOR share, stores the result in {@code own} and
-   * sends it to the next party.
+   * Chooses the direction of resharing, between two protocols and equally on the three parties. A
+   * direction uses three of the six one-way links, so concurrent batches should use both.
    */
-  public void sendRerandomized(long[] additive, long[] own, int length) {
+  public void setReshareTarget(Peer peer) {
+    reshareTarget = peer;
+  }
+
+  /** Receives the share that this party has in common with the peer that is not its target. */
+  public void receiveRerandomized(long[] share, int length) {
+    receive(reshareTarget.getOpposite(), share, length);
+  }
+
+  /**
+   * Adds a fresh sharing of zero to an additive XOR share, stores the result in {@code share} and
+   * sends it to the reshare target, with which it is then the common share.
+   */
+  public void sendRerandomized(long[] additive, long[] share, int length) {
     MemorySegment block = MemorySegment.ofArray(plainBlock);
     for (int done = 0; done < length; done += BLOCK_WORDS) {
       int words = Math.min(length - done, BLOCK_WORDS);
       MemorySegment.copy(additive, done, block, ValueLayout.JAVA_LONG_UNALIGNED, 0, words);
       nextPrg.mask(plainBlock, 0, maskedBlock, 0, 8 * words);
       previousPrg.mask(maskedBlock, 0, plainBlock, 0, 8 * words);
-      MemorySegment.copy(block, ValueLayout.JAVA_LONG_UNALIGNED, 0, own, done, words);
-      link.send(Peer.NEXT, block.asSlice(0, 8L * words));
+      MemorySegment.copy(block, ValueLayout.JAVA_LONG_UNALIGNED, 0, share, done, words);
+      link.send(reshareTarget, block.asSlice(0, 8L * words));
     }
   }
 

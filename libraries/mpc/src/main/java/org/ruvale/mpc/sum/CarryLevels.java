@@ -24,7 +24,7 @@ final class CarryLevels {
   record Remainder(int level, int width, SharedPlane words) {}
 
   /** Carries that have been sent, with {@code width} words a row. */
-  private record SentTile(int width, long[] own) {}
+  private record SentTile(int width, long[] share) {}
 
   private static final int MIN_WORDS_FOR_CHAINS = 2 * STEP_WORDS;
   private static final int TILE_WORDS = 4 * 1024;
@@ -88,7 +88,7 @@ final class CarryLevels {
       for (int tile = 2 * index; tile < (isLast ? tileCount : 2 * index + 2); tile++) {
         addTile(tile, sums, carries, (tile - 2 * index) * tileWidth / 2);
       }
-      party.sendRerandomized(carries.own(), carries.own(), rowCount * width);
+      party.sendRerandomized(carries.share(), carries.share(), rowCount * width);
       carryTiles.add(carries);
     }
     pool.release(sums);
@@ -122,7 +122,7 @@ final class CarryLevels {
           chainedWidth,
           sums,
           row * STEP_WORDS,
-          carries.own(),
+          carries.share(),
           row * carries.width() + to);
     }
     if (tile == countTiles() - 1) {
@@ -141,11 +141,11 @@ final class CarryLevels {
       System.arraycopy(sums, row * STEP_WORDS + CHAIN_COUNT, tail.previous(), 0, chainCount);
       words.copyTo(row * width + chainedWidth, tail, chainCount, width - chainedWidth);
       int tailLength = chainCount + width - chainedWidth;
-      CarryKernels.foldWords(tail, tailLength, carries.own(), row * carries.width() + to);
+      CarryKernels.foldWords(tail, tailLength, carries.share(), row * carries.width() + to);
       remainder.own()[row] = tail.own()[0];
       remainder.previous()[row] = tail.previous()[0];
       if (foldsBits) {
-        carries.own()[(row + 1) * carries.width() - 1] =
+        carries.share()[(row + 1) * carries.width() - 1] =
             CarryKernels.foldBits(tail.own()[0], tail.previous()[0]);
       }
     }
@@ -161,9 +161,10 @@ final class CarryLevels {
       }
     } else {
       int length = set.countMembers(getDegree(level)) * width;
-      System.arraycopy(sentTiles.get(tile).own(), 0, words.own(), 0, length);
-      pool.release(sentTiles.get(tile).own());
-      party.receive(Peer.PREVIOUS, words.previous(), length);
+      Peer target = party.getReshareTarget();
+      System.arraycopy(sentTiles.get(tile).share(), 0, words.getCommonShare(target), 0, length);
+      pool.release(sentTiles.get(tile).share());
+      party.receiveRerandomized(words.getCommonShare(target.getOpposite()), length);
     }
   }
 
