@@ -106,7 +106,7 @@ public final class NodeProcess {
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
     // glibc's default of eight arenas for each core multiplies the footprint of dozens of JVMs.
-    // Workers need it: BoringSSL allocates each TLS record, on dozens of threads.
+    // Workers keep the default, since BoringSSL allocates each TLS record on dozens of threads.
     if (node.role() != Role.AGGREGATOR) {
       builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
     }

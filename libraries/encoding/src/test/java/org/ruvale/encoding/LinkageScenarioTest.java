@@ -56,8 +56,8 @@ class LinkageScenarioTest {
     "twin sister,Susan|Henderson|1961-04-09|F|12 Oakfield Road|Leeds|LS1 4AB",
     "son of the same name,William|Henderson|1990-11-23|M|12 Oakfield Road|Leeds|LS1 4AB",
     "spouse,Susan|Henderson|1963-07-15|F|12 Oakfield Road|Leeds|LS1 4AB",
-    "stranger of the same name,William|Henderson|1975-06-30|M|7 Mill Lane|York|YO1 7HH",
-    "stranger of the same birth date,William|Okafor|1961-04-09|M|7 Mill Lane|York|YO1 7HH"
+    "other person with the same name,William|Henderson|1975-06-30|M|7 Mill Lane|York|YO1 7HH",
+    "other person with the same birth date,William|Okafor|1961-04-09|M|7 Mill Lane|York|YO1 7HH"
   })
   void separatesTwoPersons(String relation, String line) {
     assertThat(clusterLines(LARGE_NETWORK, BASE, line)).as(relation).containsExactly(0, 1);

@@ -16,6 +16,7 @@ import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.EpochNumber;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.layout.RetainedManifests;
+import org.ruvale.protocol.node.Backoff;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 final class CacheEvictor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(CacheEvictor.class);
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Backoff BACKOFF = new Backoff(Duration.ofSeconds(1), Duration.ofSeconds(8));
 
   private final ControlClient control;
   private final RetainedManifests manifests;
@@ -53,6 +54,7 @@ final class CacheEvictor implements AutoCloseable {
   }
 
   private void followRetention() {
+    int retryCount = 0;
     try {
       while (!Thread.currentThread().isInterrupted()) {
         Optional<NetworkState> state =
@@ -62,9 +64,10 @@ final class CacheEvictor implements AutoCloseable {
           if (state.isPresent()) {
             evictExpiredEntries(state.get().retainedEpochs());
           }
+          retryCount = 0;
         } catch (IOException | ControlException e) {
           LOGGER.warn("cannot read the manifests of the retained epochs: {}", e.getMessage());
-          Thread.sleep(RETRY_DELAY);
+          BACKOFF.sleepBeforeRetry(retryCount++);
         }
       }
     } catch (InterruptedException e) {

@@ -7,6 +7,7 @@ import org.ruvale.aggregator.layout.LayoutCache;
 import org.ruvale.aggregator.layout.Shard;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.node.Backoff;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -14,7 +15,8 @@ import org.slf4j.LoggerFactory;
 /** Loads and indexes each new epoch's layout before a query asks for it. */
 final class EpochFollower implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(EpochFollower.class);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+  private static final Backoff BACKOFF =
+      new Backoff(Duration.ofMillis(100), Duration.ofMillis(500));
 
   private final ControlClient control;
   private final LayoutCache layouts;
@@ -47,13 +49,16 @@ final class EpochFollower implements AutoCloseable {
   }
 
   private void followEpochs() {
+    int retryCount = 0;
     try {
       while (!Thread.currentThread().isInterrupted()) {
         var state =
             control.awaitState(
                 next -> next.latestEpoch().getNumber() > loadedEpoch, Duration.ofMinutes(1));
-        if (!state.map(NetworkState::latestEpoch).map(this::loadEpoch).orElse(true)) {
-          Thread.sleep(RETRY_DELAY);
+        if (state.map(NetworkState::latestEpoch).map(this::loadEpoch).orElse(true)) {
+          retryCount = 0;
+        } else {
+          BACKOFF.sleepBeforeRetry(retryCount++);
         }
       }
     } catch (InterruptedException e) {

@@ -56,7 +56,8 @@ public final class ControlNode implements RoleServer {
     context
         .rpcServer()
         .register(
-            new ControlRpcService(member, state, watches, this::createEntry, context.metrics()),
+            new ControlRpcService(
+                member, state, watches, this::createEntry, context.metrics(), context.clock()),
             ControlRpcService.createAccessPolicy());
     context.rpcServer().register(new PeerService(member), PeerService.createAccessPolicy());
     context.metrics().gauge("ruvale.control.leader", member, self -> self.isLeader() ? 1 : 0);

@@ -6,7 +6,7 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -46,18 +46,21 @@ final class ControlRpcService extends ControlServiceGrpc.ControlServiceImplBase 
   private final WatchStreams watches;
   private final BiFunction<Principal, ControlRequest, ControlLogEntry> entryFactory;
   private final MeterRegistry metrics;
+  private final InstantSource clock;
 
   ControlRpcService(
       RaftMember member,
       ControlState state,
       WatchStreams watches,
       BiFunction<Principal, ControlRequest, ControlLogEntry> entryFactory,
-      MeterRegistry metrics) {
+      MeterRegistry metrics,
+      InstantSource clock) {
     this.member = member;
     this.state = state;
     this.watches = watches;
     this.entryFactory = entryFactory;
     this.metrics = metrics;
+    this.clock = clock;
   }
 
   static AccessPolicy createAccessPolicy() {
@@ -123,7 +126,7 @@ final class ControlRpcService extends ControlServiceGrpc.ControlServiceImplBase 
     ControlQuery query = response.getQueries(0);
     AdmissionClaims claims =
         AdmissionTickets.createClaims(
-            query, request.getAdmitQuery().getColumnDigestsList(), Instant.now());
+            query, request.getAdmitQuery().getColumnDigestsList(), clock.instant());
     AdmissionTicket ticket =
         AdmissionTickets.issueTicket(claims, query.getSitesList(), state.getView().network());
     return response.toBuilder().setQueries(0, query.toBuilder().setTicket(ticket)).build();

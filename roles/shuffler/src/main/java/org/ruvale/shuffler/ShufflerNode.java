@@ -1,5 +1,6 @@
 package org.ruvale.shuffler;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -66,7 +67,7 @@ public final class ShufflerNode implements RoleServer {
             control,
             new ShufflerFiles(store),
             health,
-            new SiteClient(node::network, control::getState, health),
+            new SiteClient(node::network, control::getState, health, Ticker.systemTicker()),
             new UnpublishedBatches(control::listBatches),
             new LinkageStatus(node.metrics()));
     fileReconciler = new FileReconciler(context);

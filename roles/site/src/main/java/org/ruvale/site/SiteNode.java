@@ -115,7 +115,15 @@ public final class SiteNode implements RoleServer {
     String token = context.keys().getIngestToken(settings.ingestTokenVersion());
     var api =
         new SiteApi(
-            site, token, format, this::isReady, createIngester(), keys, context::network, control);
+            site,
+            token,
+            format,
+            this::isReady,
+            createIngester(),
+            keys,
+            context::network,
+            control,
+            context.clock());
     auditLog = new AuditLog(context.dataDirectory(), context.self().name(), context.clock());
     authorizer = new ShareAuthorizer(context, control, auditLog);
     registerCopies = RegisterCopy.createCopies(control, site, context.dataDirectory());

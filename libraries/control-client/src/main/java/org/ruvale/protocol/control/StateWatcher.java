@@ -1,5 +1,6 @@
 package org.ruvale.protocol.control;
 
+import com.google.common.base.Ticker;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
@@ -15,6 +16,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.protocol.node.Backoff;
+import org.ruvale.protocol.node.FailureDetector;
 import org.ruvale.protocol.wire.ControlEmpty;
 import org.ruvale.protocol.wire.ControlRequest;
 import org.ruvale.protocol.wire.ControlUpdate;
@@ -27,11 +30,11 @@ final class StateWatcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(StateWatcher.class);
 
   /** Three heartbeat intervals of the server. */
-  private static final Duration HEARTBEAT_TIMEOUT = Duration.ofMillis(900);
+  private static final Duration MIN_HEARTBEAT_TIMEOUT = Duration.ofMillis(900);
 
-  private static final Duration FIRST_UPDATE_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration MAX_HEARTBEAT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration LEADER_TIMEOUT = Duration.ofSeconds(10);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+  private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(50), Duration.ofMillis(500));
 
   private final LeaderConnection connection;
   private final PositionStore positions;
@@ -99,6 +102,7 @@ final class StateWatcher implements AutoCloseable {
   }
 
   private void runWatch() {
+    int retryCount = 0;
     try {
       while (true) {
         try {
@@ -106,11 +110,14 @@ final class StateWatcher implements AutoCloseable {
               ControlRequest.newBuilder().setGetPosition(ControlEmpty.getDefaultInstance()),
               LEADER_TIMEOUT);
           followStream(Objects.requireNonNull(connection.getLeader()));
-          Thread.sleep(RETRY_DELAY);
+          retryCount = 0;
         } catch (RuntimeException e) {
-          Thread.sleep(FIRST_UPDATE_TIMEOUT.dividedBy(6));
+          if (Thread.currentThread().isInterrupted()) {
+            return;
+          }
           LOG.warn("Cannot watch control: {}", e.getMessage());
         }
+        BACKOFF.sleepBeforeRetry(retryCount++);
       }
     } catch (InterruptedException e) {
       LOG.debug("Stopped watching control");
@@ -128,7 +135,10 @@ final class StateWatcher implements AutoCloseable {
             .build();
     try (Context.CancellableContext context = Context.ROOT.withCancellation()) {
       context.run(() -> connection.createStub(member).watch(request, new QueueObserver(updates)));
-      Duration timeout = FIRST_UPDATE_TIMEOUT;
+      var detector =
+          new FailureDetector(MIN_HEARTBEAT_TIMEOUT, MAX_HEARTBEAT_TIMEOUT, Ticker.systemTicker());
+      // The first update also waits for the connection and the whole state.
+      Duration timeout = MAX_HEARTBEAT_TIMEOUT;
       while (member.equals(connection.getLeader())) {
         Optional<ControlUpdate> update = updates.poll(timeout.toMillis(), TimeUnit.MILLISECONDS);
         if (update == null || update.isEmpty()) {
@@ -139,7 +149,8 @@ final class StateWatcher implements AutoCloseable {
           streamed = streamed.applyUpdate(update.get());
           offerState(streamed);
         }
-        timeout = HEARTBEAT_TIMEOUT;
+        detector.recordHeartbeat();
+        timeout = detector.getTimeout();
       }
     }
   }

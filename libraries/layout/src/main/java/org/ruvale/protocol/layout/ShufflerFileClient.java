@@ -24,11 +24,11 @@ import org.ruvale.protocol.wire.ShufflerFileRequest;
 import org.ruvale.protocol.wire.ShufflerRangesRequest;
 
 /**
- * Fetches files from any shuffler that has them. A shuffler that stays silent is skipped after a
+ * Fetches files from any shuffler that has them. A shuffler that sends nothing is skipped after a
  * short timeout, and the shuffler that answered last is asked first. Thread-safe.
  */
 public final class ShufflerFileClient implements LayoutFileSource {
-  /** The limit on the silence before each chunk, for each pass over the shufflers. */
+  /** The timeout for each chunk, for each pass over the shufflers. */
   private static final List<Duration> IDLE_TIMEOUTS =
       List.of(Duration.ofMillis(500), Duration.ofSeconds(5));
 

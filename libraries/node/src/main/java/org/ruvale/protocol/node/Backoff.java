@@ -10,4 +10,9 @@ public record Backoff(Duration firstDelay, Duration maxDelay) {
     return Comparators.min(
         maxDelay, Duration.ofNanos((long) Math.scalb((double) firstDelay.toNanos(), retryCount)));
   }
+
+  /** Sleeps for {@link #computeDelay}. */
+  public void sleepBeforeRetry(int retryCount) throws InterruptedException {
+    Thread.sleep(computeDelay(retryCount));
+  }
 }

@@ -12,7 +12,7 @@ import org.ruvale.query.privacy.NoisyThresholds;
 /**
  * The noisy statistics of one measure in one group, which are 0 unless they {@code passed}, and
  * which of its flags passed. Rows of a table may be small counts: an estimator shows a count only
- * if a threshold, a flag or {@link #provesMinimum} vouches for it.
+ * if a threshold, a flag or {@link #provesMinimum} proves its minimum size.
  *
  * @param fit the output of the measure's Newton fit, if it has one
  */

@@ -32,7 +32,7 @@ final class ShareCall implements ClientResponseObserver<SiteShareRequest, SiteSh
   private final List<List<ChunkShare>> chunksByRange = new ArrayList<>();
   private final CompletableFuture<List<List<ChunkShare>>> result = new CompletableFuture<>();
   private volatile @Nullable ClientCallStreamObserver<SiteShareRequest> call;
-  private volatile long heardAtNanos = System.nanoTime();
+  private volatile long lastResponseNanos = System.nanoTime();
 
   ShareCall(ControlWatermark watermark, List<ColumnRange> ranges) {
     this.watermark = watermark;
@@ -61,8 +61,8 @@ final class ShareCall implements ClientResponseObserver<SiteShareRequest, SiteSh
     return result;
   }
 
-  Duration getSilence() {
-    return Duration.ofNanos(System.nanoTime() - heardAtNanos);
+  Duration getIdleTime() {
+    return Duration.ofNanos(System.nanoTime() - lastResponseNanos);
   }
 
   void cancel() {
@@ -79,7 +79,7 @@ final class ShareCall implements ClientResponseObserver<SiteShareRequest, SiteSh
 
   @Override
   public void onNext(SiteShareResponse response) {
-    heardAtNanos = System.nanoTime();
+    lastResponseNanos = System.nanoTime();
     if (response.getWatermark() != watermark.getRowCount()
         || !response.getChainedDigest().equals(watermark.getChainedDigest())) {
       reject("the watermark or the chained digest differs from the epoch's");

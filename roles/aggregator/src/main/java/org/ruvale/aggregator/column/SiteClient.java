@@ -25,14 +25,14 @@ import org.ruvale.protocol.wire.ControlWatermark;
 final class SiteClient implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
-  /** After this silence a replica is probed; the request is hedged if the probe fails. */
+  /** After this idle time a replica is probed; the request is hedged if the probe fails. */
   private static final Duration PROBE_DELAY = Duration.ofMillis(150);
 
-  /** After this silence the request is hedged although the replica answers probes. */
+  /** After this idle time the request is hedged although the replica answers probes. */
   private static final Duration HEDGE_DELAY = Duration.ofMillis(1500);
 
   private static final Duration FAILED_REPLICA_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(15);
 
   private final NodeContext context;
   private final ReplicaHealth health;
@@ -63,7 +63,7 @@ final class SiteClient implements AutoCloseable {
       while (true) {
         request.checkActive().run();
         boolean hedge = true;
-        boolean giveUp = true;
+        boolean allTimedOut = true;
         for (var entry : Map.copyOf(calls).entrySet()) {
           NodeDescriptor replica = entry.getKey();
           ShareCall call = entry.getValue();
@@ -73,15 +73,15 @@ final class SiteClient implements AutoCloseable {
               return call.getResult().resultNow();
             }
             case RUNNING -> {
-              Duration silence = call.getSilence();
-              if (silence.compareTo(PROBE_DELAY) > 0) {
+              Duration idleTime = call.getIdleTime();
+              if (idleTime.compareTo(PROBE_DELAY) > 0) {
                 health.startProbe(replica);
               }
               boolean suspected = health.isSuspected(replica);
-              hedge &= silence.compareTo(suspected ? PROBE_DELAY : HEDGE_DELAY) > 0;
-              giveUp &=
-                  silence.compareTo(
-                          health.hasFailed(replica) ? FAILED_REPLICA_TIMEOUT : SILENCE_TIMEOUT)
+              hedge &= idleTime.compareTo(suspected ? PROBE_DELAY : HEDGE_DELAY) > 0;
+              allTimedOut &=
+                  idleTime.compareTo(
+                          health.hasFailed(replica) ? FAILED_REPLICA_TIMEOUT : IDLE_TIMEOUT)
                       > 0;
             }
             default -> {
@@ -98,7 +98,7 @@ final class SiteClient implements AutoCloseable {
           calls.put(replica, call);
           var _ = call.getResult().whenComplete((_, _) -> completions.release());
           call.start(context.channels().getChannel(replica), request.query());
-        } else if (giveUp && untriedReplicas.isEmpty()) {
+        } else if (allTimedOut && untriedReplicas.isEmpty()) {
           throw createUnavailable(site, lastError);
         }
         var _ = Uninterruptibles.tryAcquireUninterruptibly(completions, POLL_INTERVAL);

@@ -5,8 +5,8 @@ import java.util.stream.Stream;
 import org.ruvale.protocol.wire.ControlPeerPollReport;
 
 /**
- * What a starting member has heard from the others. With n = 2f + 1 members, every acknowledged
- * entry is on f others, so any f + 1 others with intact disks include one that has it.
+ * The answers that a starting member has received from the others. With n = 2f + 1 members, every
+ * acknowledged entry is on f others, so any f + 1 others with intact disks include one that has it.
  *
  * @param own the starting member's report on its own disk
  * @param reports the reports of the other members that answered

@@ -26,6 +26,7 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.control.state.Directories;
 import org.ruvale.protocol.file.AtomicFiles;
+import org.ruvale.protocol.node.Backoff;
 import org.ruvale.protocol.wire.ControlSnapshot;
 import org.ruvale.protocol.wire.ControlSnapshotFile;
 import org.ruvale.protocol.wire.ControlSnapshotRead;
@@ -40,7 +41,7 @@ import org.slf4j.LoggerFactory;
 final class SnapshotDownloader implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotDownloader.class);
   private static final int MAX_FAILURE_COUNT = 30;
-  private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(250), Duration.ofSeconds(1));
   private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]*");
 
   private final Path directory;
@@ -120,7 +121,7 @@ final class SnapshotDownloader implements AutoCloseable {
           throw e;
         }
         LOG.warn("Resuming the download of the snapshot of {} after: {}", member, e.toString());
-        Thread.sleep(RETRY_DELAY);
+        BACKOFF.sleepBeforeRetry(failureCount);
       }
     }
   }

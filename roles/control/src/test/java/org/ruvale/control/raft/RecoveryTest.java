@@ -68,7 +68,7 @@ class RecoveryTest {
   }
 
   @Test
-  void emptyDisksAreNoWitnessesEvenAfterCrashDuringRecovery() throws Exception {
+  void emptyMembersDoNotCountEvenAfterACrashDuringRecovery() throws Exception {
     acknowledgeOnMajorityAndRollBackOne();
     Directories.deleteRecursively(group.getDisk("a"));
     Directories.deleteRecursively(group.getDisk("b"));

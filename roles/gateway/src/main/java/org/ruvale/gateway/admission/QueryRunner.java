@@ -99,7 +99,7 @@ public final class QueryRunner {
         () -> {
           ControlResponse current = ledger.adoptQuery(listed);
           if (current.getQueries(0).getGateway().equals(context.self().name())) {
-            // Only a read has the text.
+            // The response to an adoption omits the query text.
             current = ledger.readQuery(QueryId.fromQuery(listed));
           }
           ControlQuery query = current.getQueries(0);

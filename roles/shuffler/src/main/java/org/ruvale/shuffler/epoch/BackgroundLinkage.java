@@ -95,7 +95,7 @@ final class BackgroundLinkage implements AutoCloseable {
       endTask();
       return Optional.of(new Result(draft, watermarks));
     }
-    // No such epoch will come, so the next task hides those batches instead.
+    // No scheduled epoch will publish the other acknowledged batches, so the next task links them.
     if (!backlog.hasAllAcknowledged(watermarks)
         && (!usable || backlog.schedule().findStoredPostponement().isPresent())) {
       endTask();

@@ -60,7 +60,7 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
   /** Returns the watermark before the first bulk batch after {@code start}, or else the head. */
   ControlWatermark getUsualEnd(ControlWatermark start) {
     String site = start.getSite();
-    // A first epoch hides all first loads among each other.
+    // The first epoch mixes the initial loads of all sites, so none is a bulk batch.
     boolean acceptsBulk = getState().latestEpoch().getNumber() == 0 || hasConsented(site);
     ControlWatermark end = start;
     for (ControlBatch batch : listBatches(site, getHead(site).getBatchCount())) {

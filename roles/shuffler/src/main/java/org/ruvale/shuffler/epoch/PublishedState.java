@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.node.Backoff;
 import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.ShufflerState;
@@ -30,7 +31,7 @@ record PublishedState(
     boolean hasLayout,
     boolean hasLedger) {
   private static final Logger LOGGER = LoggerFactory.getLogger(PublishedState.class);
-  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+  private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(250), Duration.ofSeconds(1));
 
   /** Loads the latest epoch from this node's files or a peer's, or finds that they are lost. */
   static PublishedState loadLatest(ShufflerContext context)
@@ -39,7 +40,7 @@ record PublishedState(
     ShufflerState state = LinkageRegisters.parseState(network);
     ControlEpoch epoch = network.latestEpoch();
     long startNanos = System.nanoTime();
-    while (true) {
+    for (int retryCount = 0; ; retryCount++) {
       LayoutEditor editor = createEditor(context, state);
       boolean hasLayout = false;
       try (TaskGroup tasks = new TaskGroup()) {
@@ -70,7 +71,7 @@ record PublishedState(
             hasLayout,
             false);
       }
-      Thread.sleep(RETRY_INTERVAL);
+      BACKOFF.sleepBeforeRetry(retryCount);
     }
   }
 

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.protocol.node.Backoff;
 import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.wire.LinkerLinkRequest;
 import org.ruvale.protocol.wire.LinkerLinkResponse;
@@ -33,7 +34,8 @@ public final class LinkJob {
 
   private static final int MAX_CHUNK_SEEDS = 4096;
   private static final int MAX_FAILURE_COUNT = 5;
-  private static final Duration RETRY_INTERVAL = Duration.ofMillis(200);
+  private static final Backoff BACKOFF =
+      new Backoff(Duration.ofMillis(100), Duration.ofMillis(400));
 
   private final LinkerClient linkers;
   private final View view;
@@ -84,7 +86,7 @@ public final class LinkJob {
         }
         LOGGER.warn("Retrying linkage: {}", failure.getMessage());
         failure = null;
-        Thread.sleep(RETRY_INTERVAL);
+        BACKOFF.sleepBeforeRetry(failureCount - 1);
       }
     } while (!pendingSeeds.isEmpty());
   }

@@ -1,5 +1,6 @@
 package org.ruvale.shuffler.mix;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -18,6 +19,7 @@ import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.mix.TransportCipher;
+import org.ruvale.protocol.node.Backoff;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.SiteCiphertextRun;
 import org.ruvale.protocol.wire.SiteCollisionCounts;
@@ -33,24 +35,29 @@ public final class SiteClient implements EncodingSource {
   private static final String KEY_RING_REGISTER = "sites/keys";
   private static final Duration PULL_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration RETRY_PERIOD = Duration.ofSeconds(2);
-  private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+  private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(50), Duration.ofMillis(200));
   private static final Duration EXCLUSION_PERIOD = Duration.ofSeconds(5);
 
   private final Supplier<NetworkConfig> network;
   private final Supplier<NetworkState> state;
   private final HealthMonitor health;
+  private final Ticker ticker;
   private final Map<String, Long> excludedUntilNanos = new ConcurrentHashMap<>();
 
   public SiteClient(
-      Supplier<NetworkConfig> network, Supplier<NetworkState> state, HealthMonitor health) {
+      Supplier<NetworkConfig> network,
+      Supplier<NetworkState> state,
+      HealthMonitor health,
+      Ticker ticker) {
     this.network = network;
     this.state = state;
     this.health = health;
+    this.ticker = ticker;
   }
 
   /** Returns whether a site has a live replica, and has not just failed a pull. */
   public boolean isAvailable(String site) {
-    long now = System.nanoTime();
+    long now = ticker.read();
     return isLive(site) && now - excludedUntilNanos.getOrDefault(site, now) >= 0;
   }
 
@@ -92,8 +99,9 @@ public final class SiteClient implements EncodingSource {
   private <T> T callSite(int siteIndex, Function<SiteServiceBlockingStub, T> call)
       throws SiteUnavailableException, InterruptedException {
     String site = network.get().sites().get(siteIndex);
-    long deadlineNanos = System.nanoTime() + RETRY_PERIOD.toNanos();
+    long deadlineNanos = ticker.read() + RETRY_PERIOD.toNanos();
     String failure = "no replica is live";
+    int retryCount = 0;
     do {
       // In a fixed order, so that only one replica counts names and compiles the encoder.
       for (String replica : listLiveReplicas(site)) {
@@ -108,9 +116,9 @@ public final class SiteClient implements EncodingSource {
           failure = replica + ": " + e.getMessage();
         }
       }
-      Thread.sleep(RETRY_INTERVAL);
-    } while (System.nanoTime() - deadlineNanos < 0);
-    excludedUntilNanos.put(site, System.nanoTime() + EXCLUSION_PERIOD.toNanos());
+      BACKOFF.sleepBeforeRetry(retryCount++);
+    } while (ticker.read() - deadlineNanos < 0);
+    excludedUntilNanos.put(site, ticker.read() + EXCLUSION_PERIOD.toNanos());
     throw new SiteUnavailableException(site, failure);
   }
 
@@ -128,7 +136,7 @@ public final class SiteClient implements EncodingSource {
       nextRow += rowCount;
     }
     if (!wellFormed || nextRow != request.getEndRow()) {
-      throw Status.DATA_LOSS.withDescription("malformed encoding blocks").asRuntimeException();
+      throw Status.DATA_LOSS.withDescription("malformed ciphertext runs").asRuntimeException();
     }
     return runs;
   }

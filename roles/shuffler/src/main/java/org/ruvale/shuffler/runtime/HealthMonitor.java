@@ -1,5 +1,6 @@
 package org.ruvale.shuffler.runtime;
 
+import com.google.common.base.Ticker;
 import io.grpc.Channel;
 import io.grpc.Context;
 import io.grpc.Status;
@@ -20,15 +21,15 @@ import org.ruvale.protocol.wire.NodeStatusRequest;
  * Thread-safe.
  */
 public final class HealthMonitor implements AutoCloseable {
-  private static final Duration PING_TIMEOUT = Duration.ofSeconds(3);
+
   private static final Duration LIVE_PING_INTERVAL = Duration.ofSeconds(1);
   private static final Duration DOWN_PING_INTERVAL = Duration.ofMillis(250);
 
   private final Function<String, Channel> channels;
-  private final Map<String, Thread> pingThreads = new ConcurrentHashMap<>();
-  private final Map<String, Long> downSinceNanos = new ConcurrentHashMap<>();
+  private final Set<Thread> pingThreads = ConcurrentHashMap.newKeySet();
+  private final Map<String, PingHistory> historiesByNode = new ConcurrentHashMap<>();
   private final Map<Context.CancellableContext, Set<String>> calls = new ConcurrentHashMap<>();
-  private final Set<String> timingOutNodes = ConcurrentHashMap.newKeySet();
+
   private volatile boolean closed;
 
   public HealthMonitor(Function<String, Channel> channels) {
@@ -46,7 +47,8 @@ public final class HealthMonitor implements AutoCloseable {
 
   /** Returns whether a node's last ping timed out, so that other calls to it would hang too. */
   public boolean isTimingOut(String node) {
-    return timingOutNodes.contains(node);
+    PingHistory history = historiesByNode.get(node);
+    return history != null && history.isTimingOut();
   }
 
   public List<String> filterLiveNodes(List<String> nodes) {
@@ -55,18 +57,7 @@ public final class HealthMonitor implements AutoCloseable {
 
   /** Returns for how long a node has been down; zero if it is live. */
   public Duration getDowntime(String node) {
-    pingThreads.computeIfAbsent(
-        node,
-        _ -> {
-          downSinceNanos.put(node, System.nanoTime());
-          // A platform thread: virtual ones wait while all carriers shuffle or merge.
-          return Thread.ofPlatform()
-              .daemon()
-              .name("ping-" + node)
-              .start(() -> pingUntilClosed(node));
-        });
-    Long since = downSinceNanos.get(node);
-    return since == null ? Duration.ZERO : Duration.ofNanos(System.nanoTime() - since + 1);
+    return historiesByNode.computeIfAbsent(node, this::startPings).getDowntime();
   }
 
   /** Runs the RPCs of {@code call}, which fail as soon as one of {@code nodes} is down. */
@@ -85,45 +76,45 @@ public final class HealthMonitor implements AutoCloseable {
     }
   }
 
-  private void pingUntilClosed(String node) {
+  private PingHistory startPings(String node) {
+    PingHistory history = new PingHistory(Ticker.systemTicker());
+    // A platform thread: virtual ones wait while all carriers shuffle or merge.
+    pingThreads.add(
+        Thread.ofPlatform()
+            .daemon()
+            .name("ping-" + node)
+            .start(() -> pingUntilClosed(node, history)));
+    return history;
+  }
+
+  private void pingUntilClosed(String node, PingHistory history) {
     try {
       while (!closed) {
-        // The second ping excuses a timeout that a pause of this process caused.
-        long startNanos = System.nanoTime();
-        if (pingNode(node) || (wasPaused(startNanos) && pingNode(node))) {
-          downSinceNanos.remove(node);
-          Thread.sleep(LIVE_PING_INTERVAL);
-        } else {
-          downSinceNanos.putIfAbsent(node, System.nanoTime());
-          cancelCalls(node);
-          Thread.sleep(DOWN_PING_INTERVAL);
+        if (!pingNode(node, history)) {
+          continue;
         }
+        boolean isLive = history.getDowntime().isZero();
+        if (!isLive) {
+          cancelCalls(node);
+        }
+        Thread.sleep(isLive ? LIVE_PING_INTERVAL : DOWN_PING_INTERVAL);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private static boolean wasPaused(long startNanos) {
-    return System.nanoTime() - startNanos > PING_TIMEOUT.plusMillis(500).toNanos();
-  }
-
-  private boolean pingNode(String node) {
+  /** Returns false if {@code history} ignored the outcome. */
+  private boolean pingNode(String node, PingHistory history) {
     try {
-      boolean ready =
+      history.recordAnswer(
           NodeServiceGrpc.newBlockingStub(getChannel(node))
-              .withDeadlineAfter(PING_TIMEOUT)
+              .withDeadlineAfter(history.startPing())
               .getStatus(NodeStatusRequest.getDefaultInstance())
-              .getReady();
-      timingOutNodes.remove(node);
-      return ready;
+              .getReady());
+      return true;
     } catch (StatusRuntimeException e) {
-      if (e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED) {
-        timingOutNodes.add(node);
-      } else {
-        timingOutNodes.remove(node);
-      }
-      return false;
+      return history.recordError(e.getStatus().getCode());
     }
   }
 
@@ -138,6 +129,6 @@ public final class HealthMonitor implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    pingThreads.values().forEach(Thread::interrupt);
+    pingThreads.forEach(Thread::interrupt);
   }
 }

@@ -22,7 +22,7 @@ class MixPolicyTest {
           600000 380000 20000   | 5000 0 0             | -1 | 0
           600000 380000 20000   | 1000 0 1000          | -1 |
           600000 380000 20000   | 400 0 1000           | -1 | 2
-          # A dead site's share is not expected; a silent one's is.
+          # A dead site's share is not expected; an idle one's is.
           600000 380000 20000   | 0 38000 2100         | 0  |
           600000 380000 20000   | 0 38000 2100         | -1 | 1 2
           # Small sites do not hide each other, whatever the volume.

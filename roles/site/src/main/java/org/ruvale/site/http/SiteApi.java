@@ -16,7 +16,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
-import java.time.Instant;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -57,7 +57,8 @@ public record SiteApi(
     Ingester ingester,
     LinkageKeys keys,
     Supplier<NetworkConfig> network,
-    ControlClient control) {
+    ControlClient control,
+    InstantSource clock) {
   private static final Pattern WAIT = Pattern.compile("\\bwait\\s*=\\s*(\\d{1,9})");
   private static final long MAX_WAIT_SECONDS = 240;
   private static final Set<String> UPLOAD_PARAMETERS =
@@ -144,7 +145,7 @@ public record SiteApi(
     } catch (JacksonException | IllegalArgumentException e) {
       throw new RefusedException(INVALID_REQUEST, "Invalid policy: " + e.getMessage());
     }
-    SitePolicies.writePolicy(control, site, policy, Instant.now());
+    SitePolicies.writePolicy(control, site, policy, clock.instant());
     sendPolicy(request, policy);
   }
 

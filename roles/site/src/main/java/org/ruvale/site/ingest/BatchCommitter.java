@@ -82,7 +82,7 @@ public final class BatchCommitter {
     this.log = log;
     this.index = index;
     this.follower = follower;
-    unchangedUploads = new UnchangedUploads(site, control);
+    unchangedUploads = new UnchangedUploads(site, control, environment.clock());
   }
 
   /** Returns what committing {@code batch} would do now. */

@@ -2,6 +2,7 @@ package org.ruvale.site.ingest;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.InstantSource;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.ruvale.protocol.control.ControlClient;
@@ -17,7 +18,7 @@ import org.ruvale.site.segment.RowChanges;
  * The latest uploads of a site that changed no record. They are kept outside its batch log, as a
  * batch would cause an epoch.
  */
-public record UnchangedUploads(String site, ControlClient control) {
+public record UnchangedUploads(String site, ControlClient control, InstantSource clock) {
   private static final int MAX_UPLOAD_COUNT = 1000;
 
   public static String getRegisterKey(String site) {
@@ -57,8 +58,7 @@ public record UnchangedUploads(String site, ControlClient control) {
     while (true) {
       ControlRegister register = control.readRegister(getKey());
       var uploads = parseUploads(register.getValue()).toBuilder().addUploads(upload);
-      uploads.setUpdatedAtMillis(
-          Math.max(System.currentTimeMillis(), uploads.getUpdatedAtMillis() + 1));
+      uploads.setUpdatedAtMillis(Math.max(clock.millis(), uploads.getUpdatedAtMillis() + 1));
       if (uploads.getUploadsCount() > MAX_UPLOAD_COUNT) {
         uploads.removeUploads(0);
       }

@@ -94,7 +94,7 @@ public final class DateParser {
       long year = fields.getLong(fields.isSupported(YEAR) ? YEAR : YEAR_OF_ERA);
       long month = fields.getLong(MONTH_OF_YEAR);
       Matcher time = TIME_OF_DAY.matcher(text).region(position.getIndex(), text.length());
-      // As uuuuMMdd, 03141950 has the month 19.
+      // Skips a date such as 03141950, which the pattern uuuuMMdd parses with the month 19.
       if (time.matches() && !(month > 12 && DAY_AND_MONTH_FIRST.matcher(text).matches())) {
         String date =
             padNumber(year, 4)

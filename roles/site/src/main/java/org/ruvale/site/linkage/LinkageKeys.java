@@ -36,7 +36,7 @@ import org.ruvale.protocol.wire.SiteKeyVersion;
 public final class LinkageKeys {
   private static final String REGISTER = "sites/keys";
 
-  // These stay although they are unused, so that a retried rotation is recognized.
+  // The newest versions are kept even if unused, so that a retried rotation is recognized.
   private static final int RETAINED_VERSION_COUNT = 4;
   // Keeps the register below its size limit, with 100 sites too.
   private static final int MAX_LIVE_VERSION_COUNT = 8;
