@@ -67,7 +67,7 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void detectsACountThatIsOffByOne() throws IOException {
+  void detectsACountThatIsOffByOne() throws Exception {
     History edited =
         editLastResult(body -> {
           ObjectNode cell = body.path("cells").get(0).asObject();
@@ -77,7 +77,7 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void detectsAResultThatNamesAnotherEpoch() throws IOException {
+  void detectsAResultThatNamesAnotherEpoch() throws Exception {
     List<Violation> violations =
         ResultCheck.findViolations(editLastResult(body -> body.put("epoch", 1)));
     assertViolation(violations, Promise.RESULTS, "expected");
@@ -85,7 +85,7 @@ class HistoryCheckerTest {
   }
 
   @Test
-  void detectsAReleasedCellOfNinePersons() throws IOException {
+  void detectsAReleasedCellOfNinePersons() throws Exception {
     History edited = editLastResult(body -> body.path("cells").get(0).asObject().put("count", 9));
     assertViolation(ResultCheck.findViolations(edited), Promise.DISCLOSURE, "released the cell");
   }

@@ -16,10 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import me.tongfei.progressbar.ProgressBar;
 import org.ruvale.cli.ClusterCommand;
@@ -34,6 +30,7 @@ import org.ruvale.client.SiteClient;
 import org.ruvale.cluster.AdminClient;
 import org.ruvale.cluster.ClusterOptions;
 import org.ruvale.cluster.LocalCluster;
+import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.synthetic.Population;
 import org.ruvale.synthetic.PopulationWriter;
 import org.ruvale.verification.evaluation.LinkReader;
@@ -69,7 +66,7 @@ final class DemoCommand implements Callable<Integer> {
   private final long startNanos = System.nanoTime();
 
   @Override
-  public Integer call() throws IOException, InterruptedException, ExecutionException {
+  public Integer call() throws IOException, InterruptedException {
     Population population = new Population(personCount, 1, Population.createSiteNames(siteCount));
     Path directory = Files.createTempDirectory("ruvale-demo-");
     LocalCluster cluster =
@@ -109,24 +106,21 @@ final class DemoCommand implements Callable<Integer> {
   }
 
   private static void ingestFiles(Profile profile, PopulationWriter files)
-      throws IOException, InterruptedException, ExecutionException {
+      throws IOException, InterruptedException {
     HttpClient http = HttpsClients.create(profile);
     IngestOptions options = new IngestOptions(null, false, false, TIMEOUT, List.of());
     try (ProgressBar progress =
-            ProgressBars.createBuilder("Sites", profile.sites().size()).build();
-        ExecutorService executor =
-            Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
-      List<Future<JsonNode>> uploads = new ArrayList<>();
-      for (String site : profile.sites().keySet()) {
-        SiteClient client = SiteClient.create(http, profile, site);
-        uploads.add(
-            executor.submit(
-                () -> client.ingestBatch(BodyPublishers.ofFile(files.getSiteFile(site)), options)));
-      }
-      for (Future<JsonNode> upload : uploads) {
-        upload.get();
-        progress.step();
-      }
+        ProgressBars.createBuilder("Sites", profile.sites().size()).build()) {
+      TaskGroup.mapConcurrently(
+          List.copyOf(profile.sites().keySet()),
+          Runtime.getRuntime().availableProcessors(),
+          site -> {
+            JsonNode receipt =
+                SiteClient.create(http, profile, site)
+                    .ingestBatch(BodyPublishers.ofFile(files.getSiteFile(site)), options);
+            progress.step();
+            return receipt;
+          });
     }
   }
 

@@ -15,15 +15,15 @@ import java.util.Arrays;
 public final class Party {
   public static final int COUNT = 3;
 
-  /** Both blocks and the link's buffer fit the first-level cache. */
-  private static final int BLOCK_WORDS = 1024;
+  /** Both buffers and the link's fit the first-level cache. */
+  private static final int BUFFER_WORDS = 1024;
 
   private final int index;
   private final Link link;
   private final Prg nextPrg;
   private final Prg previousPrg;
-  private final byte[] plainBlock = new byte[BLOCK_WORDS * Long.BYTES];
-  private final byte[] maskedBlock = new byte[BLOCK_WORDS * Long.BYTES];
+  private final byte[] plainBuffer = new byte[BUFFER_WORDS * Long.BYTES];
+  private final byte[] maskedBuffer = new byte[BUFFER_WORDS * Long.BYTES];
   private Peer reshareTarget = Peer.NEXT;
 
   /**
@@ -76,14 +76,14 @@ public final class Party {
    * sends it to the reshare target, with which it is then the common share.
    */
   public void sendRerandomized(long[] additive, long[] share, int length) {
-    MemorySegment block = MemorySegment.ofArray(plainBlock);
-    for (int done = 0; done < length; done += BLOCK_WORDS) {
-      int words = Math.min(length - done, BLOCK_WORDS);
-      MemorySegment.copy(additive, done, block, ValueLayout.JAVA_LONG_UNALIGNED, 0, words);
-      nextPrg.mask(plainBlock, 0, maskedBlock, 0, 8 * words);
-      previousPrg.mask(maskedBlock, 0, plainBlock, 0, 8 * words);
-      MemorySegment.copy(block, ValueLayout.JAVA_LONG_UNALIGNED, 0, share, done, words);
-      link.send(reshareTarget, block.asSlice(0, 8L * words));
+    MemorySegment buffer = MemorySegment.ofArray(plainBuffer);
+    for (int done = 0; done < length; done += BUFFER_WORDS) {
+      int words = Math.min(length - done, BUFFER_WORDS);
+      MemorySegment.copy(additive, done, buffer, ValueLayout.JAVA_LONG_UNALIGNED, 0, words);
+      nextPrg.mask(plainBuffer, 0, maskedBuffer, 0, 8 * words);
+      previousPrg.mask(maskedBuffer, 0, plainBuffer, 0, 8 * words);
+      MemorySegment.copy(buffer, ValueLayout.JAVA_LONG_UNALIGNED, 0, share, done, words);
+      link.send(reshareTarget, buffer.asSlice(0, 8L * words));
     }
   }
 

@@ -14,6 +14,21 @@ import java.util.concurrent.Future;
 public final class TaskGroup implements AutoCloseable {
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
 
+  /** A function that does I/O. */
+  public interface Task<I, R> {
+    R runTask(I input) throws IOException, InterruptedException;
+  }
+
+  /** Applies {@code task} to every input, on at most {@code concurrency} platform threads. */
+  public static <I, R> List<R> mapConcurrently(List<I> inputs, int concurrency, Task<I, R> task)
+      throws IOException, InterruptedException {
+    try (ExecutorService threads = Executors.newFixedThreadPool(Math.max(1, concurrency))) {
+      return awaitResults(
+          threads.invokeAll(
+              inputs.stream().<Callable<R>>map(input -> () -> task.runTask(input)).toList()));
+    }
+  }
+
   public <T> Future<T> startTask(Callable<T> task) {
     return executor.submit(task);
   }

@@ -12,6 +12,7 @@ import org.ruvale.cluster.AdminClient;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.node.TaskGroup;
 
 /**
  * Times acknowledgements under a real network's schedule, from the start of an upload, while all
@@ -44,7 +45,7 @@ record AcknowledgementBenchmark(LocalCluster cluster, Workspace workspace) {
             && workspace.getState().runCount() == 1,
         "--acknowledgements needs an empty cluster with two sites or more and a positive --epoch-interval");
     List<Path> files =
-        Tasks.mapConcurrently(
+        TaskGroup.mapConcurrently(
             IntStream.range(0, LARGE_BATCH_COUNT + smallBatchCount).boxed().toList(),
             Runtime.getRuntime().availableProcessors(),
             index ->
@@ -54,15 +55,15 @@ record AcknowledgementBenchmark(LocalCluster cluster, Workspace workspace) {
     ClusterDriver driver = new ClusterDriver(cluster.getProfile(), List.of());
 
     long startNanos = System.nanoTime();
-    Tasks.mapConcurrently(
+    TaskGroup.mapConcurrently(
         sites,
         sites.size(),
         site -> timeBatch(driver, site, workspace.getSiteFile(site), ClusterDriver.LOAD_TIMEOUT));
-    double loadAcknowledged = BenchReport.roundFigure(Tasks.getSecondsSince(startNanos));
+    double loadAcknowledged = BenchReport.roundFigure(BenchReport.getSecondsSince(startNanos));
     try (AdminClient admin = new AdminClient(cluster.getProfile())) {
       admin.waitUntilPublished(ClusterDriver.LOAD_TIMEOUT);
     }
-    double loadPublished = BenchReport.roundFigure(Tasks.getSecondsSince(startNanos));
+    double loadPublished = BenchReport.roundFigure(BenchReport.getSecondsSince(startNanos));
 
     for (NodeDescriptor replica : cluster.getNetwork().getNodes(Role.SITE, sites.getLast())) {
       cluster.getNode(replica.name()).kill();
@@ -93,6 +94,6 @@ record AcknowledgementBenchmark(LocalCluster cluster, Workspace workspace) {
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     driver.waitUntilAcknowledged(site, driver.commitBatch(site, file, timeout), timeout);
-    return BenchReport.roundFigure(Tasks.getSecondsSince(startNanos));
+    return BenchReport.roundFigure(BenchReport.getSecondsSince(startNanos));
   }
 }

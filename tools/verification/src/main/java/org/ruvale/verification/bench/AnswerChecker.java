@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.ruvale.protocol.config.NetworkConfig;
+import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.verification.evaluation.LinkReader;
 import org.ruvale.verification.evaluation.Oracles;
 import org.ruvale.verification.oracle.EpochLinks;
@@ -55,23 +56,23 @@ final class AnswerChecker {
           .forEach(batch -> oracle.addBatch(batch.site(), workspace.getBatchFile(batch)));
       for (var group : Iterables.partition(snapshots.values(), CONCURRENT_EPOCH_COUNT)) {
         for (EpochLinks epoch :
-            Tasks.mapConcurrently(group, group.size(), LinkReader.Snapshot::expandLinks)) {
+            TaskGroup.mapConcurrently(group, group.size(), LinkReader.Snapshot::expandLinks)) {
           oracle.addEpoch(epoch);
         }
       }
       oracle.prepareRecords();
       System.err.printf(
           "The oracle has %d epochs after %.0f s%n",
-          snapshots.size(), Tasks.getSecondsSince(start));
+          snapshots.size(), BenchReport.getSecondsSince(start));
       // One statement does not keep every core busy.
       int concurrency = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 6);
       List<Verdict> verdicts =
-          Tasks.mapConcurrently(answers, concurrency, answer -> checkAnswer(oracle, answer));
+          TaskGroup.mapConcurrently(answers, concurrency, answer -> checkAnswer(oracle, answer));
       return new BenchReport.Check(
           answers.size(),
           (int) verdicts.stream().filter(verdict -> !verdict.correct()).count(),
           snapshots.size(),
-          BenchReport.roundFigure(Tasks.getSecondsSince(start)),
+          BenchReport.roundFigure(BenchReport.getSecondsSince(start)),
           timePlaintextQueries(oracle),
           BenchReport.Distribution.summarizeValues(
               verdicts.stream().mapToDouble(verdict -> 100.0 * verdict.unitCount() / personCount)));
@@ -101,7 +102,8 @@ final class AnswerChecker {
       if (!seconds.containsKey(answer.queryClass())) {
         long start = System.nanoTime();
         oracle.evaluateQuery(answer.query(), answer.epoch());
-        seconds.put(answer.queryClass(), BenchReport.roundFigure(Tasks.getSecondsSince(start)));
+        seconds.put(
+            answer.queryClass(), BenchReport.roundFigure(BenchReport.getSecondsSince(start)));
       }
     }
     return seconds;

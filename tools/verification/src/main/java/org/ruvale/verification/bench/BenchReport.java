@@ -257,4 +257,8 @@ record BenchReport(
         ? BigDecimal.valueOf(value).round(new MathContext(4)).doubleValue()
         : value;
   }
+
+  static double getSecondsSince(long startNanos) {
+    return (System.nanoTime() - startNanos) / 1e9;
+  }
 }

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.protocol.config.NetworkConfig;
+import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.synthetic.Population;
 import org.ruvale.verification.Reports;
 import org.ruvale.verification.bench.ResourceUsage.Counters;
@@ -82,7 +83,7 @@ record Benchmark(
       }
       checker.addAnswers(deferred.readAnswers());
       checker.addAnswers(ReleasedAnswer.listReleased(runner.askSequentially(exact)));
-      Tasks.mapConcurrently(
+      TaskGroup.mapConcurrently(
           network.sites(),
           Runtime.getRuntime().availableProcessors(),
           site -> links.prepareRowOrder(workspace.getDirectory(), site));
@@ -126,7 +127,7 @@ record Benchmark(
       ResourceUsage before = ResourceUsage.fetchUsage(network.nodes());
       long start = System.nanoTime();
       List<Long> rowCounts =
-          Tasks.mapConcurrently(
+          TaskGroup.mapConcurrently(
               network.sites(),
               network.sites().size(),
               site -> {
@@ -135,7 +136,7 @@ record Benchmark(
                 driver.waitUntilAcknowledged(site, batch, LOAD_TIMEOUT);
                 return batch.path("row_count").asLong();
               });
-      double seconds = Tasks.getSecondsSince(start);
+      double seconds = BenchReport.getSecondsSince(start);
       workspace.markLoaded();
       ResourceUsage usage = ResourceUsage.fetchUsage(network.nodes()).subtractUsage(before);
       BenchReport.Load load =

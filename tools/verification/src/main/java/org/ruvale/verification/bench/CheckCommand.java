@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.protocol.config.NetworkConfig;
+import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.synthetic.PopulationWriter;
 import org.ruvale.verification.Reports;
 import org.ruvale.verification.evaluation.LinkReader;
@@ -161,7 +162,7 @@ public final class CheckCommand {
     try (Oracle oracle = bench.createOracle()) {
       oracle.importRecords(listInputs(inputDirectory, RECORDS), bench.listEpochs());
       results =
-          Tasks.mapConcurrently(
+          TaskGroup.mapConcurrently(
               bench.readAnswers(),
               3,
               answer -> oracle.evaluatePartition(answer.query(), answer.epoch()));

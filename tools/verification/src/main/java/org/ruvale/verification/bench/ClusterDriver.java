@@ -24,6 +24,7 @@ import org.ruvale.client.RefusalException;
 import org.ruvale.client.SiteClient;
 import org.ruvale.cluster.AdminClient;
 import org.ruvale.protocol.control.Budget;
+import org.ruvale.protocol.node.TaskGroup;
 import tools.jackson.databind.JsonNode;
 
 /** The benchmark's researchers and site staff, as clients of the HTTPS APIs. */
@@ -46,7 +47,7 @@ final class ClusterDriver {
     try (AdminClient admin = new AdminClient(profile)) {
       BigDecimal delta = admin.getNetwork().privacy().queryDelta();
       projects =
-          Tasks.mapConcurrently(
+          TaskGroup.mapConcurrently(
               IntStream.rangeClosed(0, Traffic.SWEEP_PROJECT_INDEX).boxed().toList(),
               16,
               index -> {
@@ -75,7 +76,7 @@ final class ClusterDriver {
               .runQuery(request.query(), QueryOptions.DEFAULT.withoutOverloadRetries(), _ -> {});
       return new Answer(
           request,
-          Tasks.getSecondsSince(startNanos),
+          BenchReport.getSecondsSince(startNanos),
           response.parseBody().path("epoch").asLong(),
           new String(response.body(), UTF_8));
     } catch (IOException e) {
@@ -83,7 +84,7 @@ final class ClusterDriver {
       if (!code.equals("overloaded")) {
         System.err.println("refused: " + request.queryClass().getLabel() + ": " + e.getMessage());
       }
-      return new Answer(request, Tasks.getSecondsSince(startNanos), 0, code);
+      return new Answer(request, BenchReport.getSecondsSince(startNanos), 0, code);
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.protocol.config.NodeDescriptor;
+import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.verification.Reports;
 import org.ruvale.verification.bench.ResourceUsage.Counters;
 import tools.jackson.databind.JsonNode;
@@ -43,7 +44,7 @@ record DailyBatches(LocalCluster cluster, Workspace workspace, ClusterDriver dri
     try (FootprintMonitor footprint = new FootprintMonitor(cluster.getNodes())) {
       ResourceUsage before = ResourceUsage.fetchUsage(nodes);
       long start = System.nanoTime();
-      Tasks.mapConcurrently(
+      TaskGroup.mapConcurrently(
           batches,
           batches.size(),
           batch -> {
@@ -53,7 +54,7 @@ record DailyBatches(LocalCluster cluster, Workspace workspace, ClusterDriver dri
             driver.waitUntilAcknowledged(batch.site(), status, ClusterDriver.BATCH_TIMEOUT);
             return status;
           });
-      double seconds = Tasks.getSecondsSince(start);
+      double seconds = BenchReport.getSecondsSince(start);
       ResourceUsage usage = ResourceUsage.fetchUsage(nodes).subtractUsage(before);
       return new Day(
           day,

@@ -10,6 +10,7 @@ import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.verification.ClassHistogram;
 
 /** The memory and disk of this machine's idle nodes, by role and in total, per live record. */
@@ -46,7 +47,7 @@ record IdleFootprint(long liveRecords, Map<String, Usage> bytesPerRecord) {
     long recordCount = fetchLiveRecordCount(cluster);
     List<NodeProcess> nodes =
         cluster.getNodes().stream().filter(node -> node.findProcess().isPresent()).toList();
-    List<Usage> nodeUsages = Tasks.mapConcurrently(nodes, 8, IdleFootprint::measureNode);
+    List<Usage> nodeUsages = TaskGroup.mapConcurrently(nodes, 8, IdleFootprint::measureNode);
     Map<String, Usage> usages = new TreeMap<>();
     for (int index = 0; index < nodes.size(); index++) {
       for (String key : List.of(nodes.get(index).getDescriptor().role().getLabel(), "total")) {

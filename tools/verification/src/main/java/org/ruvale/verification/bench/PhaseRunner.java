@@ -138,7 +138,7 @@ record PhaseRunner(LocalCluster cluster, Workspace workspace, ClusterDriver driv
                 driver.commitBatch(batch.site(), workspace.getBatchFile(batch), timeout);
             commit.countDown();
             driver.waitUntilAcknowledged(batch.site(), status, timeout);
-            return Tasks.getSecondsSince(due);
+            return BenchReport.getSecondsSince(due);
           }));
     }
     return waits;

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import org.ruvale.protocol.config.NodeDescriptor;
+import org.ruvale.protocol.node.TaskGroup;
 
 /** The cumulative counters of nodes at one time, from their metrics, or a difference of two. */
 record ResourceUsage(Map<NodeDescriptor, Counters> nodes) {
@@ -33,7 +34,7 @@ record ResourceUsage(Map<NodeDescriptor, Counters> nodes) {
   static ResourceUsage fetchUsage(List<NodeDescriptor> nodes)
       throws IOException, InterruptedException {
     List<Optional<Counters>> answers =
-        Tasks.mapConcurrently(nodes, 16, ResourceUsage::fetchCounters);
+        TaskGroup.mapConcurrently(nodes, 16, ResourceUsage::fetchCounters);
     Map<NodeDescriptor, Counters> counters = new HashMap<>();
     for (int index = 0; index < nodes.size(); index++) {
       NodeDescriptor node = nodes.get(index);

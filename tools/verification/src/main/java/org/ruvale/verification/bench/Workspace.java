@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.ruvale.protocol.file.AtomicFiles;
+import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.synthetic.Population;
 import org.ruvale.synthetic.PopulationWriter;
 import org.ruvale.synthetic.SyntheticRecord;
@@ -129,7 +130,7 @@ final class Workspace {
 
   /** Generates the rows of the next days in parallel, since one day takes a core a minute. */
   void generateDays(int dayCount, int rowCount) throws IOException, InterruptedException {
-    Tasks.mapConcurrently(
+    TaskGroup.mapConcurrently(
         IntStream.range(0, dayCount)
             .mapToObj(day -> state.batches().size() + 1 + day * population.sites().size())
             .filter(number -> !Files.exists(getDayWriter(number).outputDirectory()))

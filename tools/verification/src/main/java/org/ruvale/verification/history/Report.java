@@ -44,7 +44,7 @@ record Report(
   /** A query that starts this long before a fault may still run when it occurs. */
   private static final long OVERLAP_MILLIS = 500;
 
-  static Report checkHistory(History history) throws IOException {
+  static Report checkHistory(History history) throws IOException, InterruptedException {
     List<Event.Sighting> sightings = history.listEvents(Event.Sighting.class);
     List<Violation> violations =
         Stream.of(

@@ -15,9 +15,8 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.stream.Stream;
+import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.verification.evaluation.LinkReader;
 import org.ruvale.verification.evaluation.Oracles;
@@ -41,7 +40,7 @@ final class ResultCheck {
     sites = history.getHeader().sites();
   }
 
-  static List<Violation> findViolations(History history) throws IOException {
+  static List<Violation> findViolations(History history) throws IOException, InterruptedException {
     ResultCheck check = new ResultCheck(history);
     try (Oracle oracle =
         Oracles.createOracle(history.directory(), check.sites, DataDictionary.DEFAULT)) {
@@ -53,10 +52,13 @@ final class ResultCheck {
               .filter(
                   answer -> seenResults.add(List.of(answer.submission().query(), answer.body())))
               .toList();
-      try (ExecutorService executor = Executors.newFixedThreadPool(4)) {
-        distinctResults.forEach(
-            answer -> executor.execute(() -> check.checkResult(oracle, answer)));
-      }
+      TaskGroup.mapConcurrently(
+          distinctResults,
+          4,
+          answer -> {
+            check.checkResult(oracle, answer);
+            return answer;
+          });
     }
     check.checkEpochChoices();
     return List.copyOf(check.violations);

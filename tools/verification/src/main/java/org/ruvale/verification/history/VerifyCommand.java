@@ -172,7 +172,7 @@ public final class VerifyCommand implements Callable<Integer> {
   @Command(name = "check", description = "Check a recorded history again.")
   int checkHistory(
       @Parameters(paramLabel = "DIR", description = "The --out of the run.") Path directory)
-      throws IOException {
+      throws IOException, InterruptedException {
     Report report = Report.checkHistory(History.readHistory(directory));
     System.out.println(Reports.formatReport(report, json));
     return report.violations().isEmpty() ? 0 : 1;
