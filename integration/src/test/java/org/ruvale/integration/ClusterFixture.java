@@ -129,12 +129,6 @@ final class ClusterFixture {
           directory.getCertificateFile(),
           authority.issueCertificate(request, CertificateAuthority.DEFAULT_VALIDITY));
     }
-    Path directory = cluster.getDirectory();
-    MembershipRequest adminRequest =
-        MembershipRequest.createForAdmin(
-            "admin", "control", directory.resolve(NodeDirectory.PRIVATE_KEY_FILE));
-    Files.writeString(
-        directory.resolve(NodeDirectory.CERTIFICATE_FILE),
-        authority.issueCertificate(adminRequest, CertificateAuthority.DEFAULT_VALIDITY));
+    Profiles.writeAdminCertificate(cluster.getDirectory(), authority);
   }
 }

@@ -23,7 +23,6 @@ import tools.jackson.databind.JsonNode;
 public final class ClusterCommand {
   private static final List<String> LINKAGE_DETAILS =
       List.of(
-          "blocking_site_count",
           "records",
           "persons",
           "estimated_precision",

@@ -68,12 +68,7 @@ final class ClusterInitializer {
           OrganizationKeys.read(LocalCluster.getOrganizationKeyFile(directory, site))
               .getIngestToken(1));
     }
-    MembershipRequest adminRequest =
-        MembershipRequest.createForAdmin(
-            "admin", "control", directory.resolve(NodeDirectory.PRIVATE_KEY_FILE));
-    Files.writeString(
-        directory.resolve(NodeDirectory.CERTIFICATE_FILE),
-        authority.issueCertificate(adminRequest, CertificateAuthority.DEFAULT_VALIDITY));
+    Profiles.writeAdminCertificate(directory, authority);
   }
 
   /** On a few cores, a healthy node waits for a core longer than the default timeouts allow. */

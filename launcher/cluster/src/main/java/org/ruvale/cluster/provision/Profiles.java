@@ -20,6 +20,17 @@ public final class Profiles {
 
   private Profiles() {}
 
+  /** Writes the private key and the certificate of a local cluster's administrator. */
+  public static void writeAdminCertificate(Path directory, CertificateAuthority authority)
+      throws IOException {
+    MembershipRequest request =
+        MembershipRequest.createForAdmin(
+            "admin", "control", directory.resolve(NodeDirectory.PRIVATE_KEY_FILE));
+    Files.writeString(
+        directory.resolve(NodeDirectory.CERTIFICATE_FILE),
+        authority.issueCertificate(request, CertificateAuthority.DEFAULT_VALIDITY));
+  }
+
   /** Writes or refreshes the public part of the profile in {@code directory}; tokens stay. */
   public static Profile writeProfile(Path directory, NetworkConfig network) throws IOException {
     Files.createDirectories(directory);
