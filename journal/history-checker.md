@@ -191,3 +191,12 @@ processor, so these waits are high:
 On a saturated processor, workers miss each other's 1.5 s timeout, queries rerun, and many are refused:
 47 of 345 in a run beside a load average of 130 on 32 cores.
 [Performance](../docs/performance.md) has the waits of the standard load while a node fails.
+
+## Seeds that failed
+
+Run these again after a change to the code that they name.
+
+| seeds | failure | regression test |
+|---|---|---|
+| 1 to 4 | the shuffler sent linkers the transport key wrapped for each site, by name | `HistoryCheckerTest` |
+| 102 and 104, on separate machines | after a worker's power loss, its peers reused dead connections, and queries waited until their deadline | `PartyLinkTest` checks the probes; the failure itself needs a power loss of one worker's machine |

@@ -21,8 +21,14 @@ query compiler, and only an ArchUnit rule kept the linker from doing so.
 The protobuf plugin keeps the classes of renamed messages, and they no longer compile. `scripts/build` deletes them;
 plain Maven needs `clean`.
 
+Renaming `Release.Gate` and `FitPass.Block` would have changed every plan's digest, which hashes the names of records,
+and so ended each open paid query with `plan_changed`. `PlanDigest` keeps their former names as tags.
+
 ## Left open
 
 - The boundaries are those of Maven. One server distribution runs every role, so a linker's JVM still has the other
   roles' jars on its class path.
-- `encoding`, `mpc` and `circuit` do not depend on Tink, and take keys as byte arrays. Epoch numbers are `long`.
+- Long-lived keys are `SecretBytes` up to the call that hashes with them. The seeds of one query or chunk stay byte
+  arrays inside `mpc` and `sharing`.
+- `EpochNumber` and `QueryId` are the types of the control client, and so of the gateway's and the workers' interfaces.
+  Control's state machine, the query language and the HTTP clients work on messages and JSON, which hold plain values.

@@ -59,6 +59,14 @@ specific to standby shares, 90 unchecked queries had a p99 of 2.6 s. That was lu
 was 5.1 s. Two later outages had 1.9 and 1.4 s. Compilation, the page cache and the cache of code matches
 were not told apart. Warming them would mean evaluating stored shares while the site is online.
 
+The site (6.8M rows) failed three times for 60 s at 1 query/s, and the shares added 8.5 GB of disk:
+
+| outage | queries | refused | p50 | p99 | core-s a query | MB that an operator sends |
+|---|---|---|---|---|---|---|
+| first, paused | 90 | 0 | 0.26 s | 6.6 s; the next two waits were 3.8 and 2.0 s | 5.3 | 294 |
+| second, killed | 90 | 0 | 0.38 s | 1.9 s | 5.4 | 246 |
+| third, paused | 90 | 0 | 0.25 s | 1.4 s | 5.1 | 221 |
+
 ## Code matching
 
 A diagnosis list has 1.9 codes on average and is padded to 24 slots, so `has_code` is most of the
