@@ -16,7 +16,7 @@ record Machine(long memoryBytes, int processorCount, ImmutableMultiset<Role> rol
   private static final double ALL_HEAPS_PERCENT = 60;
 
   /** Workers fill their heaps with caches, so they share this part. Other heaps follow the data. */
-  private static final double WORKER_HEAPS_PERCENT = 28;
+  private static final double WORKER_HEAPS_PERCENT = 32;
 
   /** Describes this machine, which runs the nodes that have the host of {@code node}. */
   static Machine describeLocalMachine(NodeDescriptor node, NetworkConfig network) {

@@ -23,7 +23,7 @@ public record AggregatorSettings(
     int maxQueuedQueries,
     int peerTimeoutMillis) {
   public static final AggregatorSettings DEFAULT =
-      new AggregatorSettings(38, 12, 17, 12, 512, 1500);
+      new AggregatorSettings(30, 10, 17, 12, 512, 1500);
 
   public AggregatorSettings {
     checkArgument(

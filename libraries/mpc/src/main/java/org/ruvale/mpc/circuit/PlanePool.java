@@ -9,7 +9,7 @@ import org.ruvale.mpc.party.SharedPlane;
 public final class PlanePool implements AutoCloseable {
   /** Enough for the batches of the largest standard query, which are in flight together. */
   private static final long MAX_IDLE_WORDS =
-      Math.min(512L << 20, Runtime.getRuntime().maxMemory() / 12) / Long.BYTES;
+      Math.min(512L << 20, Runtime.getRuntime().maxMemory() / 16) / Long.BYTES;
 
   /** Allocating a shorter array costs less than the shared pool's lock and a cache miss. */
   private static final int MIN_SHARED_WORDS = 256;

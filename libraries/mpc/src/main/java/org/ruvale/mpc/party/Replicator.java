@@ -15,33 +15,30 @@ public final class Replicator {
    * One party's part of a 2-of-2 shared plane.
    *
    * @param absentParty the index of the party that holds no share
-   * @param share at least {@code length} words, which are not changed; null at the absent party
+   * @param share {@code length} words, which become a share of the result; ignored at the absent party
    */
   public record PairShare(int absentParty, int length, long @Nullable [] share) {}
 
   private Replicator() {}
 
-  /** Returns new arrays of exactly each plane's length. */
+  /** Returns the replicated planes. No two of {@code planes} may have the same array. */
   public static List<SharedPlane> replicate(Party party, List<PairShare> planes) {
     List<SharedPlane> results = new ArrayList<>();
     int maxLength = 0;
     for (PairShare plane : planes) {
-      SharedPlane result = SharedPlane.allocate(plane.length());
       if (party.getIndex() == plane.absentParty()) {
-        fillMask(party, Peer.NEXT, result);
-        fillMask(party, Peer.PREVIOUS, result);
+        results.add(
+            new SharedPlane(
+                drawMask(party, Peer.NEXT, plane), drawMask(party, Peer.PREVIOUS, plane)));
       } else {
         Peer holder = findOtherHolder(party, plane);
-        long[] mask = fillMask(party, holder.getOpposite(), result);
-        long[] masked = result.getCommonShare(holder);
+        long[] mask = drawMask(party, holder.getOpposite(), plane);
         long[] share = requireNonNull(plane.share(), "a holder's share is null");
-        for (int index = 0; index < masked.length; index++) {
-          masked[index] = share[index] ^ mask[index];
-        }
-        party.send(holder, masked, masked.length);
-        maxLength = Math.max(maxLength, masked.length);
+        addInto(share, mask, plane.length());
+        party.send(holder, share, plane.length());
+        results.add(holder == Peer.NEXT ? new SharedPlane(share, mask) : new SharedPlane(mask, share));
+        maxLength = Math.max(maxLength, plane.length());
       }
-      results.add(result);
     }
     party.flush();
     long[] received = new long[maxLength];
@@ -56,8 +53,8 @@ public final class Replicator {
     return results;
   }
 
-  private static long[] fillMask(Party party, Peer peer, SharedPlane result) {
-    long[] mask = result.getCommonShare(peer);
+  private static long[] drawMask(Party party, Peer peer, PairShare plane) {
+ long[] mask = new long[plane.length()];
     party.getPrg(peer).fill(mask, 0, mask.length);
     return mask;
   }

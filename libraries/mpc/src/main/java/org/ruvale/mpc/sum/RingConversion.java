@@ -77,13 +77,12 @@ public final class RingConversion {
   /** Returns the 64 bit planes of additively shared values, one lane for each value. */
   public static List<SharedPlane> convertToPlanes(Party party, long[] shares) {
     int wordCount = Math.ceilDiv(shares.length, Long.SIZE);
-    long[] zeros = new long[wordCount];
     List<PairShare> addends = new ArrayList<>();
     for (int owner = 0; owner < Party.COUNT; owner++) {
       int absentParty = Peer.PREVIOUS.getIndex(owner);
       long[][] planes = owner == party.getIndex() ? BitMatrix.convertToPlanes(shares) : null;
       for (int bit = 0; bit < Long.SIZE; bit++) {
-        addends.add(new PairShare(absentParty, wordCount, planes == null ? zeros : planes[bit]));
+        addends.add(new PairShare(absentParty, wordCount, planes == null ? new long[wordCount] : planes[bit]));
       }
     }
     return ADDERS

@@ -21,7 +21,7 @@ class ReplicatorTest {
     List<List<SharedPlane>> results =
         network.runParties(party -> {
           int holder = Math.floorMod(party.getIndex() - absentParty, Party.COUNT);
-          long[] share = holder == 0 ? null : shares[holder - 1];
+          long[] share = holder == 0 ? null : shares[holder - 1].clone();
           return Replicator.replicate(
               party, List.of(new PairShare(absentParty, WORD_COUNT, share)));
         });

@@ -16,7 +16,8 @@ import org.ruvale.mpc.party.SharedPlane;
  *
  * <p>Three workers' entries belong together only if one session made them, so each carries that
  * session's generation. Eviction is strict LRU: the workers of a triple see the same accesses, and
- * so mostly keep the same entries.
+ * so mostly keep the same entries. The entries are soft, so a full heap costs cache misses and not
+ * the process.
  */
 public final class SliceShareCache {
   private static final int PLANE_OVERHEAD_BYTES = 96;
@@ -42,7 +43,7 @@ public final class SliceShareCache {
     this.maxBytes = maxBytes;
     cache =
         CacheBuilder.newBuilder()
-            .concurrencyLevel(1)
+            .concurrencyLevel(1).softValues()
             .maximumWeight(maxBytes)
             .weigher((Key _, Entry entry) -> countBytes(entry))
             .build();

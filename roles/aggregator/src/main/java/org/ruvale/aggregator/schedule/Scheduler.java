@@ -55,7 +55,7 @@ public final class Scheduler {
         .orElseThrow(() -> new SessionFailure(Kind.OVERLOADED, "The aggregators' queue is full"));
   }
 
-  /** Waits until a query that holds {@code bytes} of shares may run, or its session fails. */
+  /** Waits until a query that replicates {@code bytes} of shares may run, or its session fails. */
   public PrioritySemaphore.Permit awaitMemory(long priority, long bytes, SessionLinks links) {
     if (bytes > 2 * memoryBytes) {
       // The researcher reads this message, and bytes would reveal the number of records.
@@ -64,7 +64,8 @@ public final class Scheduler {
           "The query's columns need more than %d MB on each worker; use fewer values"
               .formatted((2 * memoryBytes) >> 20));
     }
-    long weight = Math.max(bytes, memoryBytes / MAX_RUNNING_QUERIES);
+    // Row-order shares and staging buffers together are about as large as the replicated shares.
+    long weight = Math.max(2 * bytes, memoryBytes / MAX_RUNNING_QUERIES);
     return awaitPermit(memorySemaphore.request(priority, weight), links);
   }
 

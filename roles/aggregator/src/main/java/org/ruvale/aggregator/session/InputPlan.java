@@ -46,6 +46,13 @@ record InputPlan(
       Map<String, List<SharedPlane>> derived,
       long selectionBytes) {}
 
+  /**
+   * What a query is queued by. It references no share, so a waiting query holds no evicted one.
+   *
+   * @param sentBytes about how much one worker sends; it does not depend on record values
+   */
+  record Estimate(long sentBytes, long missingBytes) {}
+
   /** Compiles the chunks' circuits in parallel, unless they are cached. */
   static InputPlan create(Task task, QueryCircuit circuit, ShareInventory inventory) {
     Map<Chunk, ChunkInputs> inputsByChunk = new HashMap<>();
@@ -93,10 +100,9 @@ record InputPlan(
     return new InputPlan(inputsByChunk, missingSlices, missingBytes, (long) evaluationBytes);
   }
 
-  /** Returns about how much one worker sends. It does not depend on record values. */
-  long estimateSentBytes() {
-    return evaluationBytes
-        + inputsByChunk.values().stream().mapToLong(ChunkInputs::selectionBytes).sum();
+  Estimate getEstimate() {
+    return new Estimate(evaluationBytes
+        + inputsByChunk.values().stream().mapToLong(ChunkInputs::selectionBytes).sum(), missingBytes);
   }
 
   long estimateSelectionBytes(Chunk chunk) {

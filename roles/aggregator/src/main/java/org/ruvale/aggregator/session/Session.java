@@ -82,7 +82,7 @@ final class Session {
   void run(Caller caller) {
     CompletableFuture<?> forwarding = rowExchange.startForwarding();
     // This also compiles the circuit, which the three workers thus do at the same time.
-    InputPlan estimate = runner.compute(() -> InputPlan.create(task, circuit, createInventory()));
+    InputPlan.Estimate estimate = runner.compute(() -> InputPlan.create(task, circuit, createInventory()).getEstimate());
     timer.endPhase("load");
     Agreement agreement = assignment.isLeader() ? leadHandshake(estimate) : followHandshake();
     timer.endPhase("queue");
@@ -130,16 +130,16 @@ final class Session {
     buildDerivations(chunks, agreement);
   }
 
-  private Agreement leadHandshake(InputPlan estimate) {
+  private Agreement leadHandshake(InputPlan.Estimate estimate) {
     FairQueue.Ticket ticket =
         worker
             .scheduler()
             .enqueueQuery(
                 task.request().getProject(),
-                estimate.estimateSentBytes(),
+                estimate.sentBytes(),
                 task.request().getBackground());
     links.addEndListener(_ -> ticket.close());
-    // Row-order shares and staging buffers together are at most as large as the replicated shares.
+    
     PrioritySemaphore.Permit memory =
         worker.scheduler().awaitMemory(ticket.getPriority(), estimate.missingBytes(), links);
     ShareInventory inventory = createInventory();
