@@ -218,7 +218,7 @@ class CompactionTest {
               buckets.stream().map(x -> x.createChunk(plan, party.getIndex(), 1)).toList();
           List<ChunkJob> jobs = TestRuns.planJobs(party, circuit, chunks, createJob);
           BatchResult result =
-              circuit.evaluateJobs(party, jobs, 0, buckets.size() > 1 ? 9_000 : 1 << 22);
+              circuit.evaluateJobs(party, jobs, 1, buckets.size() > 1 ? 9_000 : 1 << 22);
           return new Outcome(
               circuit.finishTotals(party, result.totals()), result.overflowCount(), jobs);
         });

@@ -19,6 +19,11 @@ public record Route(@Nullable GroupSchedule schedule, ShuffleStage shuffleStage)
     UNITS
   }
 
+  /** Returns whether the record circuit runs on fewer lanes than the chunk has. */
+  public boolean compactsRecords() {
+    return schedule != null || shuffleStage == ShuffleStage.RECORDS;
+  }
+
   /** Returns a name of the steps, for metrics. Routes with equal names have the same rounds. */
   public String getName() {
     return switch (shuffleStage) {

@@ -1,6 +1,5 @@
 package org.ruvale.circuit.record;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -56,15 +55,13 @@ public final class SelectionProgram {
 
   /** Returns additive shares modulo 2^64 of each plane's set lanes, after common rounds. */
   public static long[] countLanes(Party party, int dealer, List<SharedPlane> planes) {
-    int wordCount = planes.stream().mapToInt(plane -> plane.own().length).max().orElse(0);
-    List<ParityCounter.Input> inputs = new ArrayList<>();
-    for (SharedPlane plane : planes) {
-      SharedPlane padded = SharedPlane.allocate(wordCount);
-      plane.copyTo(0, padded, 0, plane.own().length);
-      inputs.add(new ParityCounter.Input(ParitySet.SINGLE, List.of(padded)));
-    }
+    List<ParityCounter.Input> inputs =
+        planes.stream()
+            .map(plane ->
+                new ParityCounter.Input(ParitySet.SINGLE, List.of(plane), plane.own().length))
+            .toList();
     try (PlanePool pool = PlanePool.acquire()) {
-      long[][] counts = new ParityCounter(party, dealer, pool).countLanes(inputs, wordCount);
+      long[][] counts = new ParityCounter(party, dealer, pool).countLanes(inputs);
       return Arrays.stream(counts).mapToLong(set -> set[ParitySet.SINGLE.getIndex(1)]).toArray();
     }
   }

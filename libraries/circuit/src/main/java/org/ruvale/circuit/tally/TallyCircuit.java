@@ -77,10 +77,11 @@ final class TallyCircuit {
     List<SharedPlane> planes = execution.viewOutputs();
     List<ParityCounter.Input> inputs = new ArrayList<>();
     for (Counts count : counts) {
-      inputs.add(new ParityCounter.Input(count.set(), planes.subList(0, count.planeCount())));
+      inputs.add(
+          new ParityCounter.Input(count.set(), planes.subList(0, count.planeCount()), wordCount));
       planes = planes.subList(count.planeCount(), planes.size());
     }
-    long[][] results = new ParityCounter(party, dealer, pool).countLanes(inputs, wordCount);
+    long[][] results = new ParityCounter(party, dealer, pool).countLanes(inputs);
     for (int index = 0; index < results.length; index++) {
       Counts count = counts.get(index);
       for (int cell = 0; cell < count.masks().length; cell++) {

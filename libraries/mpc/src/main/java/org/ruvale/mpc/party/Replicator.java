@@ -15,7 +15,8 @@ public final class Replicator {
    * One party's part of a 2-of-2 shared plane.
    *
    * @param absentParty the index of the party that holds no share
-   * @param share {@code length} words, which become a share of the result; ignored at the absent party
+   * @param share {@code length} words, which become a share of the result; ignored at the absent
+   *     party
    */
   public record PairShare(int absentParty, int length, long @Nullable [] share) {}
 
@@ -36,7 +37,8 @@ public final class Replicator {
         long[] share = requireNonNull(plane.share(), "a holder's share is null");
         addInto(share, mask, plane.length());
         party.send(holder, share, plane.length());
-        results.add(holder == Peer.NEXT ? new SharedPlane(share, mask) : new SharedPlane(mask, share));
+        results.add(
+            holder == Peer.NEXT ? new SharedPlane(share, mask) : new SharedPlane(mask, share));
         maxLength = Math.max(maxLength, plane.length());
       }
     }
@@ -54,7 +56,7 @@ public final class Replicator {
   }
 
   private static long[] drawMask(Party party, Peer peer, PairShare plane) {
- long[] mask = new long[plane.length()];
+    long[] mask = new long[plane.length()];
     party.getPrg(peer).fill(mask, 0, mask.length);
     return mask;
   }

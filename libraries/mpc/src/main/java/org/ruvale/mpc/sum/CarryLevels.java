@@ -45,7 +45,7 @@ final class CarryLevels {
   private int wordCount;
   private int level;
 
-  /** Takes {@code wordCount} words of each of the set's planes, from {@code firstWord} on. */
+  /** Takes up to {@code wordCount} words of each of the set's planes, from {@code firstWord} on. */
   CarryLevels(
       ParityCounter counter,
       ParityCounter.Input input,
@@ -59,7 +59,7 @@ final class CarryLevels {
     this.party = counter.party();
     this.pool = counter.pool();
     this.tileWidth = Math.max(1, TILE_WORDS / set.getSize() / STEP_WORDS) * STEP_WORDS;
-    this.wordCount = wordCount;
+    this.wordCount = Math.clamp(input.wordCount() - firstWord, 0, wordCount);
   }
 
   /** Returns the length of the next level's rows. */
@@ -74,6 +74,9 @@ final class CarryLevels {
 
   /** Adds this level's bits and sends the carries. Each two tiles give one of the next level. */
   void addLevel() {
+    if (wordCount == 0) {
+      return;
+    }
     int rowCount = set.countMembers(getDegree(level + 1));
     int tileCount = countTiles();
     int carryTileCount = Math.max(1, tileCount / 2);
@@ -99,7 +102,7 @@ final class CarryLevels {
 
   /** Returns all remainders, the current level's words too. This object is unusable afterwards. */
   List<Remainder> takeRemainders() {
-    for (int tile = 0; tile < countTiles(); tile++) {
+    for (int tile = 0; wordCount > 0 && tile < countTiles(); tile++) {
       SharedPlane words = SharedPlane.allocate(set.getSize() * getWidth(tile));
       loadTile(tile, words);
       addRemainder(getWidth(tile), words);

@@ -19,8 +19,8 @@ import org.ruvale.mpc.sum.CarryLevels.Remainder;
  * @param dealer the party that sends in the last step; rotate it to balance the traffic
  */
 public record ParityCounter(Party party, int dealer, PlanePool pool) {
-  /** A set and its planes, in the order of their bits in the masks. */
-  public record Input(ParitySet set, List<SharedPlane> planes) {}
+  /** A set, and the first words of its planes, in the order of their bits in the masks. */
+  public record Input(ParitySet set, List<SharedPlane> planes, int wordCount) {}
 
   /** Bounds the memory of a pass, which holds about a quarter as many words. */
   private static final int MAX_PARITY_WORDS_PER_PASS = 1 << 23;
@@ -40,8 +40,9 @@ public record ParityCounter(Party party, int dealer, PlanePool pool) {
     return bits;
   }
 
-  /** Returns, for each input, additive shares of its members' counts over the first words. */
-  public long[][] countLanes(List<Input> inputs, int wordCount) {
+  /** Returns, for each input, additive shares of its members' counts. */
+  public long[][] countLanes(List<Input> inputs) {
+    int wordCount = inputs.stream().mapToInt(Input::wordCount).max().orElse(0);
     long[][] counts = new long[inputs.size()][];
     Arrays.setAll(counts, input -> new long[inputs.get(input).set().getSize()]);
     long parityCount = Arrays.stream(counts).mapToLong(set -> set.length).sum();

@@ -82,7 +82,9 @@ public final class RingConversion {
       int absentParty = Peer.PREVIOUS.getIndex(owner);
       long[][] planes = owner == party.getIndex() ? BitMatrix.convertToPlanes(shares) : null;
       for (int bit = 0; bit < Long.SIZE; bit++) {
-        addends.add(new PairShare(absentParty, wordCount, planes == null ? new long[wordCount] : planes[bit]));
+        addends.add(
+            new PairShare(
+                absentParty, wordCount, planes == null ? new long[wordCount] : planes[bit]));
       }
     }
     return ADDERS

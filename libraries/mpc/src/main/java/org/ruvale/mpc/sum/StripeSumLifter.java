@@ -83,9 +83,9 @@ final class StripeSumLifter {
     for (int pair = 0; pair < ringWidths.length; pair++) {
       SharedPlane plane = SharedPlane.allocate(wordsPerPair);
       overflows.copyTo(pair * wordsPerPair, plane, 0, wordsPerPair);
-      inputs.add(new ParityCounter.Input(ParitySet.SINGLE, List.of(plane)));
+      inputs.add(new ParityCounter.Input(ParitySet.SINGLE, List.of(plane), wordsPerPair));
     }
-    long[][] counts = new ParityCounter(party, dealer, pool).countLanes(inputs, wordsPerPair);
+    long[][] counts = new ParityCounter(party, dealer, pool).countLanes(inputs);
     long[] totals = new long[ringWidths.length];
     Arrays.setAll(
         totals,

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.common.primitives.Longs;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -14,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.ruvale.mpc.Shares;
 import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.party.InMemoryNetwork;
+import org.ruvale.mpc.party.Peer;
 
 class ParityCounterTest {
   @ParameterizedTest
@@ -49,6 +52,34 @@ class ParityCounterTest {
     assertThat(network.getSentBytes(1) / (8.0 * 4096)).isCloseTo(estimate, withinPercentage(10));
   }
 
+  @ParameterizedTest
+  @CsvSource({"5,NEXT", "5,PREVIOUS", "70,PREVIOUS"})
+  void countsInputsOfDifferentLengths(int inputCount, Peer reshareTarget) {
+    Random random = new Random(inputCount);
+    List<long[][]> planes =
+        IntStream.range(0, inputCount)
+            .mapToObj(index -> Shares.generatePlanes(random, 1, 1 + index % 5 * index % 7 * 900))
+            .toList();
+    List<long[]> shares =
+        new InMemoryNetwork()
+            .runParties(party -> {
+              party.setReshareTarget(reshareTarget);
+              List<ParityCounter.Input> inputs =
+                  planes.stream()
+                      .map(x ->
+                          new ParityCounter.Input(
+                              ParitySet.SINGLE,
+                              Shares.sharePlanes(x, party.getIndex(), 1),
+                              x[0].length))
+                      .toList();
+              try (PlanePool pool = PlanePool.acquire()) {
+                return Longs.concat(new ParityCounter(party, 0, pool).countLanes(inputs));
+              }
+            });
+    assertThat(Shares.addShares(shares))
+        .isEqualTo(planes.stream().mapToLong(x -> BitSet.valueOf(x[0]).cardinality()).toArray());
+  }
+
   @Test
   void rejectsASetThatLacksASubset() {
     assertThatThrownBy(() -> new ParitySet(1, 3)).hasMessageContaining("lacks a subset of 3");
@@ -68,10 +99,11 @@ class ParityCounterTest {
     }
     List<long[]> shares =
         network.runParties(party -> {
-          var input = new ParityCounter.Input(set, Shares.sharePlanes(planes, party.getIndex(), 1));
+          var input =
+              new ParityCounter.Input(
+                  set, Shares.sharePlanes(planes, party.getIndex(), 1), wordCount);
           try (PlanePool pool = PlanePool.acquire()) {
-            return new ParityCounter(party, maxMask % 3, pool)
-                .countLanes(List.of(input), wordCount)[0];
+            return new ParityCounter(party, maxMask % 3, pool).countLanes(List.of(input))[0];
           }
         });
     assertThat(Shares.addShares(shares)).isEqualTo(expected);

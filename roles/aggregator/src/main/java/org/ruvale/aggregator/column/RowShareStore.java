@@ -35,7 +35,8 @@ public final class RowShareStore implements AutoCloseable {
     fetchedBytes = context.metrics().counter("ruvale.aggregator.fetched.bytes");
     cache =
         CacheBuilder.newBuilder()
-            .concurrencyLevel(1).softValues()
+            .concurrencyLevel(1)
+            .softValues()
             .maximumWeight(maxCacheBytes / 1024)
             .weigher((Key _, List<ChunkShare> chunks) -> (int) (countBytes(chunks) / 1024 + 1))
             .build();

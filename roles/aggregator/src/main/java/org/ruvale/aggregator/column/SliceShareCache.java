@@ -43,7 +43,8 @@ public final class SliceShareCache {
     this.maxBytes = maxBytes;
     cache =
         CacheBuilder.newBuilder()
-            .concurrencyLevel(1).softValues()
+            .concurrencyLevel(1)
+            .softValues()
             .maximumWeight(maxBytes)
             .weigher((Key _, Entry entry) -> countBytes(entry))
             .build();

@@ -41,11 +41,11 @@ public final class CachePolicy {
   /**
    * Records that a query lacked a derivation, and returns whether its session should build it.
    *
-   * @param evaluatedShare the part of the slice's persons that the query evaluated
+   * @param savedShare what the derivation would have saved, as a part of a dense query's saving
    */
-  synchronized boolean claimBuild(String derivationKey, Slice slice, double evaluatedShare) {
+  synchronized boolean claimBuild(String derivationKey, Slice slice, double savedShare) {
     Key key = new Key(derivationKey, slice.getId());
-    double spentShare = spentShares.asMap().merge(key, evaluatedShare, Double::sum);
+    double spentShare = spentShares.asMap().merge(key, savedShare, Double::sum);
     boolean isDue = spentShare >= Math.max(MIN_SPENT_SHARE, slice.getSlotCount() / 2.0);
     if (isDue) {
       spentShares.put(key, CLAIMED_SHARE);

@@ -19,6 +19,9 @@ record DerivationBuilder(
   /** Bounds the cores that queries lose. */
   private static final int LANE_COUNT = 3;
 
+  /** Compacting one bit of each record costs this part of comparing its dates. */
+  private static final double COMPACTION_SHARE_PER_BIT = 0.02;
+
   /** On the leader: records what the query lacked, and returns the builds that are due. */
   BitSet claimBuilds(CachePolicy policy) {
     BitSet builds = new BitSet();
@@ -29,7 +32,7 @@ record DerivationBuilder(
           build,
           canBuild(chunk, derivation)
               && policy.claimBuild(
-                  derivation.getKey(), getSlice(chunk), chunk.estimate().evaluatedShare()));
+                  derivation.getKey(), getSlice(chunk), estimateSavedShare(chunk)));
     }
     return builds;
   }
@@ -59,6 +62,13 @@ record DerivationBuilder(
         && Derivation.supportsSlotCount(input.slotCount())
         && !input.derived().containsKey(derivation.getKey())
         && input.columns().keySet().containsAll(derivation.listColumns());
+  }
+
+  /** A matrix has one bit for each record and slot, which a compaction would have to move too. */
+  private static double estimateSavedShare(PlannedChunk chunk) {
+    int movedBitCount = chunk.job().route().compactsRecords() ? chunk.source().getSlotCount() : 0;
+    return Math.max(
+        0, chunk.estimate().evaluatedShare() - COMPACTION_SHARE_PER_BIT * movedBitCount);
   }
 
   private static Slice getSlice(PlannedChunk chunk) {

@@ -101,8 +101,10 @@ record InputPlan(
   }
 
   Estimate getEstimate() {
-    return new Estimate(evaluationBytes
-        + inputsByChunk.values().stream().mapToLong(ChunkInputs::selectionBytes).sum(), missingBytes);
+    return new Estimate(
+        evaluationBytes
+            + inputsByChunk.values().stream().mapToLong(ChunkInputs::selectionBytes).sum(),
+        missingBytes);
   }
 
   long estimateSelectionBytes(Chunk chunk) {

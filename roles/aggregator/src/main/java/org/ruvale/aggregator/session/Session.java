@@ -82,7 +82,8 @@ final class Session {
   void run(Caller caller) {
     CompletableFuture<?> forwarding = rowExchange.startForwarding();
     // This also compiles the circuit, which the three workers thus do at the same time.
-    InputPlan.Estimate estimate = runner.compute(() -> InputPlan.create(task, circuit, createInventory()).getEstimate());
+    InputPlan.Estimate estimate =
+        runner.compute(() -> InputPlan.create(task, circuit, createInventory()).getEstimate());
     timer.endPhase("load");
     Agreement agreement = assignment.isLeader() ? leadHandshake(estimate) : followHandshake();
     timer.endPhase("queue");
@@ -135,11 +136,9 @@ final class Session {
         worker
             .scheduler()
             .enqueueQuery(
-                task.request().getProject(),
-                estimate.sentBytes(),
-                task.request().getBackground());
+                task.request().getProject(), estimate.sentBytes(), task.request().getBackground());
     links.addEndListener(_ -> ticket.close());
-    
+
     PrioritySemaphore.Permit memory =
         worker.scheduler().awaitMemory(ticket.getPriority(), estimate.missingBytes(), links);
     ShareInventory inventory = createInventory();
