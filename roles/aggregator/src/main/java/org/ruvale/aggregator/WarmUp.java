@@ -16,6 +16,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.ruvale.aggregator.layout.PermutationWarmUp;
 import org.ruvale.circuit.Chunk;
 import org.ruvale.circuit.ChunkJob;
 import org.ruvale.circuit.QueryCircuit;
@@ -89,6 +90,7 @@ final class WarmUp {
     Stopwatch stopwatch = Stopwatch.createStarted();
     try {
       for (int pass = 0; pass < PASS_COUNT; pass++) {
+        PermutationWarmUp.runPasses();
         var _ = runQueries();
       }
       LOGGER.info("warmed up in {}", stopwatch);
@@ -114,7 +116,7 @@ final class WarmUp {
               .mapToObj(i -> circuit.planJob(selected.get(i).chunk(), capacities.get(i), true, i))
               .toList();
     }
-    var _ = circuit.release(party, circuit.evaluateJobs(party, jobs, 0).totals(), key, digest);
+    var _ = circuit.release(party, circuit.evaluateJobs(party, jobs, 1).totals(), key, digest);
     return jobs.stream().map(job -> job.route().getName()).toList();
   }
 

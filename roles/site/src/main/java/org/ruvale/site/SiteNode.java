@@ -54,6 +54,7 @@ import org.ruvale.site.log.BatchRecovery;
 import org.ruvale.site.log.LogFollower;
 import org.ruvale.site.log.RecordIndex;
 import org.ruvale.site.share.ColumnShareSource;
+import org.ruvale.site.share.ShareWarmUp;
 import org.ruvale.site.standby.StandbyChunkService;
 import org.ruvale.site.standby.StandbyPublisher;
 import org.ruvale.site.standby.StandbyShareSource;
@@ -86,6 +87,7 @@ public final class SiteNode implements RoleServer {
   private final ShareAuthorizer authorizer;
   private final List<RegisterCopy> registerCopies;
   private final Javalin httpsServer;
+  private final ShareWarmUp warmUp = new ShareWarmUp();
   private final BackgroundTasks tasks = new BackgroundTasks();
   private final ExecutorService streamExecutor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("site-stream-", 0).daemon().factory());
@@ -147,6 +149,13 @@ public final class SiteNode implements RoleServer {
     Gauge.builder("ruvale.site.overdue.seconds", this::getOverdueSeconds)
         .register(context.metrics());
     tasks.startTask("follow-log", Duration.ZERO, follower::applyNextBatches);
+    tasks.startTask(
+        "warm-up",
+        Duration.ZERO,
+        () ->
+            follower
+                .awaitColumns(warmUp.getAwaitedRowCount(), Duration.ofHours(1))
+                .ifPresent(warmUp::runIfNeeded));
     tasks.startTask("distribute-keys", KEY_CHECK_INTERVAL, keys::distributeKeys);
     tasks.startTask("publish-ticket-key", KEY_CHECK_INTERVAL, authorizer::publishTicketKey);
     tasks.startTask("sync-audit-log", AUDIT_SYNC_INTERVAL, auditLog::syncEntries);
@@ -165,6 +174,7 @@ public final class SiteNode implements RoleServer {
   @Override
   public boolean isReady() {
     return follower.isReady()
+        && warmUp.hasChecked()
         && standby.hasStarted()
         && registerCopies.stream().allMatch(RegisterCopy::isSynchronized);
   }

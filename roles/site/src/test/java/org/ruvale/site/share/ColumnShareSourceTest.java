@@ -74,6 +74,17 @@ class ColumnShareSourceTest {
   }
 
   @Test
+  void warmsUpOnceWhenTheSiteIsLargeEnough() throws Exception {
+    ShareWarmUp warmUp = new ShareWarmUp();
+    assertThat(warmUp.hasChecked()).isFalse();
+    warmUp.runIfNeeded(loadColumns(_ -> 0, 100));
+    assertThat(warmUp.hasChecked()).isTrue();
+    assertThat(warmUp.getAwaitedRowCount()).isEqualTo(4 * CHUNK_ROWS);
+    warmUp.runIfNeeded(loadColumns(_ -> 0, 4 * CHUNK_ROWS));
+    assertThat(warmUp.getAwaitedRowCount()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
   void neverCoversTwoValuesWithOneMask() throws Exception {
     var zeros = loadColumns(_ -> 0, 2 * CHUNK_ROWS);
     var changed = loadColumns(row -> row == 5 ? 1 : 0, CHUNK_ROWS);
