@@ -22,6 +22,7 @@ final class EpochFollower implements AutoCloseable {
   private final LayoutCache layouts;
   private final Supplier<Shard> homeShard;
   private final Runnable onEpoch;
+  private final HeapReservation heap = new HeapReservation();
   private final Thread thread;
   private volatile long loadedEpoch = -1;
 
@@ -71,6 +72,7 @@ final class EpochFollower implements AutoCloseable {
       if (epoch.getNumber() > 0) {
         onEpoch.run();
         layouts.loadLatest(epoch, homeShard.get());
+        heap.reserveIfNeeded(layouts.countIndexedSlots());
       }
       loadedEpoch = epoch.getNumber();
       return true;
