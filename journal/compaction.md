@@ -60,7 +60,7 @@ At 4.2M records, three alternating runs against commit f122a1f gave a p99 of 1.0
 At 42M records the bytes fell to 154-203 MB, but the CPU only to 7.5-8 core-s, of which the workers take 6. The
 profile at 10M records had suggested about 3, so it was a poor guide; none was taken at 42M. The machine answers
 about 3 queries/s. At 5 queries/s both workers of one operator stopped answering in two of three runs. The
-cause is unconfirmed. The first suspect is the heap, since a query's shares now live until its evaluation.
+cause was the heap, and much of that CPU time was its garbage collection; see [worker memory](worker-memory.md).
 
 ## The floor, and what is left
 
@@ -72,7 +72,25 @@ A worker's profile under the standard load at 10M records is flat: TLS and socke
 extraction 9%, the permutation into layout order 10%, shuffles 11%, gates 10%, compiling circuits 5%, building
 matrices 4%, and the share checksums 3%.
 
+At 42M records a worker that holds the narrow columns spends 22% in TLS and sockets, 20% in the permutation,
+23% in first-member compaction, 13% in shuffles, 8% in gates, 5% building matrices and 3% compiling. Garbage
+collection adds a tenth. The extraction and the permutation are bound by memory, not by instructions.
+
+| later change | gain by itself |
+|---|---|
+| odd batches reshare towards the previous party | a worker had sent 86% of its bytes to one peer; now both directions of each link carry them. No CPU change |
+| counting a batch's members without padding each chunk to the largest | up to 3 MB a query, by calculation |
+| a compacted chunk credits a matrix only with what is left after moving it | meant to remove most of the 5% above; not measured alone |
+| extracting eight rows for each tile of the selectors, to keep those in the second-level cache | none: 0.94-1.07 against 0.86-1.00 core-s in `CircuitBenchmark`. Reverted |
+| vector kernels without bounds checks | none, within 3%. Not adopted |
+| a vector gather in the permutation's second pass | 0.76 against 1.07 ns a slot in a microbenchmark on a busy machine, or under 2% of a query. Not adopted |
+
 Not built:
+
+- Schedules for large capacities. One set of ratios serves all capacities from 500; by a mean-field estimate,
+  50,000 members need 1.75 outputs each and not 2.5, which is about 8% of such a chunk's bytes.
+- Opening padded cell codes after a shuffle. A mean over about 1,000 groups sends 3,300 bits for each person, so
+  on a cohort of 20% it is the load's largest query, at 1.8 GB. Each chunk would need dummies in every cell.
 
 - Descending a group by subtree parities, which are free, would halve a pass's bytes. It selects nobody in a group
   with an even number of members, so the schedules would need a new analysis.

@@ -143,6 +143,8 @@ public final class JvmOptions {
                   "-XX:MaxHeapFreeRatio=45",
                   "-XX:G1HeapRegionSize=8m",
                   "-XX:MaxGCPauseMillis=50",
+                  // The soft caches are for a full heap; by default an idle hour would empty them.
+                  "-XX:SoftRefLRUPolicyMSPerMB=1000000",
                   "-XX:CICompilerCount=6",
                   // Load reports must not wait behind the sites' shares.
                   "-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=8",

@@ -2,7 +2,6 @@ package org.ruvale.aggregator;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Reference;
 import java.lang.ref.SoftReference;
 import java.util.stream.LongStream;
 
@@ -32,10 +31,10 @@ final class HeapReservation {
         Math.min(BYTES_PER_SLOT * slotCount, AggregatorSettings.computeHeapBytes(MAX_HEAP_PERCENT));
     long usedBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     // Soft references cannot exhaust the heap, whatever else runs meanwhile.
-    Reference.reachabilityFence(
+    var _ =
         LongStream.range(0, (heapBytes - usedBytes) / ARRAY_BYTES)
             .parallel()
             .mapToObj(_ -> new SoftReference<>(new byte[ARRAY_BYTES]))
-            .toList());
+            .toList();
   }
 }

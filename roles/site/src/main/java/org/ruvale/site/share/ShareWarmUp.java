@@ -72,7 +72,9 @@ public final class ShareWarmUp {
           source
               .shareColumn(
                   column, snapshot, 0, scans ? ColumnSharing.CHUNK_ROWS : Long.SIZE, operatorIndex)
-              .forEach(chunk -> chunk.build().toByteArray());
+              .forEach(chunk -> {
+                var _ = chunk.build().toByteArray();
+              });
         }
       }
     }

@@ -1,0 +1,44 @@
+# A worker's memory, under overload and after a start
+
+All runs are at 42M records with all nodes on one 32-thread machine, beside other work. They show causes;
+[the performance page](../docs/performance.md) has the figures of an idle machine.
+
+## Workers ran out of heap
+
+At 4 to 5 queries/s, both workers of the second operator ended with `OutOfMemoryError`, and every later query
+was refused. That operator and the third hold all narrow columns, but only the first one admits queries.
+
+A class histogram of an idle worker showed 4.1 GB live in a heap of 5.9: slice cache 2.2, row cache 0.7, pooled
+arrays 0.7, layout 0.45. Running queries then added three things that the budget had missed:
+
+- A query was priced at its replicated shares alone. Since compaction those live until the evaluation, beside
+  the row-order shares and the staging buffers. [An earlier entry](share-caches.md#wrong-guess) had halved that
+  price, which was right while shares lived for one batch.
+- A waiting query held the plan that it was priced by, and so references to matrices that the cache had evicted.
+- The batches in flight hold about 1.2 GB.
+
+The price is now twice the replicated shares, a waiting query holds two numbers, and the caches take 40% of a
+heap of 6.7 GB instead of 50% of 5.9. Any such budget is an estimate, so the caches' values are also soft: a
+full heap then costs one full collection of about 0.25 s and cache misses. The handshake already copes with
+workers whose caches differ. These changes were measured together. Afterwards an overload refused 29 of 300
+queries within 0.09 s and lost no worker.
+
+## The first minute
+
+The p99 of a cold minute varied from 2 to 20 s. The first guess was uncompiled vector code, and it was a part:
+
+| change | gain by itself, one run each |
+|---|---|
+| sites compute and discard shares before they report ready | the first fetches took 0.6-0.8 s instead of 2.7-2.9 s |
+| workers run the permutation's loops too | the first permutations took 0.3-0.8 s instead of 0.9-2.3 s |
+| both | p99 17 s against 14 s: no gain |
+| workers touch their heap before they report ready | p99 2.5 s against 15 s, p50 1.0 against 8.7 s |
+
+The collector's log had the cause. The heap grew from 1 to 5 GB in 20 s, and G1 took the page faults of the new
+regions while it copied into them: pauses of 0.1 to 0.4 s, nearly all system time, twice a second. Any of three
+workers' pauses stops a query. A page's first use is very slow in a virtual machine that returns free memory to
+its host, which explains the variation.
+
+`-XX:+AlwaysPreTouch` with a fixed heap would give a small network's six workers 40 GB, and would add that to the
+peak of a first load. So a worker allocates and drops the arrays itself, once it has indexed 10M slots, and then
+stops the heap from shrinking.
