@@ -31,7 +31,7 @@ class MachineTest {
   void workersOfLocalClusterLeaveMemoryForOtherRoles() {
     Machine machine = new Machine(128L << 30, 32, LOCAL_CLUSTER);
 
-    assertThat(6 * machine.computeHeapPercent(Role.AGGREGATOR)).isBetween(25.0, 30.0);
+    assertThat(6 * machine.computeHeapPercent(Role.AGGREGATOR)).isBetween(30.0, 35.0);
     assertThat(machine.countThreads(8)).isEqualTo(8);
   }
 
