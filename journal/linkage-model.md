@@ -70,3 +70,20 @@ constants were left as they were.
 A second, throwaway generator (US census names, a public nickname list, middle names, 5% partial
 dates, 40% of people in one postal code) gave F1 0.975 and +2.4% on 88,000 records, and 0.965 and
 +4.1% on 443,000. Nicknames that the built-in list lacks were a frequent cause of its splits.
+
+## A second set of hard cases
+
+55 new cases of two persons and 31 of one, model-labelled, beside 80,000 standard persons. 20 merged and 2 split; after the
+changes below, 9 and 1. Of 37 and 15 further cases, written afterwards, 6 merged and none split. Costs are for 300,000 persons,
+seed 57, with and without `patient_id`, from F1 0.9969 and 0.9661 and count errors of 0.85% and 3.69%.
+
+| change | cases | cost |
+|---|---|---|
+| more default dates, `zz` aliases, birth orders after the surname or in camel case, `Filho` | 7 | none measured |
+| a brother and a sister may share a patient number | 1 | none. For twins of one sex too: F1 0.9950, rejected |
+| `Jr` on one record and another decade mean a child | 1 | under 0.03 and 0.09 points of count error |
+| two frequent given names with one substitution near the start differ | 2 | 0.02 and 0.11 points |
+| instead, 4 bits for twins at any weak agreement | 3 to 4 | 0.12 and 0.46 points. Rejected |
+| a compound conflict in any block counts | a hash collision had merged twins in 1 of 3 runs | F1 0.9643 without `patient_id`, since collisions also invent conflicts for nicknames. None once it needs the level of a typo in all blocks |
+
+What still merges has the evidence of one person: equal temporary names, a father and son under one number, a nickname pair.

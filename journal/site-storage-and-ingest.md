@@ -55,3 +55,11 @@ On a busy machine, one `site rotate-key` gave version 3 instead of 2. Clients re
 replica when a probe takes 0.6 s, and a replica repeats its write after a conflict; both assumed that a
 repeat is harmless. Each extra version costs a relink of all records. Not retrying would leave the caller
 unsure whether the key had changed, so a version now records the idempotency key of its rotation.
+
+## Default birth dates that no list has
+
+Linkage learned them from the site's counts, but they still gave ages. Deriving `age` when the columns are built would have
+corrected stored rows too, but changes the shares of published epochs, which workers cache and standby shares fix. So ingest
+decides, from the site's current counts and a sample of 100,000 rows of the file, and stores the result. A stored age can
+only be removed, or a small file would restore it and the next whole table remove it again. A date that most persons have
+is a cohort's real one.

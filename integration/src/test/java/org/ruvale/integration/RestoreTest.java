@@ -125,6 +125,9 @@ class RestoreTest {
     assertThat(researcher.runQuery(createQuery("A", 1000)).body()).isEqualTo(earlyResult);
     assertThat(researcher.runQuery(createQuery("B", 1000)).body()).isEqualTo(lateResult.body());
     assertThat(researcher.fetchProject().path("epsilon_spent").asInt()).isEqualTo(2000);
+    assertThat(researcher.fetchHistory().path("queries"))
+        .hasSizeGreaterThanOrEqualTo(2)
+        .allMatch(entry -> entry.at("/query/measure/type").asString().equals("count"));
     assertRefused(researcher, createQuery("B", 1001), "budget_exceeded");
     assertRefused(denied, createQuery("B", 1), "site_declined");
     assertThat(runCommand("project list --json").parseOutput().path("projects"))

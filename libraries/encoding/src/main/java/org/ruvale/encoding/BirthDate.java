@@ -82,7 +82,8 @@ record BirthDate(int year, int month, int day) {
   }
 
   boolean isPlaceholder() {
-    return year == 9999 || PLACEHOLDERS.contains(toNumber());
+    boolean isLastDate = year >= 2099 && getMonthDay() == 1231;
+    return year == 9999 || isLastDate || PLACEHOLDERS.contains(toNumber());
   }
 
   /**
@@ -91,7 +92,9 @@ record BirthDate(int year, int month, int day) {
   boolean isEarlyPattern() {
     return isComplete()
         && year < MIN_LIVING_YEAR
-        && (getMonthDay() == 101 || (month == day && day == year % 100));
+        && (getMonthDay() == 101
+            || (month == day && day == year % 100)
+            || (year < 1900 && (getMonthDay() == 1231 || (month == day && day == year % 10))));
   }
 
   int getMonthDay() {

@@ -111,7 +111,7 @@ record Name(
         parsed.kind());
   }
 
-  private static Name createMissing(int ordinal, NameWords.Kind kind) {
+  static Name createMissing(int ordinal, NameWords.Kind kind) {
     return new Name("", "", 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, ordinal, kind);
   }
 

@@ -28,7 +28,7 @@ record NameWords(List<String> words, String bareSecondWord, int ordinal, Kind ki
           "unknown unk unkown unidentified unnamed anonymous anon noname none nil missing notknown"
               + " notgiven notstated notavailable test testpatient patient dummy trauma disaster"
               + " refused withheld confidential redacted firstname lastname surname fnu lnu nn xx"
-              + " xxx xxxx zz zzz zzzz zztest unbekannt inconnu inconnue desconocido desconocida"
+              + " xxx xxxx casualty unbekannt inconnu inconnue desconocido desconocida"
               + " onbekend");
 
   /** Any of these words makes a name a temporary one, whatever else it contains. */
@@ -43,13 +43,18 @@ record NameWords(List<String> words, String bareSecondWord, int ordinal, Kind ki
 
   /** Between a digit and a letter, and before a capital in camel case. */
   private static final Pattern WORD_BOUNDARY =
-      Pattern.compile("(?<=\\d)(?=\\D)|(?<=\\D)(?=\\d)|(?<=[a-z])(?=[A-Z])");
+      Pattern.compile(
+          "(?<=\\d)(?=\\D)|(?<=\\D)(?=\\d)|(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z])");
+
+  /** A nickname or a remark beside the name, as in {@code Robert "Bob"} and {@code Ann (Annie)}. */
+  private static final Pattern REMARK = Pattern.compile("(?<=\\S\\s)(\"[^\"]*\"|\\([^)]*\\))");
 
   // A fourth child shares the first one's ordinal, since an entry has only three.
   private static final Map<String, Integer> BIRTH_ORDERS =
       WordLists.indexGroups("a 1 one i first d 4 four", "b 2 two ii second", "c 3 three iii third");
   private static final Map<String, Integer> GENERATIONS =
-      WordLists.indexGroups("sr snr senior iv", "jr jnr junior ii 2nd", "iii 3rd");
+      WordLists.indexGroups(
+          "sr snr senior iv", "jr jnr junior ii 2nd filho fils hijo", "iii 3rd neto");
   private static final Set<String> TITLES =
       WordLists.splitToSet("mr mrs ms miss mx dr prof sir dame rev sr mme mlle sra srta deceased");
 
@@ -76,11 +81,19 @@ record NameWords(List<String> words, String bareSecondWord, int ordinal, Kind ki
     }
     if (PLACEHOLDER_WORDS.contains(joined)
         || (!rawWords.isEmpty() && PLACEHOLDER_WORDS.contains(rawWords.getFirst()))
+        || joined.startsWith("zz")
         || joined.equals("null")
         || text.strip().equalsIgnoreCase("n/a")) {
       return new NameWords(List.of(), "", 0, Kind.PLACEHOLDER);
     }
-    return groupWords(rawWords, Kind.NAME);
+    boolean hasRemark = text.indexOf('"') > 0 || text.indexOf('(') > 0;
+    NameWords name = groupWords(rawWords, Kind.NAME);
+    if (!hasRemark) {
+      return name;
+    }
+    NameWords bare =
+        groupWords(TextNormalizer.splitWords(REMARK.matcher(text).replaceAll("")), Kind.NAME);
+    return new NameWords(bare.words, bare.bareSecondWord, name.ordinal, Kind.NAME);
   }
 
   /** Spares most names the regular expression for word boundaries. */
@@ -98,6 +111,12 @@ record NameWords(List<String> words, String bareSecondWord, int ordinal, Kind ki
   /** Accepts "BG", "BB" and "NB" as the first word, and "RN" (recién nacido). */
   private static boolean isNewbornCode(List<String> pieces) {
     return !pieces.isEmpty() && NEWBORN_CODES.contains(pieces.getFirst());
+  }
+
+  /** Returns the birth order after a newborn's family name, as in "Smith B", or 0. */
+  static int findTrailingBirthOrder(String text) {
+    List<String> words = TextNormalizer.splitWords(text);
+    return words.size() < 2 ? 0 : BIRTH_ORDERS.getOrDefault(words.getLast(), 0);
   }
 
   private static int findBirthOrder(List<String> pieces) {
@@ -122,6 +141,9 @@ record NameWords(List<String> words, String bareSecondWord, int ordinal, Kind ki
       boolean last = index == rawWords.size() - 1;
       if (index > 0 && GENERATIONS.containsKey(word)) {
         ordinal = GENERATIONS.get(word);
+      } else if (index > 0 && last && DIGITS.matchesAllOf(word)) {
+        // In any language, as in "Jumeau 2".
+        ordinal = BIRTH_ORDERS.getOrDefault(word, ordinal);
       } else if (!last && PARTICLES.contains(word)) {
         pending += word.equals("el") ? "al" : word;
       } else if (word.length() > 1

@@ -41,6 +41,10 @@ record NormalizedIdentity(
       given = Name.PLACEHOLDER;
     }
     Name family = Name.parse(identity.familyName());
+    if (given.isPlaceholder() && given.ordinal() == 0 && family.ordinal() == 0) {
+      given =
+          Name.createMissing(NameWords.findTrailingBirthOrder(identity.familyName()), given.kind());
+    }
     if (family.kind() == NameWords.Kind.AMBIGUOUS && given.isMissing()) {
       family = Name.PLACEHOLDER;
     }

@@ -1,6 +1,7 @@
 package org.ruvale.encoding;
 
 import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -150,7 +151,13 @@ final class TraitLearner {
       if (dates.size() >= MIN_DEFAULT_MONTH_DAY_YEARS) {
         addTrait(SiteTrait.DEFAULT_MONTH_DAY, monthDay);
       } else {
-        dates.forEach(date -> addTrait(SiteTrait.DEFAULT_DATE, date.toNumber()));
+        for (BirthDate date : dates) {
+          addTrait(SiteTrait.DEFAULT_DATE, date.toNumber());
+          if (2 * requireNonNull(countsByYear.get(date.year())).get((int) monthDay)
+              <= persons.size()) {
+            addTrait(SiteTrait.DATE_WITHOUT_AGE, date.toNumber());
+          }
+        }
       }
     });
   }

@@ -88,6 +88,13 @@ class LinkageScenarioTest {
     "Edward|Brandt|1988-10-02|M,Theodore|Brandt|1988-10-02|M",
     "Walter|Brandt Sr.|1951-10-02|M,Walter Jr|Brandt||M",
     "Walter|Brandt II|1951-10-02|M,Walter|Brandt III|1981-10-02|M",
+    "AGirlFunke|Adeyemi|2024-06-17|F,BGirlFunke|Adeyemi|2024-06-17|F",
+    "Baby Boy|Adeyemi A|2024-06-17|M,Baby Boy|Adeyemi B|2024-06-17|M",
+    "Jumeau 1|Brandt|2024-06-17|M,Jumeau 2|Brandt|2024-06-17|M",
+    "Ronald|Brandt|1988-10-02|M,Donald|Brandt|1988-10-02|M",
+    "Walter|Brandt|1951-10-02|M,Walter|Brandt Jr|1981-10-02|M",
+    "Paulo|Quiroga Filho|1951-10-02|M,Paulo|Quiroga Neto||M",
+    "Kilo|Zzemergency|1875-01-01|M,Kilo|Zzemergency|1875-01-01|M",
     "Sierra|Doe|1905-01-01|F,Sierra|Doe|1905-01-01|F"
   })
   void separatesTwoPersonsAtOneAddress(String left, String right) {
@@ -100,6 +107,7 @@ class LinkageScenarioTest {
     "Funke Girl 2|Adeyemi|2024-06-17|F,Temi|Adeyemi|2024-06-17|F",
     "Peter Alastair|Brandt|1988-10-02|M,Alastair|Brandt|1988-10-02|M",
     "Ana de Lourdes|Quiroga|1988-10-02|F,Lourdes|Quiroga|1988-10-02|F",
+    "Walter (Wally)|Brandt|1951-10-02|M,Walter James|Brandt|1951-10-02|M",
     "Brother Walter|Brandt|1951-10-02|M,Walter|Brandt Sr|1951-10-02|M",
     "Walter|Brandt|1951-10-22|M,Walter|Brandt|10/22/51|M"
   })
@@ -131,6 +139,34 @@ class LinkageScenarioTest {
   void separatesRelativesWhoShareAPatientNumber(String relative) {
     assertThat(clusterLines(LARGE_NETWORK, BASE + "|p1", relative + HOME + "|p1"))
         .containsExactly(0, 1);
+  }
+
+  @Test
+  void separatesABrotherAndASisterWhoShareAPatientNumber() {
+    assertThat(
+            clusterLines(
+                LARGE_NETWORK, BASE + "|p1", "Susan|Henderson|1961-04-09|F" + HOME + "|p1"))
+        .containsExactly(0, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1888-08-08", "1840-12-31", "2099-12-31", "4712-12-31"})
+  void separatesNamesakesWithADefaultDate(String date) {
+    String identity = "William|Brown|" + date + "|M";
+    assertThat(clusterLines(LARGE_NETWORK, identity + HOME, identity + "|7 Mill Lane|York|YO1 7HH"))
+        .containsExactly(0, 1);
+  }
+
+  /** Each block can hide a conflict or invent one, once in 127 times. */
+  @Test
+  void hashCollisionsDecideNoCompoundConflict() {
+    for (int year = 1921; year < 2021; year++) {
+      String rest = "|Quiroga|" + year + "-06-17|M" + HOME;
+      assertThat(clusterLines(LARGE_NETWORK, "Juan Pablo" + rest, "Juan Esteban" + rest))
+          .containsExactly(0, 1);
+      assertThat(clusterLines(LARGE_NETWORK, "William" + rest, "Bill" + rest))
+          .containsExactly(0, 0);
+    }
   }
 
   @Test

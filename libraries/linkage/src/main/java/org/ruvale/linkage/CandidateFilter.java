@@ -30,9 +30,7 @@ final class CandidateFilter {
 
   boolean isCandidate(int evidence) {
     // A conflict must stay in the graph, or a third record without it would join both sides.
-    int agreement =
-        Evidence.ORDINAL_CONFLICT.withValue(Evidence.COMPOUND_CONFLICT.withValue(evidence, 0), 0);
-    int score = defaultModel.scoreClusters(agreement, 1, 1);
+    int score = defaultModel.scoreClusters(Evidence.removeConflicts(evidence), 1, 1);
     return smallNetwork
         ? score >= MIN_SMALL_NETWORK_SCORE || isOneHousehold(evidence)
         : score >= MIN_SCORE;

@@ -16,7 +16,7 @@ import java.util.Arrays;
  */
 final class Clustering {
   /** No merge creates a larger cluster. */
-  static final int MAX_CLUSTER_RECORDS = 32_768;
+  static final int MAX_CLUSTER_RECORDS = EncodingLayout.MAX_PERSON_RECORDS;
 
   private final MatchGraph graph;
   private final LinkageModel model;

@@ -22,6 +22,9 @@ public final class EncodingLayout {
 
   public static final int MAX_SMALL_NETWORK_ROWS = 150_000;
 
+  /** The most records that linkage joins to one person. */
+  public static final int MAX_PERSON_RECORDS = 32_768;
+
   private EncodingLayout() {}
 
   /** Returns whether a network with {@code rowCount} rows at all sites counts as small. */

@@ -26,9 +26,12 @@ public final class EntryComparison {
     int institutions =
         SketchField.INSTITUTION.getValue(words, leftOffset)
             + SketchField.INSTITUTION.getValue(words, rightOffset);
-    boolean ordinalConflict = Integer.bitCount(comparison.getDifference(SketchField.ORDINAL)) == 2;
+    int ordinalDistance = Integer.bitCount(comparison.getDifference(SketchField.ORDINAL));
+    boolean hasSingleOrdinal =
+        ordinalDistance == 1 && comparison.compareField(SketchField.BIRTH_DECADE) == DIFFERENT;
     return comparison.compareNames()
-        | Evidence.ORDINAL_CONFLICT.packValue(ordinalConflict ? 1 : 0)
+        | Evidence.ORDINAL_CONFLICT.packValue(ordinalDistance == 2 ? 1 : 0)
+        | Evidence.SINGLE_ORDINAL.packValue(hasSingleOrdinal ? 1 : 0)
         | Evidence.BIRTH_DATE.packValue(comparison.compareDates())
         | Evidence.SEX.packValue(comparison.compareField(SketchField.SEX))
         | Evidence.ADDRESS.packValue(address)
@@ -146,7 +149,11 @@ public final class EntryComparison {
             == RAREST_CLASS;
     return switch (confirmed ? distance - 1 : distance) {
       case -1, 0, 1 -> rare ? Evidence.NAME_TYPO : Evidence.NAME_NEIGHBOR;
-      case 2 -> rare ? Evidence.NAME_CLOSE : Evidence.NAME_WEAK;
+      // Twins are often given two names that rhyme, as Ronald and Donald.
+      case 2 ->
+          rare
+              ? Evidence.NAME_CLOSE
+              : classField == SketchField.GIVEN_CLASS ? DIFFERENT : Evidence.NAME_WEAK;
       case 3 -> rare ? Evidence.NAME_WEAK : DIFFERENT;
       default -> DIFFERENT;
     };

@@ -27,7 +27,9 @@ public enum Evidence {
   /** 1 if the birth orders or generations conflict, as in "Twin A" and "Twin B". */
   ORDINAL_CONFLICT(28, 1),
   /** 1 if compound given names agree only in their first word. */
-  COMPOUND_CONFLICT(29, 1);
+  COMPOUND_CONFLICT(29, 1),
+  /** 1 if the birth decades differ, and only one record has a generation such as "Jr". */
+  SINGLE_ORDINAL(30, 1);
 
   public static final int MISSING = 0;
   public static final int DIFFERENT = 1;
@@ -110,8 +112,18 @@ public enum Evidence {
     for (Evidence field : FIELDS) {
       combined |= Math.min(first & field.mask, second & field.mask);
     }
+    // A collision of the second words hides a conflict. One of the first words invents a conflict
+    // between a name and its nickname, which have a lower level in the other blocks.
+    combined &= ~COMPOUND_CONFLICT.mask;
+    if (GIVEN_NAME.getLevel(combined) == NAME_TYPO) {
+      combined |= (first | second) & COMPOUND_CONFLICT.mask;
+    }
     int furtherBlocks = FURTHER_BLOCKS.getValue(first) + FURTHER_BLOCKS.getValue(second) + 1;
     return (combined & ~FURTHER_BLOCKS.mask) | FURTHER_BLOCKS.packValue(Math.min(furtherBlocks, 3));
+  }
+
+  static int removeConflicts(int evidence) {
+    return evidence & ~(ORDINAL_CONFLICT.mask | COMPOUND_CONFLICT.mask | SINGLE_ORDINAL.mask);
   }
 
   /** Returns the closest agreement in each field, for different pairs across two clusters. */

@@ -31,6 +31,9 @@ public final class LinkageModel {
   /** How much less often relatives share a patient number than the records of one person do. */
   private static final int SHARED_PATIENT_ID_WEIGHT = -4 * BIT;
 
+  /** How much more often "Jr" on one record and another decade mean a child than an error. */
+  private static final int SINGLE_SUFFIX_WEIGHT = 15 * BIT;
+
   private final NetworkSize networkSize;
   private final ModelParameters parameters;
   private final int[] givenWeights;
@@ -179,21 +182,23 @@ public final class LinkageModel {
     int residents =
         Evidence.PRIVATE_ADDRESS.getValue(evidence) == 1 ? coResidents : institutionResidents;
     int distinctGiven = givenLevel == Evidence.NAME_EQUAL ? -4 * BIT : 0;
-    int distinctDate = dateLevel >= Evidence.DATE_TYPO ? -3 * BIT : 0;
     int confirmation = BLOCK_WEIGHTS[Evidence.FURTHER_BLOCKS.getValue(evidence)];
     int others = addRatios(nonMatches - confirmation, residents + address);
+    int sharedPatientId = Math.max(0, patientId + SHARED_PATIENT_ID_WEIGHT);
+    others = addRatios(others, relatives + family + address + distinctGiven + sharedPatientId);
+    others =
+        addRatios(others, namesakes + given + family + sex + address + weighNamesakes(evidence));
+    // Under one patient number, another given name of the same sex is far more often an error.
+    int twinPatientId = Evidence.SEX.getLevel(evidence) == Evidence.DIFFERENT ? sharedPatientId : 0;
     others =
         addRatios(
             others,
-            relatives
+            twins
                 + family
+                + date
                 + address
-                + distinctGiven
-                + Math.max(0, patientId + SHARED_PATIENT_ID_WEIGHT));
-    others = addRatios(others, namesakes + given + family + sex + address + distinctDate);
-    others =
-        addRatios(
-            others, twins + family + date + address + weighTwins(evidence, given, distinctGiven));
+                + twinPatientId
+                + weighTwins(evidence, given, distinctGiven));
     return samePerson - others + sizeWeights.weighSizes(evidence, smallerSize, largerSize);
   }
 
@@ -207,9 +212,24 @@ public final class LinkageModel {
         : evidence;
   }
 
-  /** A brother and a sister may have two forms of one name. Twins rarely have two surnames. */
+  /** A parent and a child have different birth years, and often only the child has a suffix. */
+  private static int weighNamesakes(int evidence) {
+    int dateLevel = Evidence.BIRTH_DATE.getLevel(evidence);
+    boolean hasSuffixAndOtherDate =
+        Evidence.SINGLE_ORDINAL.getValue(evidence) == 1
+            && Evidence.GIVEN_NAME.getLevel(evidence) >= Evidence.NAME_VARIANT
+            && dateLevel <= Evidence.DATE_TYPO;
+    return (dateLevel >= Evidence.DATE_TYPO ? -3 * BIT : 0)
+        + (hasSuffixAndOtherDate ? SINGLE_SUFFIX_WEIGHT : 0);
+  }
+
+  /**
+   * A brother and a sister may have two forms of one name, and numbered twins one name. Twins
+   * rarely have two surnames.
+   */
   private static int weighTwins(int evidence, int given, int distinctGiven) {
-    if (Evidence.SEX.getLevel(evidence) == Evidence.DIFFERENT && distinctGiven == 0) {
+    if ((Evidence.SEX.getLevel(evidence) == Evidence.DIFFERENT && distinctGiven == 0)
+        || Evidence.ORDINAL_CONFLICT.getValue(evidence) == 1) {
       return Math.max(0, given + 2 * BIT);
     }
     return distinctGiven

@@ -70,7 +70,13 @@ public record LinkageStatistics(long[] counts) {
     DATE_ERROR_PAIRS,
     /** The same for a rare given name. */
     RARE_GIVEN_EXACT_PAIRS,
-    FAMILY_ERROR_PAIRS
+    FAMILY_ERROR_PAIRS,
+    /** Linked pairs that share a block. */
+    BLOCKED_PAIRS,
+    /** Those with neither two street addresses nor a common identifier. */
+    SPARSE_PAIRS,
+    /** The pairs of the merges of two clusters with different family names. */
+    FAMILY_CHANGE_PAIRS
   }
 
   public LinkageStatistics {

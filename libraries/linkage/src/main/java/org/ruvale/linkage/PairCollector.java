@@ -35,6 +35,9 @@ final class PairCollector {
       statistics.addCount(Counter.EXPECTED_FALSE_MERGES, toScaledProbability(-score));
       statistics.addCount(Counter.EXPECTED_FALSE_PAIRS, pairCount * toScaledProbability(-score));
       statistics.addCount(Counter.SINGLE_BLOCK_PAIRS, isFoundByChance(evidence) ? pairCount : 0);
+      if (Evidence.FAMILY_NAME.getLevel(evidence) == Evidence.DIFFERENT) {
+        statistics.addCount(Counter.FAMILY_CHANGE_PAIRS, pairCount);
+      }
     });
     clustering.visitRejectedMerges((_, score, pairCount) ->
         statistics.addCount(Counter.EXPECTED_MISSED_PAIRS, pairCount * toScaledProbability(score)));
@@ -91,6 +94,9 @@ final class PairCollector {
           degrees[left]++;
           degrees[right]++;
           addErrors(EntryComparison.compareEntries(words, 0, ENTRY_WORDS), statistics);
+          statistics.addCount(Counter.BLOCKED_PAIRS, 1);
+          statistics.addCount(
+              Counter.SPARSE_PAIRS, isSparse(members[left], members[right], words) ? 1 : 0);
         }
       }
     }
@@ -101,6 +107,17 @@ final class PairCollector {
         statistics.addCount(Counter.LEAF_PAIRS, size - 2);
       }
     }
+  }
+
+  /** {@code words} has the entries of one common block, and is overwritten. */
+  private static boolean isSparse(byte[] left, byte[] right, long[] words) {
+    return (SketchField.STREET_PREFIX.getValue(words, 0) == 0
+            || SketchField.STREET_PREFIX.getValue(words, ENTRY_WORDS) == 0)
+        && !Encodings.findCommonBlock(
+            left,
+            right,
+            words,
+            entries -> EntryComparison.getBlockFlag(entries, 0, ENTRY_WORDS) != 0);
   }
 
   /** Returns one bit for each of given name, family name and birth date that a record lacks. */

@@ -36,13 +36,22 @@ public record QualityEstimate(double precision, double recall, double personCoun
   /** Bounds the person-count error where the recall is too low to extrapolate. */
   private static final double MAX_CLUSTERS_PER_PERSON = 4;
 
+  /** Where no pair has a street address, each observed loss implies this much unobserved loss. */
+  private static final double SPARSE_LOSS_EXPONENT = 0.5;
+
+  /** The share of pairs across a change of family name, if the blocks find those of rare names. */
+  private static final double FAMILY_CHANGE_SHARE = 0.04;
+
   public static QualityEstimate estimateQuality(LinkageStatistics statistics, LinkageModel model) {
     double pairCount = (double) statistics.getCount(Counter.LINKED_PAIRS);
     if (pairCount == 0) {
       return new QualityEstimate(1, 1, 0);
     }
     double falseShare = statistics.getExpected(Counter.EXPECTED_FALSE_PAIRS) / pairCount;
-    double recall = 1 / (1 + estimateMissedRatio(statistics, pairCount, model.getNetworkSize()));
+    NetworkSize size = model.getNetworkSize();
+    double observedRecall = 1 / (1 + estimateMissedRatio(statistics, pairCount, size));
+    double recall =
+        size.small() ? observedRecall : discountSparsePairs(observedRecall, statistics, pairCount);
     double recordCount = (double) statistics.getCappedRecordCount();
     double clusterCount = (double) statistics.getClusterCount();
     double mergeCount = recordCount - clusterCount;
@@ -52,6 +61,23 @@ public record QualityEstimate(double precision, double recall, double personCoun
         (mergeCount - statistics.getExpected(Counter.EXPECTED_FALSE_MERGES)) / mergeRecall;
     double personCount = Math.max(recordCount - dueMerges, clusterCount / MAX_CLUSTERS_PER_PERSON);
     return new QualityEstimate(Math.max(0, 1 - falseShare), recall, clusterCount / personCount - 1);
+  }
+
+  /**
+   * Without a street address or an identifier, a large network's blocks find an error or a new
+   * family name only beside a rare name. Those pairs leave too few near misses to extrapolate from.
+   */
+  private static double discountSparsePairs(
+      double recall, LinkageStatistics statistics, double pairCount) {
+    double sparseShare =
+        (double) statistics.getCount(Counter.SPARSE_PAIRS)
+            / Math.max(1, statistics.getCount(Counter.BLOCKED_PAIRS));
+    // A cluster's other pairs connect most sparse ones, unless nearly all are sparse.
+    double weight = sparseShare * sparseShare;
+    double changeShare = (double) statistics.getCount(Counter.FAMILY_CHANGE_PAIRS) / pairCount;
+    // Changes beside a common given name are missed too, and are about as many.
+    double missedChangeRatio = 2 * Math.max(0, FAMILY_CHANGE_SHARE - changeShare);
+    return Math.pow(recall, 1 + weight * SPARSE_LOSS_EXPONENT) / (1 + weight * missedChangeRatio);
   }
 
   /** Returns the missed pairs for each linked pair. */

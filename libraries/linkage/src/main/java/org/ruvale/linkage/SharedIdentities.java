@@ -26,7 +26,7 @@ public final class SharedIdentities {
   /** The key of an entry that lacks a name or the birth date, or whose block is an identifier's. */
   public static final long NO_IDENTITY = 0;
 
-  private static final int MIN_GROUPS = 32;
+  private static final int MIN_GROUPS = 20;
 
   /** Without patient numbers, moves and typos make up to 0.6 groups of a record. */
   private static final double MIN_GROUPS_PER_PATIENT_ID = 0.9;

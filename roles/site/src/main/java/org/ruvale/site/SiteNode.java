@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -82,6 +83,7 @@ public final class SiteNode implements RoleServer {
   private final LogFollower follower;
   private final EncodingSettings encodingSettings;
   private final LinkageKeys keys;
+  private final EncodingSource encodings;
   private final StandbyPublisher standby;
   private final AuditLog auditLog;
   private final ShareAuthorizer authorizer;
@@ -100,7 +102,9 @@ public final class SiteNode implements RoleServer {
     secrets =
         SiteSecrets.derive(context.keys()::deriveKey, context.network().aggregatorOperators());
     directory = new SiteDirectory(context.dataDirectory());
-    store = new ReplicatedStore(openSegmentStore(directory), context.self().name(), this::getPeers);
+    store =
+        new ReplicatedStore(
+            openFileStore(directory.getSegmentDirectory()), context.self().name(), this::getPeers);
     control = ControlClient.create(context);
     var entries = new BatchEntries(context.dataDirectory(), context.clock());
     log = new BatchLog(directory, entries, store, secrets);
@@ -111,6 +115,7 @@ public final class SiteNode implements RoleServer {
     encodingSettings = createEncodingSettings(linkage);
     String encoderId = encodingSettings.computeEncoderId(linkage.extraIdentifiers());
     keys = new LinkageKeys(site, encoderId, context.keys(), context::network, control);
+    encodings = createEncodingSource();
     standby =
         new StandbyPublisher(
             context, parseSettings(settings::toStandbySettings), control, follower);
@@ -211,14 +216,13 @@ public final class SiteNode implements RoleServer {
     control.close();
   }
 
-  private void registerServices() throws IOException {
+  private void registerServices() {
     RpcServer server = context.rpcServer();
     var shares =
         new ColumnShareSource(
             secrets.columnMasks(), row -> log.getBatchOfRow(row).entry().getChainedDigest());
     server.register(
-        new SiteService(
-            context, authorizer, log, follower, createEncodingSource(), shares, streamExecutor),
+        new SiteService(context, authorizer, log, follower, encodings, shares, streamExecutor),
         new AccessPolicy()
             .allow(SiteServiceGrpc.getPullEncodingsMethod(), Role.SHUFFLER)
             .allow(SiteServiceGrpc.getCountCollisionsMethod(), Role.SHUFFLER)
@@ -278,6 +282,7 @@ public final class SiteNode implements RoleServer {
                     context.network().dictionary(),
                     context.network().linkage().extraIdentifiers(),
                     standby.getActiveLayout()),
+            encodings::getLatestNameCounts,
             secrets,
             store.getLocalStore(),
             directory.getSegmentDirectory(),
@@ -298,7 +303,7 @@ public final class SiteNode implements RoleServer {
         readNameTable(linkage));
   }
 
-  private EncodingSource createEncodingSource() throws IOException {
+  private EncodingSource createEncodingSource() {
     LinkageSettings linkage = context.network().linkage();
     return new EncodingSource(
         new EncodingSource.Parameters(
@@ -306,7 +311,7 @@ public final class SiteNode implements RoleServer {
         keys,
         log,
         recordIndex,
-        new NameCountStore(FileStore.open(context.dataDirectory().resolve("name-counts"))));
+        new NameCountStore(openFileStore(context.dataDirectory().resolve("name-counts"))));
   }
 
   private NameTable readNameTable(LinkageSettings linkage) {
@@ -328,9 +333,9 @@ public final class SiteNode implements RoleServer {
     }
   }
 
-  private static FileStore openSegmentStore(SiteDirectory directory) {
+  private static FileStore openFileStore(Path directory) {
     try {
-      return FileStore.open(directory.getSegmentDirectory());
+      return FileStore.open(directory);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

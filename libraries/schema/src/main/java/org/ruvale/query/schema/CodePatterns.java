@@ -25,10 +25,11 @@ public final class CodePatterns {
   private static final Pattern TRAILING_X = Pattern.compile("(?:(?<=\\d)|\\.)[.xX]*[xX]\\.*$");
 
   /**
-   * An x as a wildcard: lower case beside capitals, as in E11.x9, or after the dot, as in 410.x1.
+   * An x as a wildcard: lower case beside capitals, as in E11.x9, after the dot, as in 410.x1, or
+   * at the end, as in 5-82x.
    */
   private static final Pattern AMBIGUOUS_X =
-      Pattern.compile(".*[A-Z].*x.*|\\d[\\d-]*\\.[xX].*|.*\\.[xX]+");
+      Pattern.compile(".*[A-Z].*x.*|\\d[\\d-]*\\.[xX].*|.*\\.[xX]+|\\d+x+");
 
   private CodePatterns() {}
 

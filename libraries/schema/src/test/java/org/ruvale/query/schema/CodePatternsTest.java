@@ -50,6 +50,7 @@ class CodePatternsTest {
     "diagnoses, I50 I51, contains a space",
     "diagnoses, *, letters and digits",
     "procedures, 5-820.x, wildcard",
+    "procedures, 5-82x, wildcard",
     "procedures, 4548-4, one code or a range",
     "medications, A10x, wildcard",
     "medications, 0002-3227, one code or a range",

@@ -79,8 +79,12 @@ public record LedgerClient(ControlClient control, LedgerJournal journal) {
                     .setPermanent(permanent)));
   }
 
-  /** Stores {@code result} unless another gateway has; the response has the one that counts. */
-  ControlResponse storeResult(ControlQuery query, byte[] result) {
+  /**
+   * Stores {@code result} unless another gateway has; the response has the one that counts.
+   *
+   * @param text for the journal: control's responses omit it, and a restored history needs it
+   */
+  ControlResponse storeResult(ControlQuery query, String text, byte[] result) {
     ByteString.Output compressed = ByteString.newOutput();
     try (OutputStream output = new GZIPOutputStream(compressed)) {
       output.write(result);
@@ -99,7 +103,7 @@ public record LedgerClient(ControlClient control, LedgerJournal journal) {
                         .setQueryId(query.getId())
                         .setResult(compressed.toByteString())));
     journal.appendQuery(
-        response.getQueries(0).toBuilder().setText(query.getText()).build(), response.getResult());
+        response.getQueries(0).toBuilder().setText(text).build(), response.getResult());
     return response;
   }
 

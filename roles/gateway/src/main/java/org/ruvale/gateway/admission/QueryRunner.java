@@ -197,6 +197,7 @@ public final class QueryRunner {
       ControlResponse response =
           ledger.storeResult(
               query,
+              compiled.canonicalText(),
               ResultDocuments.buildResult(
                   compiled,
                   query,

@@ -53,6 +53,9 @@ final class QualityMonitor {
     if (!isContinued || isSampleDue(next, previous.getQuality())) {
       try {
         quality = sampleQuality(next, models);
+        if (isContinued) {
+          retainReleasedEstimates(quality, previous.getQuality(), next.countLiveRecords());
+        }
       } catch (IOException e) {
         // The links do not depend on the estimates, so the next epoch tries again.
         LOGGER.warn("Estimating the linkage quality failed", e);
@@ -103,6 +106,23 @@ final class QualityMonitor {
     return step * (int) Math.floor(1000 * value / step + random.nextDouble());
   }
 
+  /**
+   * Keeps what researchers see through the frequent samples of an alarm, until it ends or begins.
+   * Two values that are a few records apart could show one person's records.
+   */
+  static void retainReleasedEstimates(
+      ShufflerQuality.Builder quality, ShufflerQuality previous, long recordCount) {
+    long changeCount = quality.getChangeCount() - previous.getReleasedChangeCount();
+    if (previous.hasReleased()
+        && quality.hasReleased()
+        && changeCount < MIN_CHANGED_SHARE * recordCount
+        && hasLowQuality(previous) == hasLowQuality(quality.build())) {
+      quality
+          .setReleased(previous.getReleased())
+          .setReleasedChangeCount(previous.getReleasedChangeCount());
+    }
+  }
+
   private static boolean isSampleDue(Generation generation, ShufflerQuality quality) {
     double minShare =
         hasImplausibleClusters(quality) || hasLowQuality(quality)
@@ -118,6 +138,7 @@ final class QualityMonitor {
     ShufflerQuality.Builder quality =
         ShufflerQuality.newBuilder()
             .putAllEstimates(estimates)
+            .setReleasedChangeCount(countChanges(generation))
             .setChangeCount(countChanges(generation));
     if (generation.countLiveRecords() >= MIN_RECORD_COUNT) {
       quality.setReleased(

@@ -28,6 +28,27 @@ class QualityMonitorTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"10499,0.61,600", "10500,0.61,610", "10020,0.99,990"})
+  void releasesNewEstimatesOnlyAfterManyChangesOrWhenTheAlarmEnds(
+      long changeCount, double recall, int expectedPermille) {
+    ShufflerQuality.Builder quality = createQuality(changeCount, recall);
+    QualityMonitor.retainReleasedEstimates(quality, createQuality(10_000, 0.6).build(), 10_000);
+    assertThat(quality.getReleased().getRecallPermille()).isEqualTo(expectedPermille);
+  }
+
+  private static ShufflerQuality.Builder createQuality(long changeCount, double recall) {
+    return ShufflerQuality.newBuilder()
+        .putEstimates(QualityMonitor.PRECISION, 1)
+        .putEstimates(QualityMonitor.RECALL, recall)
+        .putEstimates(QualityMonitor.PERSON_COUNT_ERROR, 0)
+        .setChangeCount(changeCount)
+        .setReleasedChangeCount(changeCount)
+        .setReleased(
+            ControlLinkageEstimates.newBuilder()
+                .setRecallPermille((int) Math.round(1000 * recall)));
+  }
+
+  @ParameterizedTest
   @CsvSource({"0.99,0.97,0.03,0", "0.99,0.55,0.03,1", "0.8,0.99,0,1", "0.99,0.95,0.08,1"})
   void raisesTheAlarmAtAHighEstimatedError(
       double precision, double recall, double personCountError, int expectedAlarm) {

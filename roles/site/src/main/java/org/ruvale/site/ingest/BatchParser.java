@@ -8,6 +8,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.encoding.NameCounts;
 import org.ruvale.site.input.Header;
 import org.ruvale.site.input.InputError;
 import org.ruvale.site.input.InputFormat;
@@ -38,7 +39,11 @@ final class BatchParser {
    * @throws InvalidBatchException after reading all rows, if any is invalid
    */
   ParsedBatch parseBatch(
-      RecordSchema schema, InputFormat format, ToLongFunction<String> computeKey, int threadCount)
+      RecordSchema schema,
+      NameCounts siteCounts,
+      InputFormat format,
+      ToLongFunction<String> computeKey,
+      int threadCount)
       throws IOException {
     Header header = Header.resolve(source.getHeader(), schema.listColumnNames(), format);
     List<CellType> types = listCellTypes(header);
@@ -61,11 +66,15 @@ final class BatchParser {
     }
     QualitySummary quality = statistics.summarizeBatch(header.ignoredColumns(), source.getNotes());
     sortedRows.sortRows();
+    var defaultBirthDates = new DefaultBirthDates(sortedRows, schema, siteCounts);
     return new ParsedBatch(
         schema,
         header.getFileColumn(Header.RECORD_ID),
         sortedRows,
-        quality.withNotes(FrequentIdentifiers.listNotes(sortedRows, schema)));
+        defaultBirthDates,
+        quality
+            .withNotes(FrequentIdentifiers.listNotes(sortedRows, schema))
+            .withNotes(defaultBirthDates.getNotes()));
   }
 
   private List<CellType> listCellTypes(Header header) {

@@ -37,7 +37,7 @@ final class CellParser {
   private static final Pattern UNKNOWN_OR_PARTIAL_DATE =
       Pattern.compile(
           "[^1-8]*|(\\D*|0?0\\D0?0\\D|(0?0\\D)?\\d\\d?\\D)(1[5-9]|20)\\d\\d"
-              + "|(1[5-9]|20)\\d\\d(\\D?(0?\\d|1[0-2]|99))?(\\D?(00|99)|\\D*)"
+              + "|(1[5-9]|20)\\d\\d(\\D0?\\d|\\D?(0\\d|1[0-2]|99))?(\\D?(00|99)|\\D*)"
               + "|(1[5-9]|20)\\d\\d\\D?00\\D?\\d\\d");
 
   /** Of the dates that do not exist, those that no other order of day and month explains. */

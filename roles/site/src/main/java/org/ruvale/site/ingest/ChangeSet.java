@@ -100,7 +100,7 @@ final class ChangeSet {
         if (row.isWithdrawal() ? other.isLive() : other == Version.EQUAL) {
           String cause =
               ("the site has no record %s, but the row would %s the record %s; export the column as"
-                      + " text, which keeps zeros")
+                      + " text, which keeps its zeros and separators")
                   .formatted(recordId, row.isWithdrawal() ? "withdraw" : "equal", otherId);
           errors.addError(new InputError(row.getLine(), batch.recordIdColumn(), cause));
         }
@@ -184,6 +184,7 @@ final class ChangeSet {
 
   private byte[] encodeRowGroup(IntList indexes, List<StoredColumn> columns) {
     List<CellBuffer> buffers = columns.stream().map(_ -> new CellBuffer()).toList();
+    int ageIndex = columns.size() - 1;
     indexes.forEach((int index) -> {
       EncodedRow row = rows.getRow(index);
       int offset = row.getContentOffset();
@@ -194,7 +195,11 @@ final class ChangeSet {
       }
       for (int column = 1; column < columns.size(); column++) {
         int end = CellBuffer.skipCell(row.bytes(), offset, columns.get(column).isText());
-        buffers.get(column).addEncoded(row.bytes(), offset, end);
+        if (column == ageIndex && batch.defaultBirthDates().containsRow(index)) {
+          buffers.get(column).addValue(RowGroup.NULL);
+        } else {
+          buffers.get(column).addEncoded(row.bytes(), offset, end);
+        }
         offset = end;
       }
     });

@@ -33,6 +33,14 @@ record EncodedRow(byte[] bytes) {
         .toList();
   }
 
+  String getIdentifier(int index) {
+    int offset = getIdentifiersOffset();
+    for (int cell = 0; cell < index; cell++) {
+      offset = CellBuffer.skipCell(bytes, offset, true);
+    }
+    return readText(offset);
+  }
+
   boolean isWithdrawal() {
     return bytes[getContentOffset()] != 0;
   }

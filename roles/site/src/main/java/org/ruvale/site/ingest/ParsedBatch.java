@@ -8,4 +8,8 @@ import org.ruvale.site.segment.QualitySummary;
  * @param recordIdColumn the file's name for {@code record_id}
  */
 record ParsedBatch(
-    RecordSchema schema, String recordIdColumn, SortedRows rows, QualitySummary quality) {}
+    RecordSchema schema,
+    String recordIdColumn,
+    SortedRows rows,
+    DefaultBirthDates defaultBirthDates,
+    QualitySummary quality) {}

@@ -24,7 +24,7 @@ public record RecordSchema(
   /** A column of a segment. */
   record StoredColumn(String name, boolean isText) {}
 
-  /** Returns the columns of a stored row, in their order. */
+  /** Returns the columns of a stored row, in their order. The last is the age. */
   List<StoredColumn> listStoredColumns() {
     return Stream.of(
             Stream.of(

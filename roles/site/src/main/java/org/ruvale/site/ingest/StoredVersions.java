@@ -22,6 +22,7 @@ import org.ruvale.site.segment.RowGroup;
  */
 final class StoredVersions {
   private final SortedRows rows;
+  private final DefaultBirthDates defaultBirthDates;
   private final List<StoredColumn> columns;
   private final Version[] versions;
   private final Int2ObjectMap<Map<String, Version>> otherIds = new Int2ObjectOpenHashMap<>();
@@ -61,6 +62,7 @@ final class StoredVersions {
   /** Compares {@code batch} with the first {@code endRow} rows of the log. */
   StoredVersions(ParsedBatch batch, BatchLog log, RecordIndex index, long endRow, int threadCount) {
     rows = batch.rows();
+    defaultBirthDates = batch.defaultBirthDates();
     columns = batch.schema().listStoredColumns();
     versions = new Version[rows.getRowCount()];
     Arrays.fill(versions, Version.ABSENT);
@@ -103,12 +105,27 @@ final class StoredVersions {
                 row, index, rows.getRow(index), storedIds[row], indexed.withdrawals().get(row)));
       }
     }
-    for (StoredColumn column : columns.subList(1, columns.size())) {
+    for (StoredColumn column : columns.subList(1, columns.size() - 1)) {
       if (pairs.stream().anyMatch(pair -> pair.version == Version.EQUAL)) {
         compareColumn(rowGroup.readEncodedCells(column.name()), column.isText(), pairs);
       }
     }
+    compareAges(rowGroup.readValues(columns.getLast().name()), pairs);
     return pairs;
+  }
+
+  /**
+   * Equal dates give different ages only if one upload knew the birth date as a default. A record
+   * then loses its age, and does not regain it from a file that is too small to show the default.
+   */
+  private void compareAges(long[] storedAges, List<Pair> pairs) {
+    for (Pair pair : pairs) {
+      if (pair.version == Version.EQUAL
+          && storedAges[pair.storedRow] != RowGroup.NULL
+          && (pair.row.bytes()[pair.offset] == 0 || defaultBirthDates.containsRow(pair.index))) {
+        pair.version = Version.DIFFERENT;
+      }
+    }
   }
 
   private static void compareColumn(byte[] cells, boolean isText, List<Pair> pairs) {

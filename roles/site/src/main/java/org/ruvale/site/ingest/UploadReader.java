@@ -78,6 +78,7 @@ final class UploadReader {
           new BatchParser(source, rows)
               .parseBatch(
                   environment.schema().get(),
+                  environment.nameCounts().get(),
                   format,
                   environment.secrets()::computeRecordKey,
                   environment.threadCount());

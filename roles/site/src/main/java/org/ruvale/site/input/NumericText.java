@@ -12,6 +12,9 @@ public final class NumericText {
   private static final Pattern SCIENTIFIC_NOTATION =
       Pattern.compile("-?\\d([.,]\\d+[eE]\\+?|[eE]\\+)\\d+");
 
+  private static final Pattern GROUPED_INTEGER =
+      Pattern.compile("[1-9]\\d{0,2}(,\\d{3})*,(?!000)\\d{3}|[1-9]\\d{0,2}(,\\d{3}){2,}");
+
   private NumericText() {}
 
   /**
@@ -38,7 +41,10 @@ public final class NumericText {
 
   /** Returns one text for all spellings of an integer, and any other text unchanged. */
   public static String normalizeInteger(String text) {
-    String integer = text.substring(0, measureInteger(text));
+    String integer =
+        text.indexOf(',') > 0 && GROUPED_INTEGER.matcher(text).matches()
+            ? DIGITS.retainFrom(text)
+            : text.substring(0, measureInteger(text));
     return integer.startsWith("0") && DIGITS.matchesAllOf(integer)
         ? ZERO.trimLeadingFrom(integer)
         : integer;

@@ -218,6 +218,8 @@ class FileFormatsTest {
           14. März 1950! ISO 8601
           -624931200000! date_format
           29252! day number
+          18350! day number
+          20011! day number
           1-Feb-80! two-digit year
           2045-03-14! century
           0050-03-14! century

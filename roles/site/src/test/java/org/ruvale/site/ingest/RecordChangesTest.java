@@ -133,7 +133,7 @@ class RecordChangesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"007, 7", "7, 0007.0", "7, 7.000"})
+  @CsvSource({"007, 7", "7, 0007.0", "7, 7.000", "7001, '\"7,001\"'"})
   void refusesRowThatWouldWithdrawOrDuplicateARecordWithOtherZeros(String stored, String exported)
       throws Exception {
     site.ingestText("record_id,cost\n" + stored + ",1");
@@ -142,7 +142,7 @@ class RecordChangesTest {
           .hasMessageContainingAll("line 3, column record_id", "the record " + stored, "as text");
     }
     site.ingestText("record_id,cost\n" + exported + ",2");
-    assertThat(readCosts()).isEqualTo(Map.of(stored, 1, exported, 2));
+    assertThat(readCosts()).isEqualTo(Map.of(stored, 1, exported.replace("\"", ""), 2));
   }
 
   @Test
@@ -180,6 +180,12 @@ class RecordChangesTest {
     assertThat(listNotes(120, row -> "p,Ada,Name" + row % 30 + ",1950-03-04")).isEmpty();
     assertThat(listNotes(40, row -> "p" + row + ",John,Doe,1900-01-01")).isEmpty();
     assertThat(listNotes(5000, _ -> ",,,")).isEmpty();
+  }
+
+  @Test
+  void refusesAPatientWithMoreRowsThanAPersonCanHave() {
+    assertThatThrownBy(() -> listNotes(33_000, _ -> "p,Ada,Quorvane,1950-03-04"))
+        .hasMessageContainingAll("line 2", "33000 rows have this patient_id");
   }
 
   private List<String> listNotes(int rowCount, IntFunction<String> formatCells) throws Exception {

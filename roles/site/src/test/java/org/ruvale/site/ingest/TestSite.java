@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.ruvale.encoding.NameCounts;
 import org.ruvale.protocol.security.SecretKeys;
 import org.ruvale.protocol.sharing.StandbyLayout;
 import org.ruvale.protocol.wire.ControlBatch;
@@ -40,6 +41,7 @@ public final class TestSite {
   final Path segmentDirectory;
   final BatchLog log;
   final RecordIndex index;
+  NameCounts nameCounts = NameCounts.EMPTY;
   private final SiteSecrets secrets;
   private final FileStore store;
   private final UploadReader reader;
@@ -67,6 +69,7 @@ public final class TestSite {
                 () -> null,
                 Clock.systemUTC(),
                 () -> SCHEMA,
+                () -> nameCounts,
                 secrets,
                 store,
                 segmentDirectory,

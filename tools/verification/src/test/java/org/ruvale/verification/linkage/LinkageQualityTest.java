@@ -1,20 +1,28 @@
 package org.ruvale.verification.linkage;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.google.crypto.tink.InsecureSecretKeyAccess;
 import com.google.crypto.tink.util.SecretBytes;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.encoding.EncodingSettings;
 import org.ruvale.encoding.Identity;
 import org.ruvale.encoding.NameTable;
@@ -45,6 +53,21 @@ class LinkageQualityTest {
     assertThat(report.implausibleClusterShare()).isZero();
   }
 
+  /** The kinds from {@link ErrorKind#TEMPORARY_NAME} on are conventions, not typing errors. */
+  @ParameterizedTest
+  @ValueSource(ints = {430, 10_000})
+  void countsPersonsWithinOnePercentUnderTypingErrorsAlone(int personCount) {
+    Set<ErrorKind> conventions =
+        EnumSet.range(ErrorKind.TEMPORARY_NAME, ErrorKind.SITE_DEFAULT_DATE);
+    LabelledRecords records =
+        selectRecords(
+            personCount,
+            all ->
+                all.stream()
+                    .filter(record -> Collections.disjoint(record.truth().errors(), conventions)));
+    assertThat(measureLinkage(records).personCountError()).isCloseTo(0, within(0.01));
+  }
+
   @Test
   void linksWithoutSexAndAddress() {
     InMemoryReport report =
@@ -71,26 +94,39 @@ class LinkageQualityTest {
   @ParameterizedTest
   @CsvSource({"0.1,0.95", "0.4,0.85", "0.8,0.6"})
   void estimatesTheRecallWhereBlocksLosePairs(double typoRate, double minRecall) {
-    InMemoryReport report =
-        measureLinkage(
-            changeIdentities(
-                generateRecords(5_000, false),
-                identity -> {
-                  var random = new SplittableRandom(identity.recordId().hashCode());
-                  return new Identity(
-                      identity.recordId(),
-                      "",
-                      addTypo(identity.givenName(), typoRate, random),
-                      addTypo(identity.familyName(), typoRate, random),
-                      addTypo(identity.birthDate(), typoRate, random),
-                      "",
-                      "",
-                      identity.city(),
-                      "",
-                      List.of());
-                }));
+    InMemoryReport report = measureLinkage(keepFewFields(generateRecords(5_000, false), typoRate));
     assertThat(report.recall()).isGreaterThan(minRecall);
     assertThat(report.estimatedRecall()).isCloseTo(report.recall(), within(0.05));
+  }
+
+  /** The estimate counts a person as at most 24 records, and so does this truth. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.1, 0.4})
+  void estimatesTheRecallOfALargeNetworkWithFewFields(double typoRate) {
+    InMemoryReport report =
+        measureLinkage(
+            keepFewFields(selectRecords(70_000, records -> records.stream().limit(24)), typoRate));
+    assertThat(report.records()).isGreaterThan(150_000);
+    assertThat(report.estimatedRecall()).isCloseTo(report.recall(), within(0.05)).isLessThan(0.9);
+  }
+
+  private static LabelledRecords keepFewFields(LabelledRecords records, double typoRate) {
+    return changeIdentities(
+        records,
+        identity -> {
+          var random = new SplittableRandom(identity.recordId().hashCode());
+          return new Identity(
+              identity.recordId(),
+              "",
+              addTypo(identity.givenName(), typoRate, random),
+              addTypo(identity.familyName(), typoRate, random),
+              addTypo(identity.birthDate(), typoRate, random),
+              "",
+              "",
+              identity.city(),
+              "",
+              List.of());
+        });
   }
 
   private static String addTypo(String text, double rate, RandomGenerator random) {
@@ -155,6 +191,27 @@ class LinkageQualityTest {
             truth.errors().contains(ErrorKind.ALIAS)
                 || truth.errors().contains(ErrorKind.MIDDLE_NAME_USED))
         .count();
+  }
+
+  /** Returns the records that {@code select} keeps of each person's, without patient numbers. */
+  private static LabelledRecords selectRecords(
+      int personCount, Function<List<SyntheticRecord>, Stream<SyntheticRecord>> select) {
+    Population population = createPopulation(personCount);
+    return new LabelledRecords(
+        population.sites(),
+        population.getChunkCount(),
+        chunk ->
+            population.generateChunk(chunk).stream()
+                .collect(groupingBy(record -> record.truth().personId(), TreeMap::new, toList()))
+                .values()
+                .stream()
+                .flatMap(select)
+                .map(record ->
+                    new Row(
+                        record.siteIndex(),
+                        LabelledRecords.toIdentity(record.recordId(), "", record.identifiers()),
+                        (int) record.truth().personId()))
+                .toList());
   }
 
   private static Population createPopulation(int personCount) {

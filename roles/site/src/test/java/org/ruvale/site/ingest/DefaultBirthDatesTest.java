@@ -1,0 +1,102 @@
+package org.ruvale.site.ingest;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.ruvale.site.segment.RowGroup.NULL;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.ruvale.encoding.Identity;
+import org.ruvale.encoding.NameCounts;
+import org.ruvale.site.segment.BatchSummary;
+
+/** A default birth date that only the counts show gives no age. */
+class DefaultBirthDatesTest {
+  private static final String DEFAULT_DATE = "1955-05-05";
+  private static final int PERSON_COUNT = 2_000;
+  private static final int DEFAULT_COUNT = 100;
+  private static final List<Identity> PERSONS =
+      IntStream.range(0, PERSON_COUNT).mapToObj(DefaultBirthDatesTest::createPerson).toList();
+
+  private TestSite site;
+
+  @BeforeEach
+  void createSite(@TempDir Path directory) throws IOException {
+    site = new TestSite(directory, "site");
+  }
+
+  @Test
+  void learnsTheDateFromTheFile() throws Exception {
+    assertThat(ingestPersons(PERSONS).quality().notes())
+        .singleElement()
+        .asString()
+        .contains("without an age", DEFAULT_COUNT + ", the first on line 2")
+        .doesNotContain(DEFAULT_DATE);
+    assertThat(site.readValues("age")).filteredOn(age -> age == NULL).hasSize(DEFAULT_COUNT);
+    assertThat(ingestPersons(PERSONS).changes().unchanged()).isEqualTo(PERSON_COUNT);
+    assertThat(ingestPersons(PERSONS.subList(0, 2)).changes().unchanged()).isEqualTo(2);
+  }
+
+  @Test
+  void learnsTheDateFromTheStoredRecordsAndCorrectsAnEarlierAge() throws Exception {
+    ingestPersons(PERSONS.subList(0, 1));
+    assertThat(site.readValues("age")).containsExactly(70L);
+
+    NameCounts.Builder counts = NameCounts.builder(PERSON_COUNT);
+    PERSONS.forEach(counts::add);
+    site.nameCounts = counts.build();
+    assertThat(ingestPersons(PERSONS.subList(0, 2)).changes().corrected()).isOne();
+    assertThat(site.readValues("age")).containsExactly(70L, NULL, NULL);
+  }
+
+  @Test
+  void keepsTheAgesOfACohortBornOnOneDay() throws Exception {
+    ingestPersons(PERSONS.subList(0, DEFAULT_COUNT));
+    assertThat(site.readValues("age")).containsOnly(70L);
+  }
+
+  private BatchSummary ingestPersons(List<Identity> persons) throws Exception {
+    return site.ingestText(
+        persons.stream()
+            .map(person ->
+                String.join(
+                    ",",
+                    person.recordId(),
+                    person.givenName(),
+                    person.familyName(),
+                    person.birthDate(),
+                    "2025-06-01"))
+            .collect(
+                joining("\n", "record_id,given_name,family_name,birth_date,start_date\n", "")));
+  }
+
+  private static Identity createPerson(int index) {
+    var random = new Random(index);
+    String birthDate =
+        index < DEFAULT_COUNT
+            ? DEFAULT_DATE
+            : LocalDate.of(1971, 1, 1).plusDays(5L * index + 1).toString();
+    return new Identity(
+        "r" + index,
+        "",
+        createName(random),
+        createName(random),
+        birthDate,
+        "",
+        "",
+        "",
+        "",
+        List.of());
+  }
+
+  private static String createName(Random random) {
+    return random.ints(7, 'a', 'y').mapToObj(Character::toString).collect(joining());
+  }
+}
