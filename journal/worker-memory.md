@@ -42,3 +42,7 @@ its host, which explains the variation.
 `-XX:+AlwaysPreTouch` with a fixed heap would give a small network's six workers 40 GB, and would add that to the
 peak of a first load. So a worker allocates and drops the arrays itself, once it has indexed 10M slots, and then
 stops the heap from shrinking.
+
+After a start every query lacks the wide columns, so only two or three are admitted at a time. The others kept
+that price after the first had cached the columns, and waited up to 11 s at 2 queries/s. An admitted query now
+returns the difference. Its gain was not measured alone.

@@ -16,7 +16,7 @@ public final class PrioritySemaphore {
   /** A request for capacity. Closing it returns the capacity, or withdraws the request. */
   public final class Permit implements AutoCloseable {
     private final long priority;
-    private final long weight;
+    private long weight;
     private final CompletableFuture<Boolean> granted = new CompletableFuture<>();
     private final CompletableFuture<Boolean> closed = new CompletableFuture<>();
 
@@ -28,6 +28,16 @@ public final class PrioritySemaphore {
     /** Waits for the capacity; returns false if the permit was closed first. */
     public boolean awaitGrant() {
       return granted.join();
+    }
+
+    /** Returns the part of a granted permit's weight that exceeds {@code maxWeight}. */
+    void reduceWeight(long maxWeight) {
+      synchronized (PrioritySemaphore.this) {
+        long excess = Math.max(0, weight - maxWeight);
+        weight -= excess;
+        usedWeight -= excess;
+      }
+      grantWaiters();
     }
 
     /** Makes {@code other} close with this permit, and returns this one. */
@@ -63,6 +73,7 @@ public final class PrioritySemaphore {
     synchronized (this) {
       if (!waiters.remove(permit)) {
         usedWeight -= permit.weight;
+        permit.weight = 0;
       }
     }
     grantWaiters();

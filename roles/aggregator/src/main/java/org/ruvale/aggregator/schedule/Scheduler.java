@@ -64,9 +64,17 @@ public final class Scheduler {
           "The query's columns need more than %d MB on each worker; use fewer values"
               .formatted((2 * memoryBytes) >> 20));
     }
-    // Row-order shares and staging buffers together are about as large as the replicated shares.
-    long weight = Math.max(2 * bytes, memoryBytes / MAX_RUNNING_QUERIES);
-    return awaitPermit(memorySemaphore.request(priority, weight), links);
+    return awaitPermit(memorySemaphore.request(priority, getMemoryWeight(bytes)), links);
+  }
+
+  /** Frees the memory of the shares that other queries have cached while this one waited. */
+  public void reduceMemory(PrioritySemaphore.Permit permit, long bytes) {
+    permit.reduceWeight(getMemoryWeight(bytes));
+  }
+
+  /** Row-order shares and staging buffers together are about as large as the replicated shares. */
+  private long getMemoryWeight(long bytes) {
+    return Math.max(2 * bytes, memoryBytes / MAX_RUNNING_QUERIES);
   }
 
   /** Waits until a batch that sends {@code sentBytes} may start, or its session fails. */

@@ -94,6 +94,9 @@ final class Session {
             .filter(CohortPlanner::hasCapacities)
             .map(_ -> runner.startLane(party -> planner.samplePaddings(party, worker.noiseKey())));
     InputPlan plan = runner.compute(() -> InputPlan.create(task, circuit, agreement.inventory()));
+    if (agreement.admission() != null) {
+      worker.scheduler().reduceMemory(agreement.admission().memory(), plan.missingBytes());
+    }
     List<SiteContribution> contributions = fetchMissingColumns(plan);
     timer.endPhase("fetch");
 

@@ -72,4 +72,21 @@ class SchedulingTest {
     late.close();
     assertThat(late.awaitGrant()).isFalse();
   }
+
+  @Test
+  void semaphoreReturnsAReducedWeightOnce() {
+    PrioritySemaphore semaphore = new PrioritySemaphore(10);
+    PrioritySemaphore.Permit first = semaphore.request(0, 9);
+    PrioritySemaphore.Permit second = semaphore.request(1, 6);
+    first.reduceWeight(4);
+    second.close();
+    assertThat(second.awaitGrant()).isTrue();
+
+    first.close();
+    first.reduceWeight(1);
+    assertThat(semaphore.request(2, 10).awaitGrant()).isTrue();
+    PrioritySemaphore.Permit excess = semaphore.request(3, 1);
+    excess.close();
+    assertThat(excess.awaitGrant()).isFalse();
+  }
 }
