@@ -24,6 +24,12 @@ plain Maven needs `clean`.
 Renaming `Release.Gate` and `FitPass.Block` would have changed every plan's digest, which hashes the names of records,
 and so ended each open paid query with `plan_changed`. `PlanDigest` keeps their former names as tags.
 
+## Checked from the command line
+
+- With the server archive, eight organizations set up 16 nodes with two commands each, and the authority with two.
+- A local cluster of release 0.1.0 was stopped and started with 0.2.0. A stored result came back with the same bytes
+  and no debit, and ingest resumed after `site rotate-key`.
+
 ## Left open
 
 - The boundaries are those of Maven. One server distribution runs every role, so a linker's JVM still has the other

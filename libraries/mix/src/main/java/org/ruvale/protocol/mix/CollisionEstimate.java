@@ -9,7 +9,7 @@ import org.ruvale.protocol.wire.SiteCollisionCounts;
  * How many persons of a small network would share a coarse block with someone else, from the counts
  * of its sites. All sites follow one estimate, since a site's own choice would mark its records.
  *
- * @param collisionShare the share of such persons; above 1 if most have several block-mates
+ * @param collisionShare the share of such persons; above 1 if most collide with several others
  * @param relativeShare the share of persons who would share one with a relative, at most 1
  */
 public record CollisionEstimate(double personCount, double collisionShare, double relativeShare) {
