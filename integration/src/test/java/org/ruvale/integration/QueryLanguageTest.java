@@ -137,14 +137,17 @@ class QueryLanguageTest {
         .hasMessageContainingAll("site_without_data", "hospital-04");
   }
 
-  /** Returns whether a cell was released. Generated products may exceed the documented width. */
+  /**
+   * Returns whether a cell was released. Generated products may exceed the documented width, and a
+   * generated time may be null without its event.
+   */
   private static boolean checkGeneratedQuery(String query) throws Exception {
     try {
       return countReleasedCells(checked.checkQuery(query, epoch)) > 0;
     } catch (RefusalException refusal) {
       assertThat(refusal)
           .hasMessageStartingWith("invalid_query")
-          .hasMessageContaining("the value can be too large");
+          .hasMessageFindingMatch("the value can be too large|the time is null without the event");
       return false;
     }
   }

@@ -153,6 +153,13 @@ class EstimatorTest {
         .isCloseTo(1 - lastDay.get("events").asDouble() / TestPopulation.SIZE, within(1e-9));
   }
 
+  @ParameterizedTest
+  @CsvSource({"cost, 3000, true", "cost, 100000, false", "'LEAST(cost, 3000)', 3000, false"})
+  void meanWarnsWhereMaxCutsOffManyValues(String value, int max, boolean hasWarning) {
+    String measure = "{type: mean, value: '%s', min: 0, max: %d}".formatted(value, max);
+    assertThat(releaseCell(measure, 1).has("warning")).isEqualTo(hasWarning);
+  }
+
   @Test
   void quantileOutsideTheBinsIsNullWithAnOpenInterval() {
     JsonNode cell =

@@ -203,6 +203,23 @@ class QueryCompilerTest {
         .hasMessageContaining(expectedMessage);
   }
 
+  @ParameterizedTest
+  @CsvSource({"survival, 'bins: [0, 365]'", "incidence, max: 365"})
+  void timeThatIsNullWithoutTheEventIsRefused(String type, String field) {
+    String query =
+        """
+        index: {select: first}
+        variables:
+          start: {aggregate: index, value: start_date}
+          death: {aggregate: first, value: start_date, where: record_type = 'death'}
+        measure: {type: %s, time: death - start, event: death IS NOT NULL, %s}
+        epsilon: 1
+        """
+            .formatted(type, field);
+    assertThatThrownBy(() -> COMPILER.compile(query))
+        .hasMessageContainingAll("measure.time", "COALESCE");
+  }
+
   @Test
   void noBreakSpaceIsWhiteSpace() {
     String text = COUNT + "index: {select: first, where: age > 1 AND age < 9}";

@@ -15,7 +15,9 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.site.input.Header;
+import org.ruvale.site.segment.RowGroup;
 import org.ruvale.site.segment.Segment;
 import org.ruvale.storage.FileStore;
 import org.ruvale.storage.MappedFile;
@@ -28,6 +30,9 @@ import org.ruvale.storage.MappedFile;
 public record SiteDirectory(Path root) {
   private static final Pattern SEGMENT_NAME = Pattern.compile("[0-9a-f]{64}");
   private static final int ORDER_LINE_BYTES = 65;
+
+  /** What an offline reader cannot derive from the uploaded files, beside the order of the rows. */
+  public record StoredRow(String recordId, boolean hasAge) {}
 
   public Path getSegmentDirectory() {
     return root.resolve("segments");
@@ -68,16 +73,21 @@ public record SiteDirectory(Path root) {
   }
 
   /**
-   * Passes the {@code record_id} of each row below {@code watermark}, in row order, from the data
-   * directory of a running or stopped replica.
+   * Passes each row below {@code watermark}, in row order, from the data directory of a running or
+   * stopped replica.
    *
    * @throws IOException before the first row if this replica has fewer rows
    */
-  public static void readRecordIds(Path dataDirectory, long watermark, Consumer<String> consumer)
+  public static void readRows(Path dataDirectory, long watermark, Consumer<StoredRow> consumer)
       throws IOException {
     for (Segment segment : new SiteDirectory(dataDirectory).openSegments(watermark)) {
       for (Segment.Frame frame : segment.getRowGroups()) {
-        Arrays.stream(segment.readRowGroup(frame).readTexts(Header.RECORD_ID)).forEach(consumer);
+        RowGroup rowGroup = segment.readRowGroup(frame);
+        String[] recordIds = rowGroup.readTexts(Header.RECORD_ID);
+        long[] ages = rowGroup.readValues(ColumnEncoding.AGE.name());
+        for (int row = 0; row < recordIds.length; row++) {
+          consumer.accept(new StoredRow(recordIds[row], ages[row] != RowGroup.NULL));
+        }
       }
     }
   }

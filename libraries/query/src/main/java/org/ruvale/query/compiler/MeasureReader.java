@@ -7,17 +7,20 @@ import static org.ruvale.query.QueryLimits.MAX_NEWTON_FITS;
 import static org.ruvale.query.QueryLimits.MAX_PROBABILITIES;
 import static org.ruvale.query.QueryLimits.MAX_STATISTICS;
 import static org.ruvale.query.QueryLimits.MAX_STRATA;
+import static org.ruvale.query.expression.Expressions.FALSE;
 import static org.ruvale.query.expression.Expressions.add;
 import static org.ruvale.query.expression.Expressions.and;
 import static org.ruvale.query.expression.Expressions.clamp;
 import static org.ruvale.query.expression.Expressions.constant;
 import static org.ruvale.query.expression.Expressions.divide;
+import static org.ruvale.query.expression.Expressions.replace;
 import static org.ruvale.query.expression.Expressions.subtract;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Interval;
@@ -81,7 +84,7 @@ final class MeasureReader {
         yield new Measure.Count();
       }
       case "rate" -> readRate(node.checkFields("type", "event", "standardize"));
-      case "mean" -> new Measure.Mean(readBounded(node.checkFields("type", "value", "min", "max")));
+      case "mean" -> readMean(node.checkFields("type", "value", "min", "max"));
       case "quantiles" -> readQuantiles(node.checkFields("type", "value", "bins", "probabilities"));
       case "incidence" -> readIncidence(node.checkFields("type", "time", "event", "max"));
       case "survival" -> {
@@ -131,6 +134,13 @@ final class MeasureReader {
         readEvent(node), List.copyOf(strata), weights.stream().map(x -> x / total).toList());
   }
 
+  private Measure readMean(DocumentNode node) {
+    BoundedValue bounded = readBounded(node);
+    SqlValue value = scope.bindExpression(node.getField("value")).requireNumeric();
+    BigDecimal largest = BigDecimal.valueOf(value.value().getRange().max(), value.scale());
+    return new Measure.Mean(bounded, largest.compareTo(node.getField("max").readNumber()) > 0);
+  }
+
   private Measure readQuantiles(DocumentNode node) {
     Bins bins = Bins.read(node.getField("bins"), readNumber(node.getField("value")));
     var probabilities = new ArrayList<BigDecimal>();
@@ -145,7 +155,7 @@ final class MeasureReader {
   }
 
   private Measure.Incidence readIncidence(DocumentNode node) {
-    SqlValue time = readNumber(node.getField("time"));
+    SqlValue time = readTime(node);
     BigDecimal max = node.getField("max").readNumber();
     checkArgument(max.signum() > 0, "max must be a positive number of days");
     Expression observed = SqlOperators.compare("<=", time, SqlValue.ofLiteral(max)).value();
@@ -154,9 +164,25 @@ final class MeasureReader {
 
   /** Leaves out the units whose time is before the first edge. */
   private Bins readTimeBins(DocumentNode node) {
-    Bins bins = Bins.read(node.getField("bins"), readNumber(node.getField("time")));
+    Bins bins = Bins.read(node.getField("bins"), readTime(node));
     conditions.add(bins.mapBin(bin -> bin >= 0 ? 1 : 0));
     return bins;
+  }
+
+  /** Refuses a time that is null for every censored unit, which would leave only the events. */
+  private SqlValue readTime(DocumentNode measure) {
+    SqlValue time = readNumber(measure.getField("time"));
+    Expression event = readEvent(measure);
+    if (!event.isConstant()
+        && replace(time.present(), node -> Optional.of(FALSE).filter(_ -> node.equals(event)))
+            .equals(FALSE)) {
+      throw measure
+          .getField("time")
+          .createError(
+              "the time is null without the event, so everyone without it would be left out; give the"
+                  + " end of follow-up, as in COALESCE(death_date, '2025-12-31') - diagnosis_date");
+    }
+    return time;
   }
 
   private Measure readLinear(DocumentNode node) {

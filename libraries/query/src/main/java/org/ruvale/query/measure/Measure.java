@@ -16,7 +16,8 @@ public sealed interface Measure {
   record StandardizedRate(Expression event, List<Factor> strata, List<Double> weights)
       implements Measure {}
 
-  record Mean(BoundedValue value) implements Measure {}
+  /** {@code canExceedMax} says whether the type of the value allows one above the bound. */
+  record Mean(BoundedValue value, boolean canExceedMax) implements Measure {}
 
   /**
    * Quantiles of a histogram that covers the value's whole range.

@@ -45,7 +45,7 @@ public final class MeasureStatistics {
           thresholdEventAndComplement(List.of(), event, List.of());
       case Measure.StandardizedRate rate ->
           thresholdEventAndComplement(rate.strata(), rate.event(), List.of());
-      case Measure.Mean(BoundedValue value) -> specifyMean(value);
+      case Measure.Mean(BoundedValue value, var _) -> specifyMean(value);
       case Measure.Quantiles x -> thresholdTotal(countCells(List.of(x.bin())), List.of());
       case Measure.Incidence(BoundedValue days, Expression event) -> {
         var vector = new StatisticVector("person time", days.getRadius(), 1);

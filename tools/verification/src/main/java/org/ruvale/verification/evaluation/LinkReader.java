@@ -22,6 +22,7 @@ import org.ruvale.protocol.layout.MaskedSegment;
 import org.ruvale.protocol.layout.ShufflerFileClient;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.site.SiteDirectory;
+import org.ruvale.site.SiteDirectory.StoredRow;
 import org.ruvale.verification.NodeConnection;
 import org.ruvale.verification.oracle.EpochLinks;
 
@@ -124,12 +125,12 @@ public final class LinkReader implements AutoCloseable {
     for (int site = 0; site < personIds.length; site++) {
       String name = cluster.getNetwork().sites().get(site);
       long[] sitePersons = personIds[site];
-      readRecordIds(
+      readRows(
           name,
           sitePersons.length,
-          (recordId, row) -> {
+          (stored, row) -> {
             if (sitePersons[row] != EpochLinks.NO_PERSON) {
-              consumer.acceptLink(name, recordId, sitePersons[row]);
+              consumer.acceptLink(name, stored.recordId(), sitePersons[row]);
             }
           });
     }
@@ -140,14 +141,20 @@ public final class LinkReader implements AutoCloseable {
     return directory.resolve("row-order").resolve(site + ".csv");
   }
 
-  /** Writes the {@code record_id} of each published row of a site, which an oracle needs. */
+  /**
+   * Writes the {@code record_id} and {@code has_age} of each published row of a site, which an
+   * oracle needs.
+   */
   public Path writeRowOrder(Path directory, String site) throws IOException {
     Path file = getRowOrderFile(directory, site);
     Files.createDirectories(file.getParent());
     long rowCount = readRowCount(site);
     try (CsvWriter output = CsvWriter.builder().build(file)) {
-      output.writeRecord("record_id");
-      readRecordIds(site, rowCount, (recordId, _) -> output.writeRecord(recordId));
+      output.writeRecord("record_id", "has_age");
+      readRows(
+          site,
+          rowCount,
+          (stored, _) -> output.writeRecord(stored.recordId(), stored.hasAge() ? "1" : "0"));
     }
     return file;
   }
@@ -185,7 +192,7 @@ public final class LinkReader implements AutoCloseable {
     connection.close();
   }
 
-  private void readRecordIds(String site, long rowCount, ObjIntConsumer<String> consumer)
+  private void readRows(String site, long rowCount, ObjIntConsumer<StoredRow> consumer)
       throws IOException {
     IOException failure = new IOException("no replica's data directory has all rows of " + site);
     int[] exportedCount = {0};
@@ -195,15 +202,15 @@ public final class LinkReader implements AutoCloseable {
       }
       int[] rowIndex = {0};
       try {
-        SiteDirectory.readRecordIds(
+        SiteDirectory.readRows(
             replica.getDirectory().getDataDirectory(),
             rowCount,
-            recordId -> {
+            stored -> {
               // After a read error, the next replica skips the rows that are already exported.
               int row = rowIndex[0]++;
               if (row == exportedCount[0]) {
                 exportedCount[0]++;
-                consumer.accept(recordId, row);
+                consumer.accept(stored, row);
               }
             });
         return;

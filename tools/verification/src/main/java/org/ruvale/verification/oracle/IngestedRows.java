@@ -29,7 +29,9 @@ final class IngestedRows {
     this.dictionary = dictionary;
     storedRows = new StoredRows(database);
     rowCounts = new AtomicLongArray(sites.size());
-    database.executeSql("CREATE TABLE ingested AS " + formatSelect("", 0, "range(0)", Set.of()));
+    database.executeSql(
+        "CREATE TABLE ingested AS SELECT * EXCLUDE (birth_date) FROM (%s)"
+            .formatted(formatSelect("", 0, "range(0)", Set.of())));
   }
 
   long getRowCount(int siteIndex) {
@@ -76,7 +78,7 @@ final class IngestedRows {
              coalesce(lower(%s) = 'true', false) AS deleted,
              try_cast(regexp_extract(%s, '^\\d{4}-\\d\\d-\\d\\d$') AS DATE) AS birth_date, %s
       FROM %s)
-    SELECT * EXCLUDE (birth_date, years), %s AS c_site,
+    SELECT * EXCLUDE (years), %s AS c_site,
            regexp_extract(c_diagnoses, '^\\|[^|]+\\|') AS c_principal_diagnosis,
            (CASE WHEN birth_date IN ('1899-12-30', '1899-12-31', '1970-01-01', '2000-01-01') THEN NULL
                  WHEN year(birth_date) < 1915

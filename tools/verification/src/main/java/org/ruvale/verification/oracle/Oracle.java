@@ -44,7 +44,8 @@ public final class Oracle implements AutoCloseable {
   /**
    * Sets the order in which a site has stored its rows, for the batches that are added from now on.
    *
-   * @param file CSV with the {@code record_id} of each row, from the site's first
+   * @param file CSV with the {@code record_id} of each row, from the site's first, and optionally
+   *     {@code has_age}
    */
   public void setRowOrder(String site, Path file) {
     rows.loadRowOrder(site, file);

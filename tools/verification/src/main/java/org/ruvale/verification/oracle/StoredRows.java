@@ -3,17 +3,23 @@ package org.ruvale.verification.oracle;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * Gives the rows of a file their indexes in the site's log. The files alone decide which rows
- * change a record; only the order within a batch, which is keyed, comes from the site.
+ * change a record; only the order within a batch, which is keyed, and the few default birth dates
+ * that it has learned come from the site.
  */
 final class StoredRows {
+  /** More dates without an age in one batch are a fault of the site. */
+  private static final int MAX_DEFAULT_DATE_COUNT = 3;
+
   private final Database database;
 
   StoredRows(Database database) {
     this.database = database;
-    database.executeSql("CREATE TABLE row_order (row_key BIGINT, record_id VARCHAR)");
+    database.executeSql(
+        "CREATE TABLE row_order (row_key BIGINT, record_id VARCHAR, has_age BOOLEAN)");
   }
 
   /** Loads a CSV file with the {@code record_id} of each of a site's rows, in their order. */
@@ -21,9 +27,13 @@ final class StoredRows {
     database.executeSql(
         """
         DELETE FROM row_order WHERE row_key >> 32 = %d;
-        INSERT INTO row_order SELECT %d::BIGINT + row_number() OVER () - 1, record_id FROM %s
+        INSERT INTO row_order SELECT %d::BIGINT + row_number() OVER () - 1, record_id, %s FROM %s
         """
-            .formatted(siteIndex, (long) siteIndex << 32, Database.formatCsvSource(file)));
+            .formatted(
+                siteIndex,
+                (long) siteIndex << 32,
+                database.listCsvColumns(file).contains("has_age") ? "has_age = '1'" : "true",
+                Database.formatCsvSource(file)));
   }
 
   /**
@@ -66,10 +76,11 @@ final class StoredRows {
                 .formatted(firstRowKey)
             : "SELECT file_key, min(row_key) AS stored_key FROM changes JOIN (%s) USING (record_id) GROUP BY file_key"
                 .formatted(order);
+    removeDefaultAges(batch, order);
     long insertedCount =
         database.insertRows(
             """
-            INSERT INTO ingested SELECT batch.* REPLACE (stored_key AS row_key)
+            INSERT INTO ingested SELECT batch.* EXCLUDE (birth_date) REPLACE (stored_key AS row_key)
             FROM %s batch JOIN (%s) ON row_key = file_key
             """
                 .formatted(batch, keys));
@@ -81,5 +92,26 @@ final class StoredRows {
         insertedCount,
         (int) firstRowKey);
     return changeCount;
+  }
+
+  /** A birth date is a default only if the site has stored none of the batch's ages for it. */
+  private void removeDefaultAges(String batch, String order) {
+    List<String> dates =
+        database.queryRows(
+            """
+            SELECT birth_date::VARCHAR FROM %s batch JOIN changes ON batch.row_key = file_key
+              JOIN (%s) stored ON stored.record_id = changes.record_id
+            WHERE c_age IS NOT NULL GROUP BY birth_date HAVING NOT bool_or(has_age)
+            """
+                .formatted(batch, order),
+            row -> row.getString(1));
+    checkState(
+        dates.size() <= MAX_DEFAULT_DATE_COUNT,
+        "the site has stored no age for %s valid birth dates of one batch",
+        dates.size());
+    for (String date : dates) {
+      database.executeSql(
+          "UPDATE %s SET c_age = NULL WHERE birth_date = '%s'".formatted(batch, date));
+    }
   }
 }

@@ -70,10 +70,10 @@ record StoredEncodings(EncodingTable table, int[] mixIndexes) {
     for (int site = 0; site < sites.size(); site++) {
       var records = new IntArrayList(rowCounts[site]);
       String replica = cluster.getNetwork().getNodes(Role.SITE, sites.get(site)).getFirst().name();
-      SiteDirectory.readRecordIds(
+      SiteDirectory.readRows(
           cluster.getNode(replica).getDirectory().getDataDirectory(),
           rowCounts[site],
-          recordId -> records.add(recordsById.getOrDefault(Plaintext.hashRecordId(recordId), -1)));
+          row -> records.add(recordsById.getOrDefault(Plaintext.hashRecordId(row.recordId()), -1)));
       recordsBySite[site] = records;
     }
     return recordsBySite;

@@ -71,6 +71,23 @@ class OracleTest {
   }
 
   @Test
+  void birthDateIsADefaultOnlyIfTheSiteStoredNoneOfItsAges() throws IOException {
+    String order = "record_id,has_age\n1,1\n2,1\n3,0\n4,0\n5,0\n6,1\n";
+    oracle.setRowOrder("a", Files.writeString(directory.resolve("order.csv"), order));
+    addBatch(
+        "a",
+        """
+        4,,1955-05-05,F,inpatient,2025-06-01,,,
+        5,,1965-05-05,F,inpatient,2025-06-01,,,
+        6,,1965-05-05,F,inpatient,2025-06-01,,,
+        """);
+    oracle.addEpoch(new EpochLinks(2, new long[][] {{1, 2, 3, 4, 5, 6}, {1, 2, 2}}));
+    String query = "index: {select: first, where: age BETWEEN 60 AND 70}\nmeasure: {type: count}";
+    assertThat(oracle.evaluateQuery(query, 2).listGroups())
+        .containsExactly(new GroupCounts(List.of(), 2, 0));
+  }
+
+  @Test
   void aggregatesFollowRecordOrderAndNullLogic() {
     assertThat(listValues("{aggregate: first, value: age}")).containsExactly("24", "90", "null");
     assertThat(listValues("{aggregate: first, value: record_type}"))
