@@ -7,8 +7,9 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /**
- * The course of a rectal cancer, with a known treatment effect. Later stages are treated more often
- * and die sooner, so only an estimator that adjusts for the stage finds {@link #HAZARD_RATIO}.
+ * The course of a rectal cancer, whose patient starts {@link #TREATMENT} or {@link #COMPARATOR}.
+ * Later stages get the former more often and die sooner, so only an estimator that adjusts for the
+ * stage finds {@link #HAZARD_RATIO}.
  *
  * @param stage 0 for local, 1 for regional and 2 for distant disease
  * @param survivalDays from the diagnosis to death; exponential for each stage and treatment
@@ -16,6 +17,7 @@ import java.util.random.RandomGenerator;
 record CancerCourse(int stage, boolean treated, long survivalDays) {
   static final String DIAGNOSIS = "C20";
   static final String TREATMENT = "L01FG01";
+  static final String COMPARATOR = "L01FE01";
   static final double HAZARD_RATIO = 0.7;
   static final List<String> STAGE_CODES = List.of("", "|C77.5", "|C78.7");
 
@@ -35,6 +37,6 @@ record CancerCourse(int stage, boolean treated, long survivalDays) {
   Encounter createDiagnosis(LocalDate date) {
     String diagnoses = DIAGNOSIS + STAGE_CODES.get(stage);
     return new Encounter(
-        "registry", date, null, diagnoses, "", treated ? TREATMENT : "", "", "", "", "");
+        "registry", date, null, diagnoses, "", treated ? TREATMENT : COMPARATOR, "", "", "", "");
   }
 }

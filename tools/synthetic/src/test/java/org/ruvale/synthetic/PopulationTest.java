@@ -101,14 +101,15 @@ class PopulationTest {
 
   @Test
   void treatmentHasItsHazardRatioOnlyWithinStages() {
-    // By stage, and then untreated or treated.
+    // By stage, and then the comparator or the treatment.
     double[][] deathCounts = new double[3][2];
     double[][] personDays = new double[3][2];
     for (List<SyntheticRecord> person : PERSONS) {
       Encounter first = person.getFirst().encounter();
       if (first.diagnoses().startsWith(CancerCourse.DIAGNOSIS)) {
         int stage = CancerCourse.STAGE_CODES.indexOf(first.diagnoses().substring(3));
-        int treated = first.medications().equals(CancerCourse.TREATMENT) ? 1 : 0;
+        int treated =
+            List.of(CancerCourse.COMPARATOR, CancerCourse.TREATMENT).indexOf(first.medications());
         Encounter last = person.getLast().encounter();
         boolean died = last.recordType().equals("death");
         deathCounts[stage][treated] += died ? 1 : 0;
