@@ -28,12 +28,31 @@ read_query <- function(file) {
 
 run_query <- function(client, query, epoch = NULL, timeout = 60) {
   response <- retry_while_overloaded(client, format_query(query), epoch, timeout)
-  document <- response$document
+  create_result(response$document, response$headers[["ruvale-newer-epoch"]])
+}
+
+run_on_dummy_data <- function(query, people = 100000, command = "ruvale") {
+  output <- tempfile()
+  errors <- tempfile()
+  on.exit(unlink(c(output, errors)))
+  arguments <- c(
+    command[-1], "query", "--dummy-data", "--rows", "--people", sprintf("%.0f", people), "-"
+  )
+  status <- system2(
+    command[1], shQuote(arguments),
+    stdout = output, stderr = errors, input = format_query(query)
+  )
+  if (status != 0) {
+    stop(errorCondition(paste(readLines(errors), collapse = "\n"), class = "ruvale_error"))
+  }
+  create_result(jsonlite::read_json(output), NULL)
+}
+
+create_result <- function(document, newer_epoch) {
   messages <- as.character(document[["all_warnings"]])
   for (message in messages) {
     warning(warningCondition(message, class = "ruvale_result_warning"))
   }
-  newer_epoch <- response$headers[["ruvale-newer-epoch"]]
   structure(
     convert_to_frame(document$rows, document$columns),
     document = document[setdiff(names(document), table_fields)],

@@ -4,6 +4,7 @@
 \alias{read_profile}
 \alias{read_query}
 \alias{run_query}
+\alias{run_on_dummy_data}
 \alias{estimate_query}
 \alias{cancel_query}
 \alias{fetch_history}
@@ -21,6 +22,7 @@ read_profile(project, profile = Sys.getenv("RUVALE_PROFILE", "~/.config/ruvale")
 create_client(project, gateways, token, ca_certificate)
 read_query(file)
 run_query(client, query, epoch = NULL, timeout = 60)
+run_on_dummy_data(query, people = 100000, command = "ruvale")
 estimate_query(client, query)
 cancel_query(client, query_id)
 fetch_history(client)
@@ -38,13 +40,15 @@ fetch_schema(client)
   \item{client}{The value of \code{read_profile} or \code{create_client}.}
   \item{query}{YAML or JSON text, or a named list. In a list, write a one-element array as
     \code{list(x)}.}
+  \item{people}{The number of generated persons.}
+  \item{command}{The command line that generates and queries them, with any leading arguments.}
   \item{query_id}{The id of an open query, from \code{fetch_history}. A debit is not refunded.}
   \item{epoch}{The epoch to run on. By default a stored result is returned, and a new query uses
     the newest epoch.}
   \item{timeout}{The seconds after which a query that waits for a site or for capacity is refused.}
 }
 \value{
-  \code{run_query} returns a data frame with one row for each cell, survival interval, quantile or
+  \code{run_query} and \code{run_on_dummy_data} return a data frame with one row for each cell, survival interval, quantile or
   regression term, and the attributes \code{epoch}, \code{newer_epoch}, \code{warnings} and
   \code{document} (the whole result). Each of the \code{warnings} is also signalled, with the class
   \code{ruvale_result_warning}. A study adds \code{measures}, a list with the frame of each measure,

@@ -1,6 +1,6 @@
 """Client for Ruvale's linked cohort statistics."""
 
-from ruvale.client import Client, Result
+from ruvale.client import Client, Result, run_on_dummy_data
 from ruvale.errors import (
     AuthenticationError,
     BudgetExceededError,
@@ -27,4 +27,5 @@ __all__ = [
     "ResultWarning",
     "RuvaleError",
     "SiteUnavailableError",
+    "run_on_dummy_data",
 ]

@@ -4,6 +4,7 @@ import datetime
 import json
 import os
 import re
+import subprocess
 import time
 import warnings
 from collections.abc import Mapping, Sequence
@@ -94,16 +95,8 @@ class Client:
         A query that waits longer than `timeout` seconds for a site or for capacity is refused.
         """
         response = self._retry_while_overloaded(_format_query(query), epoch, timeout)
-        document = response.document
-        frame = _pop_frame(document)
-        measures = {name: _pop_frame(table) for name, table in document.pop("tables", {}).items()}
-        messages = tuple(document.pop("all_warnings", ()))
-        document.pop("query", None)
-        for message in messages:
-            warnings.warn(message, ResultWarning, stacklevel=2)
         header = response.headers["Ruvale-Newer-Epoch"]
-        newer_epoch = int(header) if header else None
-        return Result(frame, document, document["epoch"], newer_epoch, messages, measures)
+        return _create_result(response.document, int(header) if header else None)
 
     def estimate_query(self, query: Query) -> dict[str, Any]:
         """Validate `query` and return its cost, its noise and `free`. This spends nothing."""
@@ -157,6 +150,32 @@ class Client:
             path = f"{response.headers['Location']}?format=rows"
             response = self._transport.send_request(path, None, max(0, deadline - time.monotonic()))
         return response
+
+
+def run_on_dummy_data(
+    query: Query, *, people: int = 100_000, command: Sequence[str] = ("ruvale",)
+) -> Result:
+    """Run `query` on generated records with the command line `command`. This spends nothing."""
+    arguments = [*command, "query", "--dummy-data", "--rows", "--people", str(people), "-"]
+    try:
+        process = subprocess.run(
+            arguments, input=_format_query(query).encode(), capture_output=True, check=False
+        )
+    except FileNotFoundError as error:
+        raise RuvaleError(f"{command[0]} is not on PATH; pass its path as command") from error
+    if process.returncode != 0:
+        raise RuvaleError(process.stderr.decode(errors="replace").strip())
+    return _create_result(json.loads(process.stdout), None)
+
+
+def _create_result(document: dict[str, Any], newer_epoch: int | None) -> Result:
+    frame = _pop_frame(document)
+    measures = {name: _pop_frame(table) for name, table in document.pop("tables", {}).items()}
+    messages = tuple(document.pop("all_warnings", ()))
+    document.pop("query", None)
+    for message in messages:
+        warnings.warn(message, ResultWarning, stacklevel=3)
+    return Result(frame, document, document["epoch"], newer_epoch, messages, measures)
 
 
 def _pop_frame(table: dict[str, Any]) -> pd.DataFrame:

@@ -93,7 +93,7 @@ class ResearcherClientsTest {
             Path.of("src/test/resources/client-study.yaml"), directory.resolve("study.yaml"));
     JsonNode result =
         cluster
-            .createProject("study", BigDecimal.ONE)
+            .createProject("study", BigDecimal.TEN)
             .runQuery(Files.readString(study))
             .parseBody();
     String cutTime = result.requiredAt("/freshness/cut_at").asString();
@@ -126,7 +126,7 @@ class ResearcherClientsTest {
                 "-e",
                 "library(ruvale); result <- attributes(suppressWarnings(run_query(read_profile('study'),"
                     + " read_query('study.yaml')))); cat(result$attrition$count[1],"
-                    + " trunc(1000 * result$measures$hazard$hazard_ratio), result$document$freshness$cut_at, length(result$document$linkage))"))
+                    + " trunc(1000 * result$measures$hazard$hazard_ratio[1]), result$document$freshness$cut_at, length(result$document$linkage))"))
         .isEqualTo(expected);
     assertThat(
             CommandResult.runProgram(
@@ -141,6 +141,30 @@ class ResearcherClientsTest {
             "recall",
             adultCount,
             cutTime);
+  }
+
+  @Test
+  void packagesRunAStudyOnDummyData() throws Exception {
+    Files.copy(Path.of("src/test/resources/client-study.yaml"), directory.resolve("dummy.yaml"));
+    ProcessBuilder builder = CommandResult.createProcessBuilder();
+    builder
+        .command()
+        .addAll(0, List.of("env", "CLASSPATH=" + builder.environment().get("CLASSPATH")));
+    Files.write(directory.resolve("command.txt"), builder.command());
+    String python =
+        """
+        import pathlib, ruvale
+        command = pathlib.Path("command.txt").read_text().splitlines()
+        result = ruvale.run_on_dummy_data("dummy.yaml", people=3000, command=command)
+        print(result.attrition["count"][0], *result.measures, end="")
+        """;
+    String r =
+        "library(ruvale); result <- attributes(suppressWarnings(run_on_dummy_data(read_query('dummy.yaml'),"
+            + " 3000, readLines('command.txt')))); cat(result$attrition$count, names(result$measures))";
+
+    assertThat(runProgram("python3", "-W", "ignore", "-c", python))
+        .matches("2\\d{3} admission hazard")
+        .isEqualTo(runProgram("Rscript", "-e", r));
   }
 
   @Test

@@ -60,6 +60,9 @@ final class QueryCommand implements Callable<Integer> {
       description = "Sites of --dummy-data (default: the 17 of the demo).")
   List<String> sites = Population.DEFAULT_SITES;
 
+  @Option(names = "--rows", description = "Print --dummy-data's result as JSON with its tables.")
+  boolean rows;
+
   @Spec CommandSpec spec;
 
   @Parameters(paramLabel = "FILE", description = "The YAML or JSON query; - reads standard input.")
@@ -135,7 +138,7 @@ final class QueryCommand implements Callable<Integer> {
       throw new ParameterException(spec.commandLine(), "Missing required option: '--project=NAME'");
     }
     for (String option :
-        dummyData ? List.of("--dry-run", "--refresh") : List.of("--people", "--sites")) {
+        dummyData ? List.of("--dry-run", "--refresh") : List.of("--people", "--sites", "--rows")) {
       if (spec.commandLine().getParseResult().hasMatchedOption(option)) {
         throw new ParameterException(
             spec.commandLine(), option + (dummyData ? " excludes" : " requires") + " --dummy-data");
@@ -158,7 +161,12 @@ final class QueryCommand implements Callable<Integer> {
     CompiledQuery query = new QueryCompiler(settings).compile(text);
     JsonNode result = DummyData.runQuery(query, settings, personCount);
     JsonNode canonicalQuery = JsonMapper.shared().readTree(query.canonicalText());
-    if (csv && !json) {
+    if (rows) {
+      System.out.write(
+          JsonMapper.shared()
+              .writeValueAsBytes(
+                  ResultTable.appendRows(result.deepCopy().asObject(), canonicalQuery)));
+    } else if (csv && !json) {
       System.out.print(ResultTable.flattenResult(result, canonicalQuery).formatCsv());
     } else {
       System.out.println(

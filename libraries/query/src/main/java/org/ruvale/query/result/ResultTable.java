@@ -44,6 +44,17 @@ public record ResultTable(List<String> columns, List<ObjectNode> rows) {
     return tables;
   }
 
+  /** Adds the fields of the format {@code rows}, from which clients build their data frames. */
+  public static ObjectNode appendRows(ObjectNode result, JsonNode query) {
+    ResultTable table = flattenResult(result, query);
+    result.putPOJO("all_warnings", ResultWarnings.listWarnings(result)).set("query", query);
+    if (result.has("measures")) {
+      result.putPOJO("tables", flattenEachMeasure(result, query));
+    }
+    result.putPOJO("columns", table.columns).putArray("rows").addAll(table.rows);
+    return result;
+  }
+
   /** Formats CSV in which no label is a formula to a spreadsheet. */
   public String formatCsv() throws IOException {
     StringWriter text = new StringWriter();

@@ -6,7 +6,6 @@ import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.Objects;
 import org.ruvale.query.result.ResultTable;
-import org.ruvale.query.result.ResultWarnings;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -35,16 +34,12 @@ enum ResultFormat {
     }
     ObjectNode result = JsonMapper.shared().readTree(storedResult).asObject();
     JsonNode query = JsonMapper.shared().readTree(queryText);
-    ResultTable table = ResultTable.flattenResult(result, query);
     if (this == CSV) {
-      http.contentType("text/csv; charset=utf-8").result(table.formatCsv());
+      http.contentType("text/csv; charset=utf-8")
+          .result(ResultTable.flattenResult(result, query).formatCsv());
     } else {
-      result.putPOJO("all_warnings", ResultWarnings.listWarnings(result)).set("query", query);
-      if (result.has("measures")) {
-        result.putPOJO("tables", ResultTable.flattenEachMeasure(result, query));
-      }
-      result.putPOJO("columns", table.columns()).putArray("rows").addAll(table.rows());
-      http.contentType(ContentType.APPLICATION_JSON).result(Documents.toBytes(result));
+      http.contentType(ContentType.APPLICATION_JSON)
+          .result(Documents.toBytes(ResultTable.appendRows(result, query)));
     }
   }
 }
