@@ -13,3 +13,11 @@ cohorts from a population and compares intervals with R on exact values.
 
 Model-based Poisson intervals missed in 26 of 200 runs, because the test's hazard falls. A dispersion
 factor from the released times widens them by 7%, and gives 94 to 95%.
+
+A mean first needed its distance from `min` to reach 10 times `max - min`, which released a long tail in
+20% of runs at 5,000 persons. Giving the units at `min` a row of their own makes the other rows count the
+persons above it, at no epsilon: 100% at 1,000 persons. The same for `max` would add a third to the noise of
+every such mean, so `max` keeps the distance.
+
+Cox intervals covered in 91% at 1,000,000 persons, because the hazard falls within each bin. An allowance
+from the neighbouring bins' hazards gives 93 to 95%.

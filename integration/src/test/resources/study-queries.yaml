@@ -313,3 +313,33 @@ measures:
     event: returned
     max: 14
     covariates: {age: {value: age, min: 0, max: 90}, costly: cost > 8000}
+---
+# Newton steps on the secret table of 1,024 patterns, in groups and after attrition.
+index: {select: first}
+variables:
+  age: {aggregate: index, value: age}
+  male: {aggregate: index, value: sex = 'male'}
+  admitted: {aggregate: exists, where: record_type = 'inpatient'}
+  heart: {aggregate: exists, where: "has_code(diagnoses, 'I')"}
+  lung: {aggregate: exists, where: "has_code(diagnoses, 'J')"}
+  diabetes: {aggregate: exists, where: "has_code(diagnoses, 'E')"}
+  cancer: {aggregate: exists, where: "has_code(diagnoses, 'C')"}
+  kidney: {aggregate: exists, where: "has_code(diagnoses, 'N')"}
+  injury: {aggregate: exists, where: "has_code(diagnoses, 'S')"}
+  gut: {aggregate: exists, where: "has_code(diagnoses, 'K')"}
+  mind: {aggregate: exists, where: "has_code(diagnoses, 'F')"}
+attrition: {adult: age >= 18}
+group_by: {male: male}
+measure:
+  type: logistic_regression
+  outcome: admitted
+  covariates:
+    age: {value: age, bins: [18, 45, 65, 75, 91]}
+    heart: heart
+    lung: lung
+    diabetes: diabetes
+    cancer: cancer
+    kidney: kidney
+    injury: injury
+    gut: gut
+    mind: mind

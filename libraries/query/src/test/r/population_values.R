@@ -21,8 +21,10 @@ fit_logistic <- function(terms) {
   summarize_fit(glm(reformulate(terms, "event"), binomial, persons))
 }
 
-fit_cox <- function(terms) {
-  outcome <- "survival::Surv(pmin(days, 730), died & days < 730)"
+fit_cox <- function(terms, end = 730) {
+  outcome <- sprintf(
+    "survival::Surv(pmin(days, %d), died & days < %d)", end, end
+  )
   summarize_fit(survival::coxph(reformulate(terms, str2lang(outcome)), persons))
 }
 
@@ -41,6 +43,7 @@ few_terms <- c("sex", "I(age >= 65)", "weight")
 many_terms <- c("band", "sex", paste0("d", 1:7))
 persons$index <- pmin(pmax(persons$bmi / 10, 18), 38)
 persons$marker <- (persons$systolic_bp >= 150) != persons$d7
+persons$strong_marker <- persons$systolic_bp >= 173 & !persons$d2
 ten_terms <- c("age", "index", "sex", paste0("d", 1:7))
 everyone <- seq_len(nrow(persons))
 
@@ -49,6 +52,10 @@ values <- list(
   `standardized rate` = list_values(
     sum(tapply(persons$event, persons$band, mean) * c(0.5, 0.3, 0.12, 0.08))
   ),
+  `rate after attrition` = list_values(
+    mean(persons$event[persons$age >= 45 & !persons$d1])
+  ),
+  `mean over episodes` = list_values(mean(persons$days)),
   mean = list_values(mean(persons$pressure)),
   `mean of a long tail` = list_values(mean(persons$cost, na.rm = TRUE)),
   `mean of a score` = list_values(mean(persons$d1 + persons$d2 + persons$d3)),
@@ -81,6 +88,13 @@ values <- list(
     reformulate(c(ten_terms, "offset(log(years))"), "deaths"), poisson, persons
   )),
   `Cox regression, 10 covariates` = fit_cox(ten_terms),
+  `logistic regression, rare events` = summarize_fit(
+    glm(reformulate(ten_terms, "I(died & days < 12)"), binomial, persons)
+  ),
+  `logistic regression, rare events and strong effects` = summarize_fit(
+    glm(systolic_bp >= 176 ~ age + strong_marker + sex, binomial, persons)
+  ),
+  `Cox regression, rare events` = fit_cox(ten_terms, 12),
   `Cox regression` = fit_cox(c("age", "sex", "d1")),
   `Cox regression, rare patterns` = fit_cox(c("sex", paste0("d", 1:7)))
 )

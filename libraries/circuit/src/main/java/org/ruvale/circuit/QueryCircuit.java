@@ -34,7 +34,6 @@ import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.ShareChecksum;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.query.fit.FitPass;
-import org.ruvale.query.fit.PlanFits;
 import org.ruvale.query.plan.CapacityNoise;
 import org.ruvale.query.plan.Plan;
 
@@ -242,13 +241,11 @@ public final class QueryCircuit {
     return new ReleaseProgram(plan).evaluate(party, finishTotals(party, partial), keys);
   }
 
-  /**
-   * Opens the noisy, thresholded counts that the model fits start from, given the shares of {@link
-   * #release}.
-   */
-  public long[] openFitStart(Party party, SharedPlane released) {
-    long[] own = PlanFits.selectStartWords(plan, released.own());
-    long[] previous = PlanFits.selectStartWords(plan, released.previous());
+  /** Opens the words at {@code indexes} of the output of {@link #release}, for a model fit. */
+  public static long[] openReleasedWords(Party party, SharedPlane released, int[] indexes) {
+    long[] own = IntStream.of(indexes).mapToLong(index -> released.own()[index]).toArray();
+    long[] previous =
+        IntStream.of(indexes).mapToLong(index -> released.previous()[index]).toArray();
     party.send(Peer.NEXT, previous, previous.length);
     party.flush();
     long[] words = new long[own.length];
@@ -280,7 +277,7 @@ public final class QueryCircuit {
   }
 
   /** Returns additive shares of the totals, in (group, total) order. */
-  long[] finishTotals(Party party, long[] partial) {
+  public long[] finishTotals(Party party, long[] partial) {
     return tally.finishTotals(party, partial);
   }
 

@@ -34,6 +34,8 @@ class PrivacyAuditTest {
       strings = {
         "{type: count}",
         "{type: rate, event: died}",
+        "{type: rate, event: died}\nattrition: {male: male, old: age > 50}",
+        "{type: mean, value: stay_age, min: 0, max: 90}",
         "{type: mean, value: age, min: 20, max: 80}",
         "{type: mean, value: cost, min: 0, max: 1000000}",
         "{type: quantiles, value: age, bins: [0, 40, 91], probabilities: [0.5]}",
@@ -58,8 +60,10 @@ class PrivacyAuditTest {
   private static Plan compilePlan(String measure, int unitLimit) {
     return SampleQuery.compilePlan(
         """
+        episodes: {stay: {max_gap: 1}}
         index: {select: %s}
         variables:
+          stay_age: {aggregate: max, from: stay, value: age, where: age >= index.age}
           age: {aggregate: index, value: age}
           cost: {aggregate: index, value: cost}
           male: {aggregate: index, value: sex = 'male'}

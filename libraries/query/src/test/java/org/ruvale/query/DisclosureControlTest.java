@@ -44,7 +44,7 @@ class DisclosureControlTest {
   static Stream<String> listMeasures() {
     return Stream.concat(
         TestQueries.MEASURES.keySet().stream()
-            .filter(name -> !name.matches(".*, (rare patterns|10 covariates|strong effects)")),
+            .filter(name -> !name.matches(".*, (rare .*|10 covariates|strong effects)")),
         Stream.of(
             BOOLEAN_REGRESSION,
             STUDY,

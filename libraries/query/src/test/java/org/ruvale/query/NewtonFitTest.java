@@ -7,47 +7,61 @@ import static org.ruvale.query.TestQueries.COMPILER;
 import static org.ruvale.query.TestQueries.compileMeasure;
 import static org.ruvale.query.TestQueries.formatQuery;
 
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.query.expression.Expression;
+import org.ruvale.query.fit.FitBackend;
 import org.ruvale.query.fit.FitPass;
 import org.ruvale.query.fit.PlanFits;
+import org.ruvale.query.fit.WeightedRows;
+import org.ruvale.query.plan.ModelFit;
 import org.ruvale.query.plan.Plan;
+import org.ruvale.query.plan.Tabulation;
 import org.ruvale.query.simulation.PlaintextRelease;
-import org.ruvale.query.simulation.PlaintextUnits;
 import tools.jackson.databind.JsonNode;
 
 /** The privacy loss of the Newton steps, and the coefficients that a fit withholds. */
 class NewtonFitTest {
   /** Cube noise costs twice a vector's largest change, divided by its scale. */
   @ParameterizedTest
-  @CsvSource({
-    "logistic, 1",
-    "logistic, 1000",
-    "Poisson, 1",
-    "Poisson, 1000",
-    "Cox, 1",
-    "Cox, 1000"
-  })
-  void oneUnitCostsAtMostTheEpsilonOfTheFit(String model, double epsilon) {
-    Plan plan = compileMeasure(model + " regression, 10 covariates", epsilon).plan();
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "logistic regression, 10 covariates | 1",
+        "logistic regression, 10 covariates | 1000",
+        "Poisson regression, 10 covariates | 1",
+        "Poisson regression, 10 covariates | 1000",
+        "Cox regression, 10 covariates | 1",
+        "Cox regression, 10 covariates | 1000",
+        "logistic regression, rare events | 5",
+        "Cox regression, rare events | 5",
+        "logistic regression, rare patterns | 1"
+      })
+  void oneUnitCostsAtMostTheEpsilonOfTheFit(String measure, double epsilon) {
+    Plan plan = compileMeasure(measure, epsilon).plan();
     var random = new SplittableRandom(1);
-    List<FitPass> passes = recordPasses(plan, random);
-    List<PlaintextUnits> units =
-        Stream.generate(() -> PlaintextUnits.of(List.of(createExtremeRow(plan, random))))
+    List<FitPass> passes = recordFit(plan, random).passes;
+    List<WeightedRows> units =
+        Stream.generate(() -> WeightedRows.of(List.of(createExtremeRow(plan, random))))
             .limit(150)
             .toList();
 
     double loss = 0;
     for (FitPass pass : passes) {
-      List<long[]> changes = units.stream().map(unit -> unit.computeStatistics(pass)).toList();
+      List<long[]> changes =
+          units.stream().map(unit -> pass.computeStatistics(unit.computeTotals(pass))).toList();
       int end = 0;
       for (FitPass.StatisticVector vector : pass.vectors()) {
         int start = end;
@@ -113,28 +127,108 @@ class NewtonFitTest {
         .hasMessageContaining("at most 16");
   }
 
-  private static List<FitPass> recordPasses(Plan plan, RandomGenerator random) {
+  /** The flag of a common level is cleared, as if a rare level had passed its noisy test. */
+  @Test
+  void coefficientNeedsItsExactFlag() {
+    Plan plan = compileMeasure("logistic regression, a number", 1).plan();
+    RecordingBackend backend = recordFit(plan, new SplittableRandom(1));
+    int maleFlag = plan.getReleaseOffset(1) + 1;
+
+    backend.delegate.released()[maleFlag] = 0;
+    long[] fits = PlanFits.fitModels(plan, backend);
+
+    assertThat(
+            IntStream.range(0, 5).filter(x -> Double.isNaN(Double.longBitsToDouble(fits[2 * x]))))
+        .containsExactly(2);
+  }
+
+  /** An exact flag has no noise, so neither the aggregators nor the gateway may see a rare one. */
+  @ParameterizedTest
+  @ValueSource(ints = {9, 10})
+  void exactFlagOfARareLevelIsNeverOpened(int rareCount) {
+    Plan plan =
+        compileMeasure(
+                "{type: logistic_regression, outcome: male, covariates: {rare: d7, age: {value: age, min: 20, max: 89}}}",
+                25)
+            .plan();
     var population = new TestPopulation(plan);
-    long[] released = PlaintextRelease.releaseTotals(plan, population.sumTotals(_ -> 1), random);
-    List<FitPass> passes = new ArrayList<>();
-    PlanFits.fitModels(
-        plan,
-        PlanFits.selectStartWords(plan, released),
-        pass -> {
-          passes.add(pass);
-          return population.listUnits(_ -> 1).computeStatistics(pass);
-        });
-    return passes;
+    long[] weights = new long[TestPopulation.SIZE];
+    for (int person = 0, count = 0; person < 2_000; person++) {
+      boolean isRare = TestPopulation.RECORDS.get(person).codes().get("diagnoses").contains("D7");
+      weights[person] = !isRare || count++ < rareCount ? 1 : 0;
+    }
+    int rareFlag = plan.getReleaseOffset(1);
+
+    for (int seed = 0; seed < 50; seed++) {
+      RecordingBackend backend =
+          recordFit(plan, population, x -> weights[x], new SplittableRandom(seed));
+      long[] released = backend.delegate.released();
+
+      assertThat(released[rareFlag]).isEqualTo(rareCount - 9);
+      assertThat(backend.openedIndexes).contains(rareFlag + 1).doesNotContain(rareFlag);
+      assertThat(
+              Arrays.copyOfRange(
+                  PlanFits.appendFits(plan, released, new long[0]), rareFlag, released.length))
+          .containsOnly(0);
+    }
+  }
+
+  /** Records what a fit reads. */
+  private static final class RecordingBackend implements FitBackend {
+    final PlaintextRelease.Backend delegate;
+    final List<FitPass> passes = new ArrayList<>();
+    final List<Integer> openedIndexes = new ArrayList<>();
+
+    RecordingBackend(PlaintextRelease.Backend delegate) {
+      this.delegate = delegate;
+    }
+
+    @Override
+    public long[] openReleasedWords(int[] indexes) {
+      openedIndexes.addAll(Ints.asList(indexes));
+      return delegate.openReleasedWords(indexes);
+    }
+
+    @Override
+    public long[] evaluateOnUnits(FitPass pass) {
+      passes.add(pass);
+      return delegate.evaluateOnUnits(pass);
+    }
+
+    @Override
+    public long[] evaluateOnTotals(FitPass pass, UnaryOperator<long[]> computeTotals) {
+      passes.add(pass);
+      return delegate.evaluateOnTotals(pass, computeTotals);
+    }
+  }
+
+  private static RecordingBackend recordFit(Plan plan, RandomGenerator random) {
+    return recordFit(plan, new TestPopulation(plan), _ -> 1, random);
+  }
+
+  private static RecordingBackend recordFit(
+      Plan plan, TestPopulation population, IntToLongFunction weights, RandomGenerator random) {
+    long[] totals = population.sumTotals(weights);
+    long[] released = PlaintextRelease.releaseTotals(plan, totals, random);
+    var backend =
+        new RecordingBackend(
+            new PlaintextRelease.Backend(released, totals, population.listUnits(weights), random));
+    PlanFits.fitModels(plan, backend);
+    return backend;
   }
 
   /** The columns are independent, so the row includes combinations that no record gives. */
   private static long[] createExtremeRow(Plan plan, RandomGenerator random) {
-    return plan.tabulation().listFitColumns().stream()
+    ModelFit fit = plan.tabulation().fits().getFirst();
+    double maxShare = random.nextDouble();
+    return (fit.usesTable()
+            ? fit.design().listFactors().stream().map(Tabulation.Factor::level)
+            : plan.tabulation().listFitColumns().stream())
         .map(Expression::getRange)
         .mapToLong(range ->
-            random.nextInt(4) == 0
+            random.nextInt(8) == 0
                 ? random.nextLong(range.min(), range.max() + 1)
-                : random.nextBoolean() ? range.min() : range.max())
+                : random.nextDouble() < maxShare ? range.max() : range.min())
         .toArray();
   }
 

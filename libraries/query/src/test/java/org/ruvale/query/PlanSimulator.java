@@ -3,12 +3,12 @@ package org.ruvale.query;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.ruvale.query.fit.WeightedRows;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.result.ResultBuilder;
 import org.ruvale.query.simulation.PlaintextRecord;
 import org.ruvale.query.simulation.PlaintextRelease;
 import org.ruvale.query.simulation.PlaintextTally;
-import org.ruvale.query.simulation.PlaintextUnits;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -31,7 +31,7 @@ final class PlanSimulator {
   static JsonNode releaseResult(CompiledQuery query, long[] totals, RandomGenerator random) {
     return buildResult(
         query,
-        PlaintextRelease.releaseCohort(query.plan(), totals, PlaintextUnits.of(List.of()), random));
+        PlaintextRelease.releaseCohort(query.plan(), totals, WeightedRows.of(List.of()), random));
   }
 
   static JsonNode buildResult(CompiledQuery query, long[] output) {

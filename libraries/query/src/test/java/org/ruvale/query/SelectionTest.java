@@ -13,9 +13,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.query.expression.Expression;
+import org.ruvale.query.expression.ExpressionInterpreter;
 import org.ruvale.query.expression.Input;
 import org.ruvale.query.plan.Plan;
-import org.ruvale.query.simulation.ExpressionInterpreter;
 import org.ruvale.query.simulation.PlaintextRecord;
 import org.ruvale.query.simulation.PlaintextTally;
 

@@ -72,6 +72,27 @@ class SmallCountTest {
         .isEqualTo(PERSON_COUNT);
   }
 
+  /** The distances from min add up to less than once {@code max - min}. */
+  @Test
+  void meanWithWideBoundsIsReleased() {
+    JsonNode result =
+        releaseResult(
+            VARIABLES
+                + "measure: {type: mean, value: 1000 * rare_visits + age, min: 0, max: 1000000}",
+            0);
+
+    assertThat(result.at("/cells/0/count").asInt()).isEqualTo(PERSON_COUNT);
+  }
+
+  @Test
+  void regressionCountIncludesTheLevelThatItsFitOmits() {
+    String measure =
+        "measure: {type: logistic_regression, outcome: age >= 50, covariates: {rare: rare}}";
+
+    assertThat(releaseResult(VARIABLES + measure, 5).at("/cells/0/count").asInt())
+        .isEqualTo(PERSON_COUNT);
+  }
+
   @Test
   void attritionAndMeasuresDoNotDifferByASmallCount() {
     String query =
@@ -85,7 +106,8 @@ class SmallCountTest {
         .hasToString(
             """
             [{"step":"known","count":3000,"excluded":null},\
-            {"step":"female","count":null,"excluded":null},\
+            {"step":"female","count":null,"excluded":null,"warning":"attrition: the count after \
+            'female' is null, because the step 'common' excludes too few persons for this epsilon"},\
             {"step":"common","count":1495,"excluded":null}]\
             """);
     assertThat(releaseResult(query, 50).get("attrition").findValues("excluded"))

@@ -14,11 +14,11 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.ruvale.query.fit.WeightedRows;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.simulation.PlaintextRecord;
 import org.ruvale.query.simulation.PlaintextRelease;
 import org.ruvale.query.simulation.PlaintextTally;
-import org.ruvale.query.simulation.PlaintextUnits;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -74,12 +74,12 @@ final class TestPopulation {
     return totals;
   }
 
-  PlaintextUnits listUnits(IntToLongFunction weightOfPerson) {
+  WeightedRows listUnits(IntToLongFunction weightOfPerson) {
     int[] persons =
         IntStream.range(0, SIZE)
             .filter(x -> fitRows[x] != null && weightOfPerson.applyAsLong(x) > 0)
             .toArray();
-    return new PlaintextUnits(
+    return new WeightedRows(
         IntStream.of(persons).mapToObj(x -> fitRows[x]).toList(),
         IntStream.of(persons).mapToLong(weightOfPerson).toArray());
   }

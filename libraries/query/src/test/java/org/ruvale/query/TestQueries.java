@@ -19,6 +19,10 @@ final class TestQueries {
     MEASURES.put(
         "standardized rate",
         "{type: rate, event: event, standardize: {by: {age: {value: age, bins: [20, 45, 65, 75, 90]}}, weights: [50, 30, 12, 8]}}");
+    MEASURES.put(
+        "rate after attrition",
+        "{type: rate, event: event}\nattrition: {old: age >= 45, healthy: NOT d1}");
+    MEASURES.put("mean over episodes", "{type: mean, value: stay_days, min: 0, max: 1095}");
     MEASURES.put("mean", "{type: mean, value: pressure, min: 80, max: 200}");
     MEASURES.put("mean of a long tail", "{type: mean, value: cost, min: 0, max: 1000000}");
     MEASURES.put(
@@ -78,6 +82,15 @@ final class TestQueries {
         "{type: cox_regression, time: days, event: died, bins: [0, 60, 180, 365, 730], "
             + tenCovariates);
     MEASURES.put(
+        "logistic regression, rare events",
+        "{type: logistic_regression, outcome: died AND days < 12, " + tenCovariates);
+    MEASURES.put(
+        "logistic regression, rare events and strong effects",
+        "{type: logistic_regression, outcome: pressure >= 176, covariates: {age: {value: age, min: 20, max: 89}, marker: pressure >= 173 AND NOT d2, male: male}}");
+    MEASURES.put(
+        "Cox regression, rare events",
+        "{type: cox_regression, time: days, event: died, bins: [0, 4, 12], " + tenCovariates);
+    MEASURES.put(
         "logistic regression, strong effects",
         "{type: logistic_regression, outcome: pressure >= 165, covariates: {age: {value: age, min: 20, max: 89}, marker: (pressure >= 150) <> d7, male: male}}");
   }
@@ -101,8 +114,10 @@ final class TestQueries {
   /** {@code measure} is a key of {@link #MEASURES} or the text of a measure or of several. */
   static String formatQuery(String measure, double epsilon, int unitLimit) {
     return """
+    episodes: {stay: {max_gap: 1}}
     index: {select: %s}
     variables:
+      stay_days: {aggregate: max, from: stay, value: end_date - index.start_date}
       age: {aggregate: index, value: age}
       male: {aggregate: index, value: sex = 'male'}
       bmi: {aggregate: index, value: bmi}

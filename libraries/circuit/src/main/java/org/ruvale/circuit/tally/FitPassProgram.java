@@ -19,6 +19,7 @@ import org.ruvale.query.plan.Tabulation;
 public final class FitPassProgram {
   private final SharedCircuit circuit;
   private final TallyProgram tally;
+  private final double sentBitsPerUnit;
   private final BitSet usedPlanes = new BitSet();
 
   /** Compiles {@code pass} for the units of the plan's tabulation {@code source}. */
@@ -40,6 +41,13 @@ public final class FitPassProgram {
             fields.flattenUnits(List.of(new UnitFields.Unit(isCounted, values))));
     tally = new TallyProgram(pass.tabulation(), fields, partyIndex);
     usedPlanes.set(0, fields.getPlaneCount());
+    sentBitsPerUnit =
+        (double) circuit.getSentBitsPerLane() + tally.estimateSentBitsPerUnit(usedPlanes);
+  }
+
+  /** Returns about what a party sends for {@code units}. */
+  public long estimateSentBytes(UnitPlanes units) {
+    return (long) (sentBitsPerUnit * units.wordCount() * Long.BYTES);
   }
 
   /** Returns additive shares modulo 2^64 of the pass's totals over {@code parts}. */

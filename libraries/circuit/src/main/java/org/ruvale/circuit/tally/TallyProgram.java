@@ -71,7 +71,7 @@ public final class TallyProgram {
   /** Returns a copy of the inputs of {@link #addTotals} if a model fit needs them. */
   public Optional<UnitPlanes> retainUnits(
       BitSet usedPlanes, List<SharedPlane> units, int wordCount) {
-    return tabulation.fits().isEmpty()
+    return tabulation.listUnitFits().isEmpty()
         ? Optional.empty()
         : Optional.of(UnitPlanes.copyPlanes(fields.getPlaneCount(), usedPlanes, units, wordCount));
   }

@@ -45,8 +45,14 @@ final class MeasureReader {
   /** The widest interval of a Poisson or Cox model, in time steps. */
   private static final long MAX_FOLLOW_UP_WIDTH = 1 << 24;
 
-  /** The largest table of covariate patterns that is preferred to Newton steps. */
+  /** The largest table of covariate patterns that is preferred to passes over the units. */
   private static final int MAX_PATTERN_STATISTICS = 2_048;
+
+  /** Noise on each cell of a larger table is over twice that of Newton steps on the table. */
+  private static final int MAX_NOISED_LOGISTIC_STATISTICS = 1_024;
+
+  /** The groups' steps run one after another. */
+  private static final int MAX_GROUPS_OF_STEPS_ON_TABLE = 4;
 
   private final PersonScope scope;
   private final Expression cohort;
@@ -234,9 +240,13 @@ final class MeasureReader {
             ? statisticCount <= MAX_STATISTICS
             : statisticCount <= MAX_PATTERN_STATISTICS
                 && covariates.stream().noneMatch(RegressionTerm::isNumber);
-    return usesTable
+    boolean prefersSteps =
+        followUp == null
+            && statisticCount > MAX_NOISED_LOGISTIC_STATISTICS
+            && groupCount <= MAX_GROUPS_OF_STEPS_ON_TABLE;
+    return usesTable && !prefersSteps
         ? new Measure.PatternRegression(model, covariates, event, followUp)
-        : new Measure.NewtonRegression(model, covariates, event, followUp);
+        : new Measure.NewtonRegression(model, covariates, event, followUp, usesTable);
   }
 
   private List<RegressionTerm> readCovariates(DocumentNode node) {

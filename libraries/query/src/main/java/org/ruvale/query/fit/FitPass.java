@@ -11,7 +11,7 @@ import org.ruvale.query.plan.Tabulation;
  *
  * @param position the indexes of the group, the fit and the step
  * @param tabulation product sums in one group; {@code VariableValue(i)} is the unit's value of
- *     {@link Tabulation#listFitColumns} at index i
+ *     {@link Tabulation#listFitColumns} at index i, or its level of a pattern table's factor i
  */
 public record FitPass(
     List<Integer> position, Tabulation tabulation, List<StatisticVector> vectors) {
@@ -24,6 +24,10 @@ public record FitPass(
   /** Returns the seed of the noise, so that two different passes never share noise. */
   public HashCode computeDigest() {
     return PlanDigest.computeDigest(List.of(this));
+  }
+
+  public int countStatistics() {
+    return vectors.stream().mapToInt(vector -> vector.statistics.size()).sum();
   }
 
   /** Returns the statistics of all vectors in order. It is linear, so it applies to shares too. */

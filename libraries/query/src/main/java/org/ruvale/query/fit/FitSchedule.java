@@ -5,49 +5,134 @@ import java.util.List;
 
 /**
  * Divides a fit's epsilon among its steps; the shares add up to 1. Early steps only approach the
- * optimum, and the noise of the last score stays in the result, so that score gets the most.
- *
- * @param weighsByEvents whether the information is summed over the events, once, instead of over
- *     the expected events in each step. The two agree at the optimum of a Poisson or Cox model.
+ * optimum, so the sums whose noise stays in the result get the most.
  */
-record FitSchedule(List<Step> steps, boolean weighsByEvents) {
+record FitSchedule(List<Step> steps, Method method) {
   /** Events times epsilon from which a fit affords one more step. */
   private static final List<Double> SIGNALS_OF_FURTHER_STEPS =
       List.of(2e4, 1e5, 1e7, 1e8, 1e8, 1e8);
 
   private static final int MIN_STEP_COUNT = 5;
   private static final double MIN_SIGNAL_OF_EXPECTED_EVENTS = 1e5;
+  private static final double MAX_RARE_EVENT_SHARE = 0.04;
+
+  /** The share of pairs that are too many to measure well, or that need no more. */
+  private static final double MIN_PAIR_SHARE = 0.025;
+
+  /** How the score and the information are measured. */
+  enum Method {
+    /** Each step sums the residuals, and the information at its coefficients. */
+    MODEL_WEIGHTS,
+
+    /**
+     * Each step sums the residuals. From the second step on, the information is summed over the
+     * events, once; at the optimum of a Poisson or Cox model, they agree with the expected events.
+     */
+    EVENT_WEIGHTS,
+
+    /**
+     * The events are summed once, and each step sums only the expected events. A unit adds far less
+     * than 1 to those, so the steps need little epsilon.
+     */
+    RARE_EVENTS
+  }
 
   /**
    * The shares of one step's vectors; a vector with the share 0 is not measured.
    *
    * @param margins the weighted sum of each column, and of each number's square
    * @param pairs the weighted sum of each product of two columns
+   * @param events the sum of each column over the events
    */
-  record Step(double score, double margins, double pairs) {}
+  record Step(double score, double margins, double pairs, double events) {
+    private double sumShares() {
+      return score + margins + pairs + events;
+    }
 
-  /** {@code signal} is the noisy number of events times the epsilon of one unit. */
-  static FitSchedule create(boolean isLogistic, double signal) {
+    private Step divideShares(double total) {
+      return new Step(score / total, margins / total, pairs / total, events / total);
+    }
+  }
+
+  /**
+   * Chooses the steps from the noisy counts that the fit starts from.
+   *
+   * @param signal the number of events times the epsilon of one unit
+   * @param eventShare the share of the units that have an event
+   * @param columnCount the columns of the design without the intercept
+   */
+  static FitSchedule create(boolean isLogistic, double signal, double eventShare, int columnCount) {
+    Method method = chooseMethod(isLogistic, signal, eventShare);
     int stepCount =
         MIN_STEP_COUNT + (int) SIGNALS_OF_FURTHER_STEPS.stream().filter(x -> signal >= x).count();
-    boolean weighsByEvents = !isLogistic && signal < MIN_SIGNAL_OF_EXPECTED_EVENTS;
     var steps = new ArrayList<Step>();
-    for (int remaining = stepCount - 1; remaining >= 0; remaining--) {
-      double growth = StrictMath.pow(0.27, remaining);
-      double score = 0.02 + 0.43 * growth;
-      if (weighsByEvents) {
-        steps.add(steps.isEmpty() ? new Step(score, 0.14, 0.16) : new Step(score, 0, 0));
-      } else {
-        double pairs = remaining == 1 ? 0.1 : steps.isEmpty() || remaining == 4 ? 0.04 : 0;
-        steps.add(new Step(score, 0.02 + 0.05 * growth, pairs));
-      }
+    for (int index = 0; index < stepCount; index++) {
+      int remaining = stepCount - 1 - index;
+      steps.add(
+          switch (method) {
+            case MODEL_WEIGHTS -> planModelWeights(index, remaining);
+            case EVENT_WEIGHTS ->
+                planEventWeights(index, remaining, choosePairShare(columnCount, signal));
+            // A unit's weight is a few times the share of events, which lowers the pairs' noise.
+            case RARE_EVENTS ->
+                planRareEvents(
+                    index, remaining, choosePairShare(columnCount, signal / (3 * eventShare)));
+          });
     }
-    double total =
-        steps.stream().mapToDouble(x -> x.score + x.margins + x.pairs).reduce(0, Double::sum);
-    return new FitSchedule(
-        steps.stream()
-            .map(x -> new Step(x.score / total, x.margins / total, x.pairs / total))
-            .toList(),
-        weighsByEvents);
+    double total = steps.stream().mapToDouble(Step::sumShares).reduce(0, Double::sum);
+    return new FitSchedule(steps.stream().map(x -> x.divideShares(total)).toList(), method);
+  }
+
+  private static Method chooseMethod(boolean isLogistic, double signal, double eventShare) {
+    if (signal >= MIN_SIGNAL_OF_EXPECTED_EVENTS) {
+      return Method.MODEL_WEIGHTS;
+    }
+    if (eventShare < MAX_RARE_EVENT_SHARE) {
+      return Method.RARE_EVENTS;
+    }
+    return isLogistic ? Method.MODEL_WEIGHTS : Method.EVENT_WEIGHTS;
+  }
+
+  // The shares below were tuned in simulations: see journal/newton-fits.md.
+  private static Step planModelWeights(int index, int remaining) {
+    double growth = StrictMath.pow(0.27, remaining);
+    double pairs = remaining == 1 ? 0.1 : index == 0 || remaining == 4 ? 0.04 : 0;
+    return new Step(0.02 + 0.43 * growth, 0.02 + 0.05 * growth, pairs, 0);
+  }
+
+  private static Step planEventWeights(int index, int remaining, double pairShare) {
+    double score = 0.014 + 0.43 * StrictMath.pow(0.28, remaining);
+    return switch (index) {
+      case 0 -> new Step(score, 0.03, 0.05, 0);
+      case 1 -> new Step(score, 0.1, pairShare, 0);
+      default -> new Step(score, 0, 0, 0);
+    };
+  }
+
+  private static Step planRareEvents(int index, int remaining, double pairShare) {
+    double growth = StrictMath.pow(0.4, remaining);
+    double score = 0.012 + 0.08 * growth;
+    return index == 0
+        ? new Step(score, 0.02, 0.02, 0.5)
+        : new Step(
+            score,
+            remaining == 0 ? 0.08 : 0.01 + 0.025 * growth,
+            remaining == 1 ? pairShare : 0,
+            0);
+  }
+
+  /**
+   * Returns the share that measures correlations to about 0.03. If that is far out of reach, the
+   * first step's correlations stay in use.
+   */
+  private static double choosePairShare(int columnCount, double signal) {
+    double required = 12 * (columnCount * (columnCount - 1.0) + 3) / signal;
+    double max = columnCount <= 6 ? 0.18 : 0.09;
+    return required > 0.5 ? MIN_PAIR_SHARE : Math.clamp(required, MIN_PAIR_SHARE, max);
+  }
+
+  /** Counts the vectors that have a weighted sum of each level. */
+  int countLevelVectors() {
+    return steps.stream().mapToInt(x -> (x.margins > 0 ? 1 : 0) + (x.events > 0 ? 1 : 0)).sum();
   }
 }

@@ -1,6 +1,8 @@
 package org.ruvale.query.fit;
 
+import com.google.common.primitives.Doubles;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.hipparchus.linear.ArrayRealVector;
@@ -11,11 +13,11 @@ import org.ruvale.query.plan.ModelFit;
 
 /**
  * The last Newton step, and the errors of its result: sampling, the noise of the score and of the
- * information, the remaining distance to the optimum, and the hazard cap.
+ * information, the remaining distance to the optimum, the hazard cap, and the baseline's intervals.
  */
 final class FitSummary {
   /** A coefficient's information must exceed its noise by this many standard deviations. */
-  private static final double MIN_SIGNAL_TO_NOISE = 3;
+  static final double MIN_SIGNAL_TO_NOISE = 3;
 
   /** A longer last step, as a log ratio across the column's spread, has not converged. */
   private static final double MAX_LAST_STEP = 0.75;
@@ -24,23 +26,33 @@ final class FitSummary {
   private static final double MIN_DEVIATION_STEPS = 4;
 
   /** Allowances for the relative error of the information, by its weights. */
-  private static final double EVENT_WEIGHT_ERROR = 0.15;
+  private static final double EVENT_WEIGHT_ERROR = 0.07;
 
   private static final double MODEL_WEIGHT_ERROR = 0.05;
 
   /** The allowance for the share of the censored expected events that would not have occurred. */
-  private static final double CENSORED_HAZARD_ERROR = 0.5;
+  private static final double CENSORED_HAZARD_ERROR = 0.7;
+
+  /** A coefficient whose information barely passes its test has often passed by chance. */
+  private static final double INFORMATION_WIDENING = 2;
+
+  /** Noise that raises a rare level's events also raises its information. */
+  private static final double SCORE_WIDENING = 5;
 
   private final ModelFit fit;
   private final List<Column> columns;
   private final Information information;
   private final Score score;
+  private final BitSet levels;
   private final double[] spreads;
   private final RealMatrix inverse;
   private final RealVector step;
   private final double centreStep;
 
-  FitSummary(ModelFit fit, List<Column> columns, Information information, Score score) {
+  /** {@code levels} are those of {@link ModelFit.Design#listLevels} that may be shown. */
+  FitSummary(
+      ModelFit fit, List<Column> columns, Information information, Score score, BitSet levels) {
+    this.levels = levels;
     this.fit = fit;
     this.columns = columns;
     this.information = information;
@@ -72,11 +84,13 @@ final class FitSummary {
       double[] slopes,
       double dispersion,
       NoisySum censoredHazard,
-      boolean weighsByEvents) {
-    double relativeError = weighsByEvents ? EVENT_WEIGHT_ERROR : MODEL_WEIGHT_ERROR;
+      FitSchedule.Method method) {
+    double relativeError =
+        method == FitSchedule.Method.EVENT_WEIGHTS ? EVENT_WEIGHT_ERROR : MODEL_WEIGHT_ERROR;
     double censoringBias =
-        CENSORED_HAZARD_ERROR
-            * Math.max(0, censoredHazard.value() - Math.sqrt(censoredHazard.variance()));
+        (method == FitSchedule.Method.RARE_EVENTS ? 1 : CENSORED_HAZARD_ERROR)
+            * Math.max(0, censoredHazard.value() - Math.sqrt(censoredHazard.variance()) / 2);
+    double binningBias = estimateBinningBias(intercept, slopes);
     double samplingFactor = dispersion * fit.unitLimit();
     double[] errors =
         IntStream.range(0, columns.size())
@@ -99,16 +113,25 @@ final class FitSummary {
       if (isShown) {
         RealVector direction = new ArrayRealVector(columns.size());
         direction.setEntry(column, 1 / width);
-        output[2 * column + 2] = (slopes[column] + step.getEntry(column)) / width;
-        output[2 * column + 3] = Math.sqrt(computeVariance(direction, 0, samplingFactor, errors));
+        double coefficient = (slopes[column] + step.getEntry(column)) / width;
+        double noise =
+            score.contrasts().get(column).variance()
+                / 2
+                * square(spreads[column] / information.getSumOfSquares(column));
+        double variance =
+            computeVariance(direction, 0, samplingFactor, errors)
+                * square(computeWidening(direction, 0, noise));
+        output[2 * column + 2] = coefficient;
+        output[2 * column + 3] = Math.sqrt(variance + square(binningBias * coefficient));
       }
     }
     if (hasIntercept && isStable(origin, 1) && Math.abs(centreStep) <= MAX_LAST_STEP) {
       output[0] = originValue + origin.dotProduct(step);
       output[1] =
-          Math.sqrt(
-              computeVariance(origin, 1, samplingFactor, errors)
-                  + computeCentreError(relativeError, censoringBias));
+          computeWidening(origin, 1, 0)
+              * Math.sqrt(
+                  computeVariance(origin, 1, samplingFactor, errors)
+                      + computeCentreError(relativeError, censoringBias));
     }
     return Arrays.copyOfRange(output, design.showsIntercept() ? 0 : 2, output.length);
   }
@@ -132,18 +155,30 @@ final class FitSummary {
 
   /** Returns the mean square of a column's exact score after the last step. */
   private double computeScoreError(int column, double relativeError, double censoringBias) {
-    double change = Math.abs(step.getEntry(column));
+    double change = Math.abs(computeChange(column));
+    double deviation =
+        Math.sqrt(information.getSumOfSquares(column) / information.getTotalWeight());
     double curvature = change * spreads[column] / 2 + Math.abs(centreStep);
     double variance =
         score.contrasts().get(column).variance() / 4
             + square(information.getSumOfSquares(column) * change)
                 * (square(curvature) + square(relativeError))
             + square(centreStep) * information.getMarginVariance() / 2
-            + square(censoringBias * spreads[column] / 2);
+            + square(censoringBias * deviation);
     for (int other = 0; other < columns.size(); other++) {
-      variance += information.getNoiseVariance(column, other) * square(step.getEntry(other));
+      variance += information.getNoiseVariance(column, other) * square(computeChange(other));
     }
     return variance;
+  }
+
+  /** Returns a column's last step; for an interval, relative to the mean step of all intervals. */
+  private double computeChange(int column) {
+    double change = step.getEntry(column);
+    int firstInterval = fit.design().getCovariateCount();
+    for (int other = firstInterval; column >= firstInterval && other < columns.size(); other++) {
+      change -= information.getMean(other) * step.getEntry(other);
+    }
+    return change;
   }
 
   /** Returns the mean squared error that the last step leaves in the predictor at the means. */
@@ -167,41 +202,58 @@ final class FitSummary {
     long range = columns.get(column).range();
     boolean isTooCoarse =
         3 * range >= ModelFit.MAX_NUMBER_RANGE && spreads[column] / 2 * range < MIN_DEVIATION_STEPS;
-    return provesMinimum(information.getMean(column), 1)
+    return levels.get(column)
         && !isTooCoarse
         && isStable(direction, 0)
         && Math.abs(step.getEntry(column)) * spreads[column] <= MAX_LAST_STEP;
   }
 
   private boolean isStable(RealVector direction, double centreWeight) {
-    RealVector influence = inverse.operate(direction);
-    return influence.dotProduct(direction) + centreWeight / information.getTotalWeight()
-        > MIN_SIGNAL_TO_NOISE * information.computeNoiseDeviation(influence);
+    return MIN_SIGNAL_TO_NOISE * computeRelativeNoise(direction, centreWeight) < 1;
   }
 
-  /** Whether the term's first level, or a number's distance from its max, has enough weight. */
-  private boolean hasReference(int column) {
-    double share = 1;
-    int levelCount = 0;
-    for (int other = 0; other < columns.size(); other++) {
-      if (columns.get(other).termIndex() == columns.get(column).termIndex()) {
-        share -= information.getMean(other);
-        levelCount++;
-      }
-    }
-    return provesMinimum(share, (levelCount + square(levelCount - 2)) / 2);
+  /** Returns the standard deviation of the noise in an estimate's information, relative to it. */
+  private double computeRelativeNoise(RealVector direction, double centreWeight) {
+    RealVector influence = inverse.operate(direction);
+    return information.computeNoiseDeviation(influence)
+        / (influence.dotProduct(direction) + centreWeight / information.getTotalWeight());
   }
 
   /**
-   * At the optimum a level's weight is at most its events, and in a logistic model its non-events.
+   * Returns the factor by which a standard error allows for overestimated information.
    *
-   * @param relativeVariance the noise variance relative to that of one level's weight
+   * @param logRatioNoise the variance that the noise of its own score gives a log ratio
    */
-  private boolean provesMinimum(double share, double relativeVariance) {
-    return share * information.getTotalWeight()
-        >= (double) fit.minCellSize() * fit.unitLimit()
-            + MIN_SIGNAL_TO_NOISE
-                * Math.sqrt(relativeVariance * information.getMarginVariance() / 2);
+  private double computeWidening(RealVector direction, double centreWeight, double logRatioNoise) {
+    return 1
+        + INFORMATION_WIDENING * square(computeRelativeNoise(direction, centreWeight))
+        + Math.min(1, SCORE_WIDENING * logRatioNoise);
+  }
+
+  /** Whether the term's first level, or a number's distance from its max, may be shown. */
+  private boolean hasReference(int column) {
+    return levels.get(fit.design().getCovariateCount() + columns.get(column).termIndex());
+  }
+
+  /** Returns the relative bias of {@link BinningBias}, for a unit at the covariates' means. */
+  private double estimateBinningBias(double intercept, double[] slopes) {
+    int first = fit.design().getCovariateCount();
+    double predictor = intercept;
+    for (int column = 0; column < first; column++) {
+      predictor += slopes[column] * information.getMean(column);
+    }
+    double[] widths = Doubles.toArray(fit.design().widths());
+    double[] hazards = new double[widths.length];
+    double[] events = new double[widths.length];
+    for (int interval = 0; interval < widths.length; interval++) {
+      int column = first + interval - 1;
+      double logRatio = interval == 0 ? 0 : slopes[column] + step.getEntry(column);
+      hazards[interval] = widths[interval] * StrictMath.exp(predictor + logRatio);
+      events[interval] =
+          information.getTotalWeight() * (interval == 0 ? 1 : information.getMean(column));
+      events[0] -= interval == 0 ? 0 : events[interval];
+    }
+    return BinningBias.estimateRelativeBias(widths, hazards, events);
   }
 
   private static double square(double value) {

@@ -38,13 +38,16 @@ final class FixedPoint {
     return min(interpolateFunction(predictor, FixedPoint::computeLogistic), constant(ONE));
   }
 
-  /** Returns p(1 - p) at the middle of the predictor's segment, times {@code denominator}. */
-  static Expression applyLogisticVariance(Expression predictor, long denominator) {
+  /**
+   * Returns p(1 - p) at the middle of the predictor's segment, times {@code denominator} and at
+   * most {@code max}.
+   */
+  static Expression applyLogisticVariance(Expression predictor, long denominator, long max) {
     return tabulateFunction(
         divide(clamp(predictor, PREDICTOR_RANGE), SEGMENT_LENGTH),
         segment -> {
           double probability = computeLogistic((segment + 0.5) * SEGMENT_LENGTH / PREDICTOR_ONE);
-          return Math.round(denominator * probability * (1 - probability));
+          return Math.min(max, Math.round(denominator * probability * (1 - probability)));
         });
   }
 

@@ -15,11 +15,21 @@ import org.ruvale.query.fit.PassBuilder.NoisySum;
 /**
  * The Fisher information, estimated from noisy sums as the total weight and the columns' weighted
  * means, sums of squares about the means, and correlations. Correlations change little between
- * steps, so they are measured less often.
+ * steps, so they are measured less often, and each measurement updates the earlier ones.
  */
 final class Information {
   /** Noisy correlations are shrunk towards 0 under a prior with this variance. */
-  private static final double CORRELATION_PRIOR_VARIANCE = 0.09;
+  private static final double CORRELATION_PRIOR_VARIANCE = 0.02;
+
+  /**
+   * The variance of a correlation's change with the weights: constant, and relative to its square.
+   */
+  private static final double DRIFT_VARIANCE = 0.001;
+
+  private static final double RELATIVE_DRIFT_VARIANCE = 0.1;
+
+  /** A measurement overrides its prior where their squared distance exceeds this many variances. */
+  private static final double OUTLIER_VARIANCES = 9;
 
   private static final double ROUNDING_VARIANCE = 1e-12;
   private static final double MIN_WEIGHT = 0.25;
@@ -36,6 +46,7 @@ final class Information {
 
   private double totalWeight;
   private double marginVariance;
+  private boolean hasPairs;
 
   Information(List<Column> columns) {
     this.columns = columns;
@@ -74,25 +85,19 @@ final class Information {
     return squares[row] * Math.sqrt(Arrays.stream(noise[row]).reduce(0, Double::sum));
   }
 
-  List<BoundedSum> listMargins(Weight weight) {
-    var sums = new ArrayList<>(List.of(weight.sumContrasts(Column.INTERCEPT, Column.INTERCEPT)));
-    for (Column column : columns) {
-      sums.add(weight.sumContrasts(column, Column.INTERCEPT));
-      if (column.isNumber()) {
-        sums.add(weight.sumContrasts(column, column));
-      }
-    }
-    return sums;
-  }
-
-  /** Takes the sums of {@link #listMargins}. A sum of squares counts as at least its noise. */
-  void readMargins(Iterator<NoisySum> sums) {
-    NoisySum total = sums.next();
+  /**
+   * A sum of squares counts as at least its noise.
+   *
+   * @param contrasts the total weight, and then the sum of each column's contrast
+   * @param numberSquares the sum of each number's squared contrast
+   */
+  void readMargins(List<NoisySum> contrasts, Iterator<NoisySum> numberSquares) {
+    NoisySum total = contrasts.getFirst();
     marginVariance = total.variance();
     double minWeight = Math.max(MIN_WEIGHT, Math.sqrt(marginVariance / 2));
     totalWeight = Math.max(total.value(), 2 * minWeight);
     for (int row = 0; row < size; row++) {
-      double contrast = Math.clamp(sums.next().value() / totalWeight, -1, 1);
+      double contrast = Math.clamp(contrasts.get(1 + row).value() / totalWeight, -1, 1);
       double square = contrast * contrast;
       contrastMeans[row] = contrast;
       means[row] = (1 + contrast) / 2;
@@ -102,7 +107,7 @@ final class Information {
             Math.max(
                 Math.sqrt(variance),
                 MIN_WEIGHT / columns.get(row).range() / columns.get(row).range());
-        squares[row] = Math.max(minimum, (sums.next().value() - totalWeight * square) / 4);
+        squares[row] = Math.max(minimum, (numberSquares.next().value() - totalWeight * square) / 4);
       } else {
         means[row] = Math.clamp(means[row], minWeight / totalWeight, 1 - minWeight / totalWeight);
         squares[row] = totalWeight * means[row] * (1 - means[row]);
@@ -120,9 +125,14 @@ final class Information {
     }
   }
 
+  /** The first pairs leave out the intervals, which are nearly uncorrelated without effects. */
+  private int countPairedColumns() {
+    return hasPairs ? size : (int) columns.stream().filter(x -> x.interval() == 0).count();
+  }
+
   List<BoundedSum> listPairs(Weight weight) {
     var sums = new ArrayList<BoundedSum>();
-    for (int row = 0; row < size; row++) {
+    for (int row = 0; row < countPairedColumns(); row++) {
       for (int column = 0; !isSameTerm(row, column); column++) {
         sums.add(weight.sumContrasts(columns.get(row), columns.get(column)));
       }
@@ -132,7 +142,7 @@ final class Information {
 
   /** Takes the sums of {@link #listPairs}, after the margins of the same weight. */
   void readPairs(Iterator<NoisySum> sums) {
-    for (int row = 0; row < size; row++) {
+    for (int row = 0; row < countPairedColumns(); row++) {
       for (int column = 0; !isSameTerm(row, column); column++) {
         NoisySum sum = sums.next();
         double left = contrastMeans[row];
@@ -140,14 +150,21 @@ final class Information {
         double product = (sum.value() - totalWeight * left * right) / 4;
         double variance =
             (sum.variance() + marginVariance * ((1 + left * left) * (1 + right * right) - 1)) / 16;
-        double prior =
-            Math.max(
-                CORRELATION_PRIOR_VARIANCE * squares[row] * squares[column],
-                product * product - 3 * variance);
-        double shrinkage = prior / (prior + variance);
-        setEntry(row, column, shrinkage * product, shrinkage * variance);
+        double scale = squares[row] * squares[column];
+        double priorMean = correlations[row][column] * Math.sqrt(scale);
+        double priorVariance =
+            hasPairs
+                ? (noise[row][column] + DRIFT_VARIANCE) * scale
+                    + RELATIVE_DRIFT_VARIANCE * priorMean * priorMean
+                : CORRELATION_PRIOR_VARIANCE * scale;
+        double innovation = product - priorMean;
+        priorVariance =
+            Math.max(priorVariance, innovation * innovation - OUTLIER_VARIANCES * variance);
+        double gain = priorVariance / (priorVariance + variance);
+        setEntry(row, column, priorMean + gain * innovation, gain * variance);
       }
     }
+    hasPairs = true;
   }
 
   /**

@@ -27,8 +27,16 @@ final class PassBuilder {
    */
   record BoundedSum(Map<ProductSum, Long> coefficients, long bound, double denominator) {}
 
-  /** A sum as a real number, with the variance of its noise. */
-  record NoisySum(double value, double variance) {}
+  /** A sum as a real number, with the variance of its noise and one unit's largest addend. */
+  record NoisySum(double value, double variance, double unitBound) {
+    static final NoisySum ZERO = new NoisySum(0, 0, 0);
+
+    /** The noise of {@code other} must be independent. */
+    NoisySum subtractSum(NoisySum other) {
+      return new NoisySum(
+          value - other.value, variance + other.variance, unitBound + other.unitBound);
+    }
+  }
 
   private final Map<ProductSum, Integer> totalIndexes = new LinkedHashMap<>();
   private final List<FitPass.StatisticVector> vectors = new ArrayList<>();
@@ -49,31 +57,36 @@ final class PassBuilder {
       statistics.add(terms);
       denominators.add(multiplier * sum.denominator);
     }
-    if (!sums.isEmpty()) {
-      vectors.add(
-          new FitPass.StatisticVector(
-              statistics, Release.SCALE_ROUNDING_FACTOR * 2 * UNIT_SENSITIVITY / unitEpsilon));
-    }
+    vectors.add(
+        new FitPass.StatisticVector(
+            statistics, Release.SCALE_ROUNDING_FACTOR * 2 * UNIT_SENSITIVITY / unitEpsilon));
   }
 
   FitPass buildPass(List<Integer> position, Expression filter) {
     return new FitPass(
-        position, new Tabulation(filter, List.of(), List.copyOf(totalIndexes.keySet())), vectors);
+        position,
+        new Tabulation(filter, List.of(), List.copyOf(totalIndexes.keySet())),
+        vectors.stream().filter(vector -> !vector.statistics().isEmpty()).toList());
   }
 
-  /** Returns the sums of all vectors in order, given the pass's noisy statistics. */
-  List<NoisySum> readSums(long[] statistics) {
-    var sums = new ArrayList<NoisySum>();
+  /** Returns the sums of each added vector, given the pass's noisy statistics. */
+  List<List<NoisySum>> readSums(long[] statistics) {
+    var result = new ArrayList<List<NoisySum>>();
+    int position = 0;
     for (FitPass.StatisticVector vector : vectors) {
       double variance = computeVariance(vector.statistics().size(), vector.noiseScale());
-      for (int index = 0; index < vector.statistics().size(); index++) {
-        double denominator = denominators.get(sums.size());
+      var sums = new ArrayList<NoisySum>();
+      while (sums.size() < vector.statistics().size()) {
+        double denominator = denominators.get(position);
         sums.add(
             new NoisySum(
-                statistics[sums.size()] / denominator, variance / denominator / denominator));
+                statistics[position++] / denominator,
+                variance / denominator / denominator,
+                UNIT_SENSITIVITY / denominator));
       }
+      result.add(sums);
     }
-    return sums;
+    return result;
   }
 
   /** Returns the variance of one coordinate of cube noise. The coordinates are uncorrelated. */

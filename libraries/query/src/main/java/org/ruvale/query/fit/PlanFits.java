@@ -5,10 +5,11 @@ import static org.ruvale.query.expression.Expressions.constant;
 import static org.ruvale.query.expression.Expressions.equal;
 import static org.ruvale.query.expression.Expressions.input;
 
-import java.nio.LongBuffer;
+import com.google.common.primitives.Longs;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Input;
@@ -20,34 +21,8 @@ import org.ruvale.query.plan.Tabulation;
 public final class PlanFits {
   private PlanFits() {}
 
-  /**
-   * Returns the words of the releases that the fits start from. It applies to shares too.
-   *
-   * @param released the output of all the plan's releases
-   */
-  public static long[] selectStartWords(Plan plan, long[] released) {
-    LongStream.Builder words = LongStream.builder();
-    int groupLength = plan.getReleaseOffset(plan.releases().size());
-    for (int offset = 0; offset < plan.getReleasesLength(); offset += groupLength) {
-      for (ModelFit fit : plan.tabulation().fits()) {
-        Arrays.stream(
-                released,
-                offset + plan.getReleaseOffset(fit.releaseIndex()),
-                offset + plan.getReleaseOffset(fit.releaseIndex() + 1))
-            .forEach(words);
-      }
-    }
-    return words.build().toArray();
-  }
-
-  /**
-   * Returns the fits' part of the plan's output.
-   *
-   * @param startWords from {@link #selectStartWords}
-   * @param evaluatePass returns the statistics of a pass over all units, with their noise
-   */
-  public static long[] fitModels(
-      Plan plan, long[] startWords, Function<FitPass, long[]> evaluatePass) {
+  /** Returns the fits' part of the plan's output. */
+  public static long[] fitModels(Plan plan, FitBackend backend) {
     List<Expression> columns = plan.tabulation().listFitColumns();
     Tabulation tabulation =
         plan.tabulation()
@@ -55,43 +30,82 @@ public final class PlanFits {
                 columns.contains(x)
                     ? input(new Input.VariableValue(columns.indexOf(x)), x.getRange())
                     : x);
-    LongBuffer words = LongBuffer.wrap(startWords);
     LongStream.Builder output = LongStream.builder();
     for (int group = 0; group < tabulation.getGroupCount(); group++) {
       for (ModelFit fit : tabulation.fits()) {
-        boolean passed = words.get() == 1;
-        long[] counts = new long[plan.releases().get(fit.releaseIndex()).statistics().size()];
-        words.get(counts);
-        double[] values =
-            passed
-                ? fitGroup(fit, counts, tabulation.groups(), group, evaluatePass)
-                : new double[fit.getOutputLength()];
-        Arrays.stream(values).mapToLong(Double::doubleToLongBits).forEach(output);
+        Arrays.stream(fitGroup(plan, tabulation.groups(), fit, group, backend))
+            .mapToLong(Double::doubleToLongBits)
+            .forEach(output);
       }
     }
     return output.build().toArray();
   }
 
+  /**
+   * Returns the plan's output, in which the levels' exact flags are cleared. It applies to XOR
+   * shares of {@code released} too.
+   */
+  public static long[] appendFits(Plan plan, long[] released, long[] fits) {
+    long[] output = Longs.concat(released, fits);
+    for (int group = 0; group < plan.tabulation().getGroupCount(); group++) {
+      for (ModelFit fit : plan.tabulation().fits()) {
+        int first = findWordIndex(plan, group, fit.releaseIndex() + 1);
+        Arrays.fill(output, first, first + fit.design().listLevels().size(), 0);
+      }
+    }
+    return output;
+  }
+
   /** Returns about the standard deviation of the noise in a fit's last score, for bounds of 1. */
   public static double estimateScoreDeviation(ModelFit fit) {
-    double share = FitSchedule.create(fit.design().isLogistic(), 0).steps().getLast().score();
+    double share = FitSchedule.create(fit.design().isLogistic(), 0, 1, 1).steps().getLast().score();
     int dimension = 1 + fit.design().getCovariateCount() + fit.design().widths().size();
     return Math.sqrt(
         PassBuilder.computeVariance(dimension, 2.0 * fit.unitLimit() / (share * fit.epsilon())));
   }
 
   private static double[] fitGroup(
-      ModelFit fit,
-      long[] counts,
-      List<Tabulation.Factor> factors,
-      int group,
-      Function<FitPass, long[]> evaluatePass) {
-    Expression filter = restrictToGroup(fit.design().included(), factors, group);
-    return new NewtonFit(fit, counts)
-        .fitModel((step, builder) ->
-            builder.readSums(
-                evaluatePass.apply(
-                    builder.buildPass(List.of(group, fit.releaseIndex(), step), filter))));
+      Plan plan, List<Tabulation.Factor> groups, ModelFit fit, int group, FitBackend backend) {
+    int firstFlag = findWordIndex(plan, group, fit.releaseIndex() + 1);
+    long[] start =
+        backend.openReleasedWords(
+            IntStream.range(findWordIndex(plan, group, fit.releaseIndex()), firstFlag).toArray());
+    if (start[0] != 1) {
+      return new double[fit.getOutputLength()];
+    }
+    Expression included = fit.design().included();
+    Expression filter = fit.usesTable() ? included : restrictToGroup(included, groups, group);
+    int tableOffset = group * plan.tabulation().getTotalCount() + fit.tableIndex();
+    return new NewtonFit(fit, Arrays.copyOfRange(start, 1, start.length))
+        .fitModel(
+            (step, builder) -> {
+              FitPass pass = builder.buildPass(List.of(group, fit.releaseIndex(), step), filter);
+              return builder.readSums(
+                  fit.usesTable()
+                      ? backend.evaluateOnTotals(
+                          pass,
+                          x ->
+                              WeightedRows.readTable(fit.design().listFactors(), x, tableOffset)
+                                  .computeTotals(pass))
+                      : backend.evaluateOnUnits(pass));
+            },
+            levels -> openLevelFlags(levels, firstFlag, backend));
+  }
+
+  /** Returns those of {@code levels} whose exact flag has passed. */
+  private static BitSet openLevelFlags(BitSet levels, int firstFlag, FitBackend backend) {
+    int[] indexes = levels.stream().map(level -> firstFlag + level).toArray();
+    long[] flags = backend.openReleasedWords(indexes);
+    var passed = new BitSet();
+    for (int position = 0; position < flags.length; position++) {
+      passed.set(indexes[position] - firstFlag, flags[position] == 1);
+    }
+    return passed;
+  }
+
+  private static int findWordIndex(Plan plan, int group, int releaseIndex) {
+    return group * plan.getReleaseOffset(plan.releases().size())
+        + plan.getReleaseOffset(releaseIndex);
   }
 
   private static Expression restrictToGroup(

@@ -34,12 +34,13 @@ import org.ruvale.query.plan.Tabulation.ProductSum;
  * A unit's observed and expected events at public coefficients, as integer expressions.
  *
  * <p>A cumulative hazard has no bound, so follow-up is censored when it reaches a cap. That time
- * depends on the covariates alone, so the score keeps its mean of zero under the model.
+ * depends on the covariates alone, so the score keeps its mean of zero under the model. With {@link
+ * FitSchedule.Method#RARE_EVENTS} the events are not censored, so the cap must bind for few units.
  */
 final class UnitModel {
   private static final long NUMBER_PRECISION = ModelFit.MAX_NUMBER_RANGE + 1;
   private static final long MAX_INFORMATION_WEIGHT = 1 << 13;
-  private static final long LOGISTIC_VARIANCE_ONE = 1 << 12;
+  private static final long MAX_LOGISTIC_WEIGHT = 1 << 10;
 
   /** Represents 1 in the sums that only adjust standard errors. */
   private static final long COARSE_ONE = 1 << 7;
@@ -56,7 +57,7 @@ final class UnitModel {
    *
    * @param intercept the log odds, or the log hazard for each time step, where all columns are 0
    * @param slopes one for each of {@code columns}
-   * @param hazardCap at least 1
+   * @param hazardCap the most expected events of one unit
    */
   UnitModel(
       ModelFit.Design design,
@@ -100,9 +101,10 @@ final class UnitModel {
   /** Returns the unit's weight in the Fisher information. */
   Weight weighInformation() {
     if (design.isLogistic()) {
-      return new Weight(
-          List.of(FixedPoint.applyLogisticVariance(predictor, LOGISTIC_VARIANCE_ONE)),
-          LOGISTIC_VARIANCE_ONE);
+      long denominator = MAX_LOGISTIC_WEIGHT * ONE / Math.min(cap, ONE / 4);
+      Expression variance =
+          FixedPoint.applyLogisticVariance(predictor, denominator, MAX_LOGISTIC_WEIGHT);
+      return new Weight(List.of(variance), denominator);
     }
     long divisor =
         LongMath.ceilingPowerOfTwo(
@@ -126,6 +128,10 @@ final class UnitModel {
     return new BoundedSum(coefficients, bound, loss.denominator());
   }
 
+  BoundedSum sumExpectedEvents(Column column) {
+    return expected.sumContrasts(column, Column.INTERCEPT);
+  }
+
   BoundedSum countCappedUnits() {
     return sumValue(less(constant(cap), uncapped), 1);
   }
@@ -133,7 +139,8 @@ final class UnitModel {
   /** Returns the expected events after the cap, counting at most the cap for each unit. */
   BoundedSum sumCensoredHazard() {
     Expression excess = clamp(subtract(uncapped, constant(cap)), new Interval(0, cap));
-    return sumValue(divideRounded(excess, ONE / COARSE_ONE), COARSE_ONE);
+    long divisor = Long.highestOneBit(Math.max(1, cap / COARSE_ONE));
+    return sumValue(divideRounded(excess, divisor), ONE / divisor);
   }
 
   BoundedSum sumSquaredResiduals() {

@@ -61,9 +61,17 @@ public sealed interface Measure {
       Model model, List<RegressionTerm> covariates, Expression event, @Nullable FollowUp followUp)
       implements EventRegression {}
 
-  /** A model that the aggregators fit to the units by Newton steps. */
+  /**
+   * A model that the aggregators fit by Newton steps.
+   *
+   * @param usesTable whether the steps sum over the secret table of patterns, and not the units
+   */
   record NewtonRegression(
-      Model model, List<RegressionTerm> covariates, Expression event, @Nullable FollowUp followUp)
+      Model model,
+      List<RegressionTerm> covariates,
+      Expression event,
+      @Nullable FollowUp followUp,
+      boolean usesTable)
       implements EventRegression {}
 
   enum Model {

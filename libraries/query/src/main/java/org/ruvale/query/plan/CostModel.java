@@ -51,7 +51,7 @@ public final class CostModel {
   /** Estimates the AND gates of all Newton steps for one unit. */
   public static long estimateFitGates(Tabulation tabulation) {
     long gates = 0;
-    for (ModelFit fit : tabulation.fits()) {
+    for (ModelFit fit : tabulation.listUnitFits()) {
       gates += fit.design().isLogistic() ? LOGISTIC_GATE_COUNT : HAZARD_GATE_COUNT;
       for (ModelFit.Term term : fit.design().terms()) {
         gates += FIT_GATES_PER_BIT * (term.isNumber() ? getWidth(term.steps()) : term.range());

@@ -1,8 +1,19 @@
 package org.ruvale.query.plan;
 
+import static org.ruvale.query.expression.Expressions.FALSE;
+import static org.ruvale.query.expression.Expressions.TRUE;
+import static org.ruvale.query.expression.Expressions.constant;
+import static org.ruvale.query.expression.Expressions.equal;
+import static org.ruvale.query.expression.Expressions.subtract;
+
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.ruvale.query.expression.Expression;
+import org.ruvale.query.expression.Expressions;
+import org.ruvale.query.expression.Input;
+import org.ruvale.query.expression.Interval;
+import org.ruvale.query.plan.Tabulation.Factor;
 
 /**
  * A logistic, Poisson or Cox model that the aggregators fit in each group, by Newton steps on noisy
@@ -10,12 +21,24 @@ import org.ruvale.query.expression.Expression;
  * are NaN if withheld.
  *
  * @param releaseIndex the release that must pass first; its statistics are the non-events, the
- *     events and, with follow-up, the time steps
+ *     events and, with follow-up, the time steps. An exact flag for each of {@link
+ *     Design#listLevels} follows it. Those flags have no noise, so they are cleared in the output.
  * @param epsilon for all steps together, without that release
+ * @param levelDelta the probability with which the flag of a level of at most {@code minCellSize}
+ *     persons may be opened
  * @param unitLimit the most units of one person
+ * @param tableIndex -1 if the steps sum over the units. Otherwise they sum over the histogram of
+ *     {@link Design#listFactors} whose totals start at this index, and the inputs of {@code design}
+ *     are the levels of its factors.
  */
 public record ModelFit(
-    Design design, int releaseIndex, double epsilon, int unitLimit, int minCellSize) {
+    Design design,
+    int releaseIndex,
+    double epsilon,
+    double levelDelta,
+    int unitLimit,
+    int minCellSize,
+    int tableIndex) {
   /** The most by which one unit changes any statistic of a Newton step. */
   public static final long UNIT_SENSITIVITY = 1L << 34;
 
@@ -32,6 +55,10 @@ public record ModelFit(
       Expression steps, long range, boolean isNumber, double origin, double stepSize) {
     public int getCoefficientCount() {
       return isNumber ? 1 : Math.toIntExact(range);
+    }
+
+    private Term withSteps(Expression newSteps) {
+      return new Term(newSteps, range, isNumber, origin, stepSize);
     }
   }
 
@@ -59,6 +86,68 @@ public record ModelFit(
     public int getCovariateCount() {
       return terms.stream().mapToInt(Term::getCoefficientCount).sum();
     }
+
+    /** Returns the level of each coefficient, and then the reference level of each term. */
+    public List<Level> listLevels() {
+      var levels = new ArrayList<Level>();
+      for (Term term : terms) {
+        for (int level = 1; level <= term.getCoefficientCount(); level++) {
+          levels.add(
+              term.isNumber
+                  ? new Level(term.steps, term.range)
+                  : new Level(equal(term.steps, constant(level)), 1));
+        }
+      }
+      for (Term term : terms) {
+        levels.add(
+            term.isNumber
+                ? new Level(subtract(constant(term.range), term.steps), term.range)
+                : new Level(equal(term.steps, FALSE), 1));
+      }
+      return levels;
+    }
+
+    /** Returns the factors that determine a unit's sums in a logistic model. */
+    public List<Factor> listFactors() {
+      var factors = new ArrayList<Factor>();
+      terms.forEach(term -> factors.add(new Factor(term.steps, Math.toIntExact(term.range + 1))));
+      factors.add(new Factor(event, 2));
+      if (!included.equals(TRUE)) {
+        factors.add(new Factor(included, 2));
+      }
+      return factors;
+    }
+
+    /** Returns this logistic design with the input i in place of the level of factor i. */
+    public Design bindToTable() {
+      var inputs = new ArrayList<Expression>();
+      for (Factor factor : listFactors()) {
+        var input = new Input.VariableValue(inputs.size());
+        inputs.add(Expressions.input(input, new Interval(0, factor.levelCount() - 1)));
+      }
+      var boundTerms = new ArrayList<Term>();
+      terms.forEach(term -> boundTerms.add(term.withSteps(inputs.get(boundTerms.size()))));
+      return new Design(
+          included.equals(TRUE) ? TRUE : inputs.getLast(),
+          List.copyOf(boundTerms),
+          inputs.get(terms.size()),
+          interval,
+          offset,
+          widths,
+          yearsPerStep,
+          showsIntercept);
+    }
+  }
+
+  /**
+   * The indicator of a level, or a number's distance from one of its bounds.
+   *
+   * @param membership from 0 to {@code range}
+   */
+  public record Level(Expression membership, long range) {}
+
+  public boolean usesTable() {
+    return tableIndex >= 0;
   }
 
   public int getOutputLength() {
@@ -66,19 +155,20 @@ public record ModelFit(
   }
 
   ModelFit mapExpressions(UnaryOperator<Expression> mapping) {
+    if (usesTable()) {
+      return this;
+    }
     var mapped =
         new Design(
             mapping.apply(design.included),
-            design.terms.stream()
-                .map(x ->
-                    new Term(mapping.apply(x.steps), x.range, x.isNumber, x.origin, x.stepSize))
-                .toList(),
+            design.terms.stream().map(x -> x.withSteps(mapping.apply(x.steps))).toList(),
             mapping.apply(design.event),
             mapping.apply(design.interval),
             mapping.apply(design.offset),
             design.widths,
             design.yearsPerStep,
             design.showsIntercept);
-    return new ModelFit(mapped, releaseIndex, epsilon, unitLimit, minCellSize);
+    return new ModelFit(
+        mapped, releaseIndex, epsilon, levelDelta, unitLimit, minCellSize, tableIndex);
   }
 }

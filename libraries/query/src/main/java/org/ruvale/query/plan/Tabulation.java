@@ -1,8 +1,11 @@
 package org.ruvale.query.plan;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Expressions;
 
@@ -21,6 +24,11 @@ public record Tabulation(
   public List<Expression> listFitColumns() {
     return new Tabulation(Expressions.TRUE, groups, List.of(), fits)
         .listExpressions().stream().filter(x -> !x.isConstant()).toList();
+  }
+
+  /** Returns the fits whose steps sum over the units. */
+  public List<ModelFit> listUnitFits() {
+    return fits.stream().filter(fit -> !fit.usesTable()).toList();
   }
 
   public int getGroupCount() {
@@ -65,6 +73,15 @@ public record Tabulation(
 
   public static int countCells(List<Factor> factors) {
     return factors.stream().mapToInt(Factor::levelCount).reduce(1, Math::multiplyExact);
+  }
+
+  /** Returns the levels of each cell, in row-major order. */
+  public static List<long[]> listCells(List<Factor> factors) {
+    return Lists.cartesianProduct(
+            factors.stream().map(x -> LongStream.range(0, x.levelCount).boxed().toList()).toList())
+        .stream()
+        .map(Longs::toArray)
+        .toList();
   }
 
   /** A level from 0 to {@code levelCount - 1}; the expression's range lies inside these bounds. */

@@ -119,7 +119,7 @@ public final class DisclosureControl {
   /** A unit is in one group, and in one cell of each table, which several thresholds may test. */
   private long countAffectedThresholds(Component component) {
     long groupCount = component.pooled() ? 1 : parameters.groupCount;
-    long thresholdCount = 0;
+    long thresholdCount = countLevels(component) * Math.min(groupCount, parameters.unitLimit);
     Map<List<Factor>, Multiset<Integer>> cellsByTable = new HashMap<>();
     for (ThresholdedCount count : component.section().streamAllThresholdedCounts().toList()) {
       if (count.table() == null) {
@@ -136,6 +136,14 @@ public final class DisclosureControl {
               * Math.min(groupCount * cells.elementSet().size(), parameters.unitLimit);
     }
     return thresholdCount;
+  }
+
+  private static int countLevels(Component component) {
+    return component.design() == null ? 0 : component.design().listLevels().size();
+  }
+
+  private double getThresholdDelta() {
+    return parameters.delta * (1 - SAMPLER_DELTA_SHARE) / affectedThresholdCount;
   }
 
   private Mechanism buildMechanism() {
@@ -168,8 +176,8 @@ public final class DisclosureControl {
     return component.share() * (noisesPersonCounts ? 1 - PERSON_COUNT_SHARE : 1);
   }
 
-  /** Adds a fit that starts from the next release. */
-  private void addFit(ModelFit.Design design, double share) {
+  /** Adds a fit that starts from the last release, and the exact flags of its levels. */
+  private void addFit(ModelFit.Design design, boolean usesTable, double share) {
     double epsilon = parameters.epsilon * share;
     checkArgument(
         epsilon / parameters.unitLimit >= MIN_FIT_EPSILON,
@@ -177,7 +185,20 @@ public final class DisclosureControl {
         MIN_FIT_EPSILON);
     fits.add(
         new ModelFit(
-            design, releases.size(), epsilon, parameters.unitLimit, parameters.minCellSize));
+            usesTable ? design.bindToTable() : design,
+            releases.size() - 1,
+            epsilon,
+            getThresholdDelta(),
+            parameters.unitLimit,
+            parameters.minCellSize,
+            usesTable ? addTally(new Histogram(design.listFactors(), false)) : -1));
+    List<LinearForm> sizes = FitStatistics.sumLevels(design, usesTable);
+    for (int index = 0; index < sizes.size(); index++) {
+      long perPerson = design.listLevels().get(index).range() * parameters.unitLimit;
+      long minimum = perPerson * (parameters.minCellSize - 1) + 1;
+      var exactTest = new Threshold(toTerms(sizes.get(index)), minimum, List.of(), List.of(), 0);
+      releases.add(new Release(List.of(), List.of(exactTest)));
+    }
     checkArgument(
         fits.size() * parameters.groupCount <= MAX_NEWTON_FITS,
         "models with a number or many levels, times the groups, must be at most %s",
@@ -200,9 +221,6 @@ public final class DisclosureControl {
   }
 
   private Part addReleases(Component component) {
-    if (component.design() != null) {
-      addFit(component.design(), getShare(component) * (1 - FIT_START_SHARE));
-    }
     Section section = component.section();
     var rows = new ArrayList<>(section.rows());
     List<SizedThreshold> thresholds = buildThresholds(section.thresholdedCounts(), rows);
@@ -211,11 +229,17 @@ public final class DisclosureControl {
     List<Statistic> statistics =
         rows.stream().map(row -> new Statistic(toTerms(row.value()), getScale(row))).toList();
     releases.add(new Release(statistics, listThresholds(thresholds), component.pooled()));
+    if (component.design() != null) {
+      addFit(
+          component.design(),
+          component.fitUsesTable(),
+          getShare(component) * (1 - FIT_START_SHARE));
+    }
     flags.forEach(
         flag -> releases.add(new Release(List.of(), listThresholds(flag), component.pooled())));
     return new Part(
         section.rows().size(),
-        flags.size(),
+        countLevels(component) + flags.size(),
         rows.getFirst().vector().sensitivity,
         thresholds.stream().mapToLong(SizedThreshold::likelyReleasedCount).max().orElseThrow());
   }
@@ -248,7 +272,7 @@ public final class DisclosureControl {
             Stream.concat(count.added().stream(), count.subtracted().stream())
                 .map(index -> getScale(rows.get(index)))
                 .toList());
-    double thresholdDelta = parameters.delta * (1 - SAMPLER_DELTA_SHARE) / affectedThresholdCount;
+    double thresholdDelta = getThresholdDelta();
     long[] margins =
         marginsByScales.computeIfAbsent(
             scales,
@@ -295,14 +319,18 @@ public final class DisclosureControl {
     return requireNonNull(allocations.get(row.vector())).noiseScale();
   }
 
+  /** Returns the index of the first total of {@code tally}, which is added if it is new. */
+  private int addTally(Tally tally) {
+    if (firstTotalIndexes.putIfAbsent(tally, totalCount) == null) {
+      totalCount += tally.getCellCount();
+    }
+    return requireNonNull(firstTotalIndexes.get(tally));
+  }
+
   private List<Term> toTerms(LinearForm form) {
     var terms = new ArrayList<Term>();
     for (var entry : form.coefficients().entrySet()) {
-      Tally tally = entry.getKey().tally();
-      if (firstTotalIndexes.putIfAbsent(tally, totalCount) == null) {
-        totalCount += tally.getCellCount();
-      }
-      int totalIndex = requireNonNull(firstTotalIndexes.get(tally)) + entry.getKey().cell();
+      int totalIndex = addTally(entry.getKey().tally()) + entry.getKey().cell();
       terms.add(new Term(totalIndex, entry.getValue()));
     }
     return List.copyOf(terms);

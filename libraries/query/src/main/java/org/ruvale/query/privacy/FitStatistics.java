@@ -3,20 +3,26 @@ package org.ruvale.query.privacy;
 import static org.ruvale.query.expression.Expressions.FALSE;
 import static org.ruvale.query.expression.Expressions.TRUE;
 import static org.ruvale.query.expression.Expressions.add;
+import static org.ruvale.query.expression.Expressions.and;
 import static org.ruvale.query.expression.Expressions.constant;
 import static org.ruvale.query.expression.Expressions.divide;
 import static org.ruvale.query.expression.Expressions.min;
 import static org.ruvale.query.expression.Expressions.step;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.ruvale.query.expression.Expression;
+import org.ruvale.query.expression.ExpressionInterpreter;
+import org.ruvale.query.expression.Input;
 import org.ruvale.query.measure.BoundedValue;
 import org.ruvale.query.measure.FollowUp;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.RegressionTerm;
 import org.ruvale.query.plan.ModelFit;
+import org.ruvale.query.plan.Tabulation;
+import org.ruvale.query.plan.Tabulation.Histogram;
 import org.ruvale.query.privacy.Section.Row;
 import org.ruvale.query.privacy.Section.StatisticVector;
 
@@ -67,6 +73,32 @@ final class FitStatistics {
             followUp.widths(),
             followUp.getYearsPerStep(),
             regression.model() != Measure.Model.COX);
+  }
+
+  /** Returns the sum of each level's membership, over the table of patterns or over the units. */
+  static List<LinearForm> sumLevels(ModelFit.Design design, boolean usesTable) {
+    if (!usesTable) {
+      return design.listLevels().stream()
+          .map(x -> LinearForm.sumProducts(x.membership(), TRUE).restrictTo(design.included()))
+          .toList();
+    }
+    var table = new Histogram(design.listFactors(), false);
+    List<long[]> cells = Tabulation.listCells(table.factors());
+    ModelFit.Design bound = design.bindToTable();
+    var sums = new ArrayList<LinearForm>();
+    for (ModelFit.Level level : bound.listLevels()) {
+      Expression isMember = and(bound.included(), level.membership());
+      var coefficients = new LinkedHashMap<LinearForm.Total, Long>();
+      for (int cell = 0; cell < cells.size(); cell++) {
+        long[] levels = cells.get(cell);
+        var interpreter = new ExpressionInterpreter(x -> levels[((Input.VariableValue) x).index()]);
+        if (interpreter.evaluateExpression(isMember) == 1) {
+          coefficients.put(new LinearForm.Total(table, cell), 1L);
+        }
+      }
+      sums.add(new LinearForm(coefficients));
+    }
+    return sums;
   }
 
   /** Rounds a wide number to a multiple of an odd number of steps, so that there are no ties. */

@@ -1,7 +1,9 @@
 package org.ruvale.query.privacy;
 
+import static org.ruvale.query.expression.Expressions.FALSE;
 import static org.ruvale.query.expression.Expressions.TRUE;
 import static org.ruvale.query.expression.Expressions.divide;
+import static org.ruvale.query.expression.Expressions.equal;
 import static org.ruvale.query.expression.Expressions.remainder;
 import static org.ruvale.query.expression.Expressions.step;
 
@@ -91,8 +93,9 @@ public final class MeasureStatistics {
   }
 
   /**
-   * If all but a few units are at one bound, the mean counts those few, so each side is
-   * thresholded.
+   * If all but a few units are at one bound, the mean counts those few, so each side has a
+   * threshold. The units at min add to a last row instead of the first, so that the other rows
+   * count the units above min, however wide the bounds are.
    */
   private static Section specifyMean(BoundedValue value) {
     List<Long> values = listCountedValues(value);
@@ -108,11 +111,15 @@ public final class MeasureStatistics {
     for (long[] row : coefficients) {
       rows.add(new Row(rows.size() < 2 ? main : square, combineMoments(value, row)));
     }
+    LinearForm atMin =
+        LinearForm.sumProducts(equal(value.steps(), FALSE), TRUE).times(main.sensitivity);
+    rows.set(0, new Row(main, rows.getFirst().value().plus(atMin, -1)));
+    rows.add(new Row(main, atMin));
     return new Section(
         rows,
         List.of(
-            ThresholdedCount.ofSum(bernstein ? List.of(0, 1) : List.of(0), main.sensitivity),
-            ThresholdedCount.ofSum(bernstein ? List.of(1, 2) : List.of(1), main.sensitivity)));
+            ThresholdedCount.ofSum(bernstein ? List.of(0, 1, 3) : List.of(0, 3), main.sensitivity),
+            ThresholdedCount.ofSum(listIndexes(0, bernstein ? 3 : 2), main.sensitivity)));
   }
 
   /** Thresholds the units with each value if the result determines them, else those without it. */

@@ -30,13 +30,15 @@ final class StudyStatistics {
    * @param prefix precedes the names of the section's vectors in a dry run
    * @param pooled whether the section covers all groups together
    * @param design the Newton fit that follows the section, within the same share
+   * @param fitUsesTable see {@link Measure.NewtonRegression#usesTable}
    */
   record Component(
       String prefix,
       Section section,
       double share,
       boolean pooled,
-      ModelFit.@Nullable Design design) {}
+      ModelFit.@Nullable Design design,
+      boolean fitUsesTable) {}
 
   private StudyStatistics() {}
 
@@ -62,15 +64,18 @@ final class StudyStatistics {
               false,
               entry.measure() instanceof Measure.NewtonRegression regression
                   ? FitStatistics.createDesign(regression, and(retained, entry.complete()))
-                  : null));
+                  : null,
+              entry.measure() instanceof Measure.NewtonRegression regression
+                  && regression.usesTable()));
     }
     if (!study.attrition().isEmpty()) {
       components.add(
-          new Component("attrition: ", specifyAttrition(study.attrition()), share, true, null));
+          new Component(
+              "attrition: ", specifyAttrition(study.attrition()), share, true, null, false));
     }
     if (truncation != null) {
       components.add(
-          new Component("", specifyTruncation(truncation), TRUNCATION_SHARE, true, null));
+          new Component("", specifyTruncation(truncation), TRUNCATION_SHARE, true, null, false));
     }
     return components;
   }

@@ -20,7 +20,10 @@ final class CohortTables {
 
   private CohortTables() {}
 
-  /** A count is shown only if it exceeds the next shown count by enough persons. */
+  /**
+   * A count is shown only if its flag has passed: the next step excludes enough persons or, after
+   * the last step, enough remain. So two shown counts differ by at least that many.
+   */
   static void writeAttrition(
       List<AttritionStep> steps, boolean hasGroups, Released released, ArrayNode table) {
     long unit = hasGroups ? GROUPED_COUNT_ROUNDING : 1;
@@ -29,12 +32,7 @@ final class CohortTables {
     long roundingError = 0;
     for (int row = steps.size(); row >= 0; row--) {
       boolean isAdjacent = nextShown == row + 1;
-      boolean isShown =
-          released.passed()
-              && (isAdjacent
-                  ? released.flags().get(row)
-                  : released.provesMinimum(
-                      (double) released.sumValues(row, nextShown), nextShown - row));
+      boolean isShown = released.passed() && released.flags().get(row);
       if (nextShown == end) {
         // Only the last shown count is rounded: several roundings would narrow the total.
         long total = released.sumValues(row, end);
@@ -47,13 +45,23 @@ final class CohortTables {
       }
       if (row > 0) {
         long count = released.sumValues(row, end) + roundingError;
-        table
-            .insertObject(0)
-            .put("step", steps.get(row - 1).name())
-            .put("count", isShown ? (Long) count : null);
+        ObjectNode step = table.insertObject(0).put("step", steps.get(row - 1).name());
+        step.put("count", isShown ? (Long) count : null).putNull("excluded");
+        if (!isShown) {
+          step.put("warning", explainNullCount(steps, row, released.passed()));
+        }
       }
       nextShown = isShown ? row : nextShown;
     }
+  }
+
+  private static String explainNullCount(List<AttritionStep> steps, int row, boolean hasCohort) {
+    String reason =
+        hasCohort && row < steps.size()
+            ? "the step '%s' excludes too few persons".formatted(steps.get(row).name())
+            : "too few persons remain";
+    return "attrition: the count after '%s' is null, because %s for this epsilon"
+        .formatted(steps.get(row - 1).name(), reason);
   }
 
   /**

@@ -45,10 +45,16 @@ final class MeanEstimator {
                 : StrictMath.pow(countedValues.get(row) / range, power));
       }
     }
-    moments =
-        countedValues.isEmpty()
-            ? new LUDecomposition(matrix).getSolver().getInverse()
-            : matrix.transpose();
+    if (countedValues.isEmpty()) {
+      // The last statistic, of the units at min, is a part of the first.
+      moments =
+          new LUDecomposition(matrix)
+              .getSolver()
+              .getInverse()
+              .getSubMatrix(new int[] {0, 1, 2}, new int[] {0, 1, 2, 0});
+    } else {
+      moments = matrix.transpose();
+    }
   }
 
   void writeCell(Released released, ObjectNode cell) {

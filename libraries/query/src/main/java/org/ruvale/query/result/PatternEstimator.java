@@ -62,11 +62,8 @@ final class PatternEstimator {
         MAX_OMITTED_DEVIATIONS
             * Math.sqrt(Math.max(0, total.count) + released.getCountVariance(total.termCount));
     boolean describesCohort = omitRareLevels() <= maxOmittedCount && !keptCells.isEmpty();
-    double count =
-        cells.stream()
-            .filter(x -> !describesCohort || hasKeptLevels(x, levelCounts.length - 1))
-            .mapToDouble(x -> x.countUnits(0) + x.countUnits(1))
-            .sum();
+    // Without the omitted levels, the difference from another count would give their few units.
+    double count = cells.stream().mapToDouble(x -> x.countUnits(0) + x.countUnits(1)).sum();
     cell.put("count", Math.round(count)).set("terms", RegressionFit.formatTerms(measure));
     if (!describesCohort) {
       RegressionFit.writeNoFit(
@@ -158,6 +155,11 @@ final class PatternEstimator {
                     .multiply(model.computeScoreNoise(solution.coefficients()))
                     .multiply(inverse)
                     .scalarMultiply(noise));
+    double binningBias = PatternTable.estimateBinningBias(cells);
+    for (int index = 1; index <= columns.size(); index++) {
+      double bias = binningBias * solution.coefficients()[index];
+      covariance.addToEntry(index, index, bias * bias);
+    }
     RealMatrix jacobian = createRealIdentityMatrix(1 + columns.size());
     for (int index = 1; index <= columns.size(); index++) {
       Column column = columns.get(index - 1);

@@ -1,7 +1,9 @@
 package org.ruvale.query.result;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.ruvale.query.fit.BinningBias;
 import org.ruvale.query.measure.FollowUp;
 import org.ruvale.query.measure.Measure;
 
@@ -72,6 +74,22 @@ final class PatternTable {
     double rate = counts[1] / (times[0] + times[1]);
     double dispersion = 1 + rate * (rate * squaredTime - 2 * times[1]) / counts[1];
     return dispersion > 1 ? dispersion : 1;
+  }
+
+  /** Returns the relative bias of {@link BinningBias}, from the crude hazard of each interval. */
+  static double estimateBinningBias(List<Cell> cells) {
+    int last = cells.getLast().levels.length - 1;
+    double[] widths = new double[cells.getLast().levels[last] + 1];
+    double[] events = new double[widths.length];
+    double[] exposures = new double[widths.length];
+    for (Cell cell : cells) {
+      widths[cell.levels[last]] = cell.fullExposure;
+      events[cell.levels[last]] += cell.countUnits(1);
+      exposures[cell.levels[last]] += cell.exposure;
+    }
+    double[] hazards = new double[widths.length];
+    Arrays.setAll(hazards, i -> exposures[i] > 0 ? widths[i] * events[i] / exposures[i] : 0);
+    return BinningBias.estimateRelativeBias(widths, hazards, events);
   }
 
   /** Returns the cells in row-major order, so that a pattern's intervals are consecutive. */

@@ -128,7 +128,8 @@ public final class ResultBuilder {
     return switch (measure) {
       case Measure.Mean mean ->
           switch (MeasureStatistics.listCountedValues(mean.value()).size()) {
-            case 0 -> "the sums of the distances from min and from max, in multiples of max - min";
+            case 0 ->
+                "the persons above min, and the sum of the distances from max in multiples of max - min";
             case 2, 3 -> "the persons with each value";
             default -> "the persons without each value";
           };

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.ruvale.query.expression.ExpressionInterpreter;
 import org.ruvale.query.expression.Input;
 import org.ruvale.query.plan.Plan;
 

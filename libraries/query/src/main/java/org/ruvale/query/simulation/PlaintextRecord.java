@@ -2,6 +2,7 @@ package org.ruvale.query.simulation;
 
 import java.util.List;
 import java.util.Map;
+import org.ruvale.query.expression.ExpressionInterpreter;
 import org.ruvale.query.expression.Input;
 import org.ruvale.query.plan.Plan;
 

@@ -1,11 +1,15 @@
 package org.ruvale.query.simulation;
 
-import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.ruvale.query.fit.FitBackend;
+import org.ruvale.query.fit.FitPass;
 import org.ruvale.query.fit.PlanFits;
+import org.ruvale.query.fit.WeightedRows;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Release;
 
@@ -34,19 +38,49 @@ public final class PlaintextRelease {
           }
         };
     persons.forEach(records -> tally.addPerson(records, sink));
-    return releaseCohort(plan, totals, PlaintextUnits.of(rows), random);
+    return releaseCohort(plan, totals, WeightedRows.of(rows), random);
   }
 
   /** Returns the output in the layout that {@link Plan} describes. */
   public static long[] releaseCohort(
-      Plan plan, long[] totals, PlaintextUnits units, RandomGenerator random) {
+      Plan plan, long[] totals, WeightedRows units, RandomGenerator random) {
     long[] released = releaseTotals(plan, totals, random);
-    return Longs.concat(
-        released,
-        PlanFits.fitModels(
-            plan,
-            PlanFits.selectStartWords(plan, released),
-            pass -> units.evaluatePass(pass, random)));
+    long[] fits = PlanFits.fitModels(plan, new Backend(released, totals, units, random));
+    return PlanFits.appendFits(plan, released, fits);
+  }
+
+  /** The data of the model fits; {@code released} is from {@link #releaseTotals}. */
+  public record Backend(long[] released, long[] totals, WeightedRows units, RandomGenerator random)
+      implements FitBackend {
+    @Override
+    public long[] openReleasedWords(int[] indexes) {
+      return IntStream.of(indexes).mapToLong(index -> released[index]).toArray();
+    }
+
+    @Override
+    public long[] evaluateOnUnits(FitPass pass) {
+      return addCubeNoise(pass, units.computeTotals(pass));
+    }
+
+    @Override
+    public long[] evaluateOnTotals(FitPass pass, UnaryOperator<long[]> computeTotals) {
+      return addCubeNoise(pass, computeTotals.apply(totals));
+    }
+
+    private long[] addCubeNoise(FitPass pass, long[] passTotals) {
+      long[] statistics = pass.computeStatistics(passTotals);
+      int position = 0;
+      for (FitPass.StatisticVector vector : pass.vectors()) {
+        long side = 0;
+        for (int index = 0; index <= vector.statistics().size(); index++) {
+          side += (long) (vector.noiseScale() * random.nextExponential());
+        }
+        for (int index = 1; index <= vector.statistics().size(); index++) {
+          statistics[position++] += random.nextLong(side + index) - (side + index) / 2;
+        }
+      }
+      return statistics;
+    }
   }
 
   /** Returns the output without the model fits. */

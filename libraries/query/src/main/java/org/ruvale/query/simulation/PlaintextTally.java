@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.query.expression.Expression;
+import org.ruvale.query.expression.ExpressionInterpreter;
 import org.ruvale.query.expression.Input;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Tabulation;

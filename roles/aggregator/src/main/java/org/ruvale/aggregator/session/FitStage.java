@@ -1,17 +1,20 @@
 package org.ruvale.aggregator.session;
 
-import com.google.common.collect.Lists;
-import com.google.common.primitives.Longs;
-import java.util.ArrayList;
+import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.aggregator.link.PeerStream;
+import org.ruvale.aggregator.schedule.FairQueue;
 import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.tally.FitPassProgram;
 import org.ruvale.circuit.tally.UnitPlanes;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
+import org.ruvale.query.fit.FitBackend;
 import org.ruvale.query.fit.FitPass;
 import org.ruvale.query.fit.PlanFits;
 import org.ruvale.query.plan.Plan;
@@ -22,7 +25,7 @@ import org.ruvale.query.plan.Plan;
  * same next step.
  */
 final class FitStage {
-  private static final int MAX_LANE_COUNT = 6;
+  private static final int PREFERRED_LANE_COUNT = 6;
   private static final int MIN_PART_WORDS = 256;
   private static final int MAX_PART_WORDS = 2_048;
 
@@ -30,28 +33,36 @@ final class FitStage {
   private final Plan plan;
   private final QueryCircuit circuit;
   private final BatchRunner runner;
+  private final FairQueue.@Nullable Ticket ticket;
   private final List<PeerStream> shardStreams;
   private final boolean isFirstShard;
-  private final List<List<UnitPlanes>> partsByLane;
+  private final List<UnitPlanes> parts;
 
-  /** {@code shardStreams} lead to the workers of {@link Assignment#listShardPeers}. */
+  /**
+   * Prepares the units.
+   *
+   * @param ticket null except on the leader. A pass holds the scheduler's permits only while its
+   *     own shard computes, so shards that wait for each other cannot deadlock.
+   * @param shardStreams lead to the workers of {@link Assignment#listShardPeers}
+   */
   FitStage(
       Task task,
       QueryCircuit circuit,
       BatchRunner runner,
+      FairQueue.@Nullable Ticket ticket,
       List<PeerStream> shardStreams,
       List<UnitPlanes> units) {
     this.task = task;
     this.circuit = circuit;
     this.runner = runner;
+    this.ticket = ticket;
     this.shardStreams = shardStreams;
     plan = task.query().plan();
     isFirstShard = runner.assignment().shardIndex() == 0;
     int wordCount = units.stream().mapToInt(UnitPlanes::wordCount).sum();
     int partWords =
-        Math.clamp(Math.ceilDiv(wordCount, MAX_LANE_COUNT), MIN_PART_WORDS, MAX_PART_WORDS);
-    List<UnitPlanes> parts = runner.compute(() -> UnitPlanes.repartitionUnits(units, partWords));
-    partsByLane = Lists.partition(parts, Math.max(1, Math.ceilDiv(parts.size(), MAX_LANE_COUNT)));
+        Math.clamp(Math.ceilDiv(wordCount, PREFERRED_LANE_COUNT), MIN_PART_WORDS, MAX_PART_WORDS);
+    parts = runner.compute(() -> UnitPlanes.repartitionUnits(units, partWords));
   }
 
   /**
@@ -59,18 +70,53 @@ final class FitStage {
    * shares also checks that the three workers agree on them.
    *
    * @param released the output of the releases; like the result, it is present only on shard 0
+   * @param sums on shard 0, the partial totals of all shards
    */
-  Optional<SharedPlane> appendFits(Optional<SharedPlane> released) {
-    long[] startWords =
-        distributeWords(
-            released.map(shares -> runner.runLane(party -> circuit.openFitStart(party, shares))),
-            PlanFits.selectStartWords(plan, new long[plan.getReleasesLength()]).length);
-    long[] fits = PlanFits.fitModels(plan, startWords, this::evaluatePass);
-    return released.map(
-        x -> new SharedPlane(Longs.concat(x.own(), fits), Longs.concat(x.previous(), fits)));
+  Optional<SharedPlane> appendFits(Optional<SharedPlane> released, PartialSums sums) {
+    Supplier<long[]> totals =
+        Suppliers.memoize(
+            () -> runner.runLane(party -> circuit.finishTotals(party, sums.getSums())));
+    long[] fits =
+        PlanFits.fitModels(
+            plan,
+            new FitBackend() {
+              @Override
+              public long[] openReleasedWords(int[] indexes) {
+                if (indexes.length == 0) {
+                  return new long[0];
+                }
+                return distributeWords(
+                    released.map(shares ->
+                        runner.runLane(
+                            party -> QueryCircuit.openReleasedWords(party, shares, indexes))),
+                    indexes.length);
+              }
+
+              @Override
+              public long[] evaluateOnUnits(FitPass pass) {
+                return openPass(pass, () -> sumUnits(pass));
+              }
+
+              @Override
+              public long[] evaluateOnTotals(FitPass pass, UnaryOperator<long[]> computeTotals) {
+                return openPass(
+                    pass,
+                    () -> {
+                      long[] shares = isFirstShard ? totals.get() : new long[0];
+                      return isFirstShard
+                          ? runner.compute(() -> computeTotals.apply(shares))
+                          : shares;
+                    });
+              }
+            });
+    return released.map(x ->
+        new SharedPlane(
+            PlanFits.appendFits(plan, x.own(), fits),
+            PlanFits.appendFits(plan, x.previous(), fits)));
   }
 
-  private long[] evaluatePass(FitPass pass) {
+  /** Samples the noise while {@code sumTotals} gives shard 0 its shares of the pass's totals. */
+  private long[] openPass(FitPass pass, Supplier<long[]> sumTotals) {
     byte[] contentDigest = task.epoch().getContentDigest().toByteArray();
     Optional<CompletableFuture<long[]>> noise =
         isFirstShard
@@ -78,29 +124,33 @@ final class FitStage {
                 runner.startLane(party ->
                     circuit.sampleFitNoise(party, pass, runner.worker().noiseKey(), contentDigest)))
             : Optional.empty();
-    PartialSums totals = sumUnits(pass);
-    totals.collectAtFirstShard(isFirstShard, shardStreams, task);
+    long[] totals = sumTotals.get();
     return distributeWords(
         noise
             .map(runner.channel()::awaitResult)
             .map(shares ->
-                runner.runLane(
-                    party -> QueryCircuit.openFitPass(party, pass, totals.getSums(), shares))),
-        pass.vectors().stream().mapToInt(vector -> vector.statistics().size()).sum());
+                runner.runLane(party -> QueryCircuit.openFitPass(party, pass, totals, shares))),
+        pass.countStatistics());
   }
 
-  private PartialSums sumUnits(FitPass pass) {
+  private long[] sumUnits(FitPass pass) {
     FitPassProgram program =
         runner.compute(
             () -> new FitPassProgram(plan.tabulation(), pass, runner.assignment().partyIndex()));
-    List<CompletableFuture<long[]>> runs = new ArrayList<>();
-    for (List<UnitPlanes> parts : partsByLane) {
-      int dealer = runs.size() % Party.COUNT;
-      runs.add(runner.startLane(party -> program.computeTotals(party, dealer, parts)));
-    }
+    long totalBytes = parts.stream().mapToLong(program::estimateSentBytes).sum();
+    long batchBytes =
+        Math.clamp(totalBytes / PREFERRED_LANE_COUNT, 1, Batches.chooseBatchBytes(totalBytes));
     PartialSums totals = new PartialSums(pass.tabulation().getTotalCount());
-    runner.channel().awaitResult(TaskFutures.collectResults(runs)).forEach(totals::addSums);
-    return totals;
+    runner
+        .runBatches(
+            Batches.packItems(parts, program::estimateSentBytes, batchBytes),
+            program::estimateSentBytes,
+            ticket,
+            (party, batch, batchIndex) ->
+                program.computeTotals(party, batchIndex % Party.COUNT, batch))
+        .forEach(totals::addSums);
+    totals.collectAtFirstShard(isFirstShard, shardStreams, task);
+    return totals.getSums();
   }
 
   /** Returns the {@code length} words that shard 0 has {@code opened}, on every shard. */

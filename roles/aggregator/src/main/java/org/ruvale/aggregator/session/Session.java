@@ -120,15 +120,16 @@ final class Session {
     List<UnitPlanes> units = new ArrayList<>();
     PartialSums sums = evaluateChunks(chunks, agreement, units);
     if (agreement.admission() != null) {
-      // Waiting for other shards while holding these could deadlock with their leaders' queues.
+      // Waiting for other shards while holding this could deadlock with their leaders' queues.
       agreement.admission().memory().close();
-      agreement.admission().ticket().close();
     }
     var _ = channel.awaitResult(forwarding);
     timer.endPhase("evaluate");
     Failpoints.hit("aggregator.evaluated");
 
-    caller.sendOutput(finishShard(sums, units));
+    try (FairQueue.Ticket ticket = agreement.getTicket()) {
+      caller.sendOutput(finishShard(sums, units, ticket));
+    }
     timer.endPhase("release");
     timer.logIfSlow(task, plan, chunks);
     buildDerivations(chunks, agreement);
@@ -244,14 +245,16 @@ final class Session {
   }
 
   /** Shard 0 adds up all shards, and has the output. */
-  private Optional<SharedPlane> finishShard(PartialSums sums, List<UnitPlanes> units) {
+  private Optional<SharedPlane> finishShard(
+      PartialSums sums, List<UnitPlanes> units, FairQueue.@Nullable Ticket ticket) {
     List<PeerStream> shardStreams =
         assignment.listShardPeers().stream().map(peer -> links.openStream(peer, 0)).toList();
     sums.collectAtFirstShard(assignment.shardIndex() == 0, shardStreams, task);
     Optional<SharedPlane> released = releaseSums(sums);
     return task.query().plan().tabulation().fits().isEmpty()
         ? released
-        : new FitStage(task, circuit, runner, shardStreams, units).appendFits(released);
+        : new FitStage(task, circuit, runner, ticket, shardStreams, units)
+            .appendFits(released, sums);
   }
 
   /** Applies noise and thresholds on shard 0. */

@@ -43,7 +43,7 @@ export function showResult(result, dictionary) {
   removeCharts(container);
   if (result.attrition) {
     const steps = result.attrition.map((step) => ({
-      ...step,
+      step: step.step,
       count: step.count ?? "suppressed",
       excluded: step.excluded ?? "",
     }));

@@ -43,7 +43,6 @@ record AttritionCheck(JsonNode query, List<Strata> remaining) {
     double tolerance =
         table.noise().getTolerance(termCount)
             + (query.has("group_by") ? GROUPED_ROUNDING_ERROR : 0);
-    long nextShownCount = 0;
     for (int step = names.size(); step > 0; step--) {
       CellCheck row = table.getElement(step - 1);
       if (!row.node().path("step").asString("").equals(names.get(step - 1))) {
@@ -51,11 +50,13 @@ record AttritionCheck(JsonNode query, List<Strata> remaining) {
       }
       long count = remaining.get(step).countUnits();
       boolean isShown = !row.node().path("count").isNull();
-      row.checkThreshold(
-          isShown, termCount, count - nextShownCount, (double) (count - nextShownCount));
+      long difference = count - (step == names.size() ? 0 : remaining.get(step + 1).countUnits());
+      row.checkThreshold(isShown, 1, difference, (double) difference);
+      if (isShown == row.node().has("warning")) {
+        row.reportMismatch("must have a warning if and only if its count is null");
+      }
       if (isShown) {
         row.getField("count").expectNumber((double) count, tolerance);
-        nextShownCount = count;
       }
       long excluded = remaining.get(step - 1).countUnits() - count;
       CellCheck field = row.getField("excluded");

@@ -51,12 +51,14 @@ final class Fits {
    * person's units count as fully correlated.
    *
    * @param maxDispersion the most by which the result may multiply {@code covariance}
+   * @param maxRelativeBias the largest share of a coefficient that its error may allow for
    */
   static void checkEstimates(
       CellCheck cell,
       RealVector coefficients,
       RealMatrix covariance,
       double maxDispersion,
+      double maxRelativeBias,
       double tolerance) {
     for (int index = 0; index < coefficients.getDimension(); index++) {
       double standardError =
@@ -68,7 +70,11 @@ final class Fits {
           .getElement(index)
           .expectRange(
               (1 - tolerance) * standardError - 1e-9,
-              (1 + tolerance) * standardError * Math.sqrt(maxDispersion) + 1e-9);
+              (1 + tolerance)
+                      * Math.hypot(
+                          standardError * Math.sqrt(maxDispersion),
+                          maxRelativeBias * coefficients.getEntry(index))
+                  + 1e-9);
     }
   }
 }

@@ -103,7 +103,12 @@ record LinearRegressionMeasure(List<Term> terms) implements Measure {
           Fits.checkCoverage(cell, coefficients);
           if (isExact && count > size && residualSum > 1e-9 * yty) {
             Fits.checkEstimates(
-                cell, coefficients, inverse.scalarMultiply(residualSum / (count - size)), 1, 1e-3);
+                cell,
+                coefficients,
+                inverse.scalarMultiply(residualSum / (count - size)),
+                1,
+                0,
+                1e-3);
           }
         });
   }

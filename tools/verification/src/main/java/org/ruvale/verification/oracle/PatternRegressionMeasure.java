@@ -27,6 +27,9 @@ record PatternRegressionMeasure(
 
   private static final double MAX_POISSON_DISPERSION = 10;
 
+  /** The most that a Cox model's error allows for its intervals, relative to the coefficient. */
+  private static final double MAX_BINNING_BIAS = 0.25;
+
   /** Keeps the fit finite where a level has no events or no units. */
   private static final double RIDGE = 1e-7;
 
@@ -99,10 +102,7 @@ record PatternRegressionMeasure(
       return;
     }
     JsonNode released = cell.node().path("coefficients");
-    boolean isComplete = released.isArray() && released.valueStream().allMatch(JsonNode::isNumber);
-    if (isComplete) {
-      cell.getField("count").expectCount(strata.countUnits(), termCount);
-    }
+    cell.getField("count").expectCount(strata.countUnits(), termCount);
     List<DesignColumn> columns = DesignColumn.readColumns(cell, terms, strata, !isCox);
     List<Observation> observations = listObservations(columns, strata);
     int size = observations.getFirst().design.getDimension();
@@ -147,6 +147,7 @@ record PatternRegressionMeasure(
                   expected,
                   inverse.getSubMatrix(first, last, first, last),
                   bins == null || bins.getCount() > 1 ? 1 : MAX_POISSON_DISPERSION,
+                  bins != null && bins.getCount() > 1 ? MAX_BINNING_BIAS : 0,
                   getTolerance(columns)));
     }
   }
@@ -157,7 +158,9 @@ record PatternRegressionMeasure(
     for (int keyIndex = 1; keyIndex < terms.size(); keyIndex++) {
       patternCount *= DesignColumn.listLevels(keyIndex, columns).size();
     }
-    return patternCount > 1_024 || terms.stream().anyMatch(Term::numeric) ? 0.05 : 1e-3;
+    return patternCount > (bins == null ? 512 : 1_024) || terms.stream().anyMatch(Term::numeric)
+        ? 0.05
+        : 1e-3;
   }
 
   private long countSupport(Strata strata) {

@@ -1,13 +1,10 @@
-package org.ruvale.query.simulation;
+package org.ruvale.query.expression;
 
 import java.time.LocalDate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
-import org.ruvale.query.expression.Expression;
-import org.ruvale.query.expression.Input;
-import org.ruvale.query.expression.Operator;
 
 /** Evaluates expressions on one assignment of their inputs, each shared subexpression once. */
 public final class ExpressionInterpreter {
@@ -41,7 +38,7 @@ public final class ExpressionInterpreter {
   }
 
   /** Returns the value of a node that is no input, given its operands' values {@code x}. */
-  static long applyOperator(Expression node, long[] x) {
+  public static long applyOperator(Expression node, long[] x) {
     List<Long> parameters = node.getParameters();
     return switch (node.getOperator()) {
       case CONSTANT -> node.getRange().min();

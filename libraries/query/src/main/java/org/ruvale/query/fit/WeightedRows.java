@@ -1,4 +1,4 @@
-package org.ruvale.query.simulation;
+package org.ruvale.query.fit;
 
 import static java.util.Objects.requireNonNull;
 
@@ -6,26 +6,25 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.random.RandomGenerator;
 import org.ruvale.query.expression.Expression;
+import org.ruvale.query.expression.ExpressionInterpreter;
 import org.ruvale.query.expression.Input;
 import org.ruvale.query.expression.Operator;
-import org.ruvale.query.fit.FitPass;
 import org.ruvale.query.plan.Tabulation;
 
 /**
- * The units of a cohort, on which the passes of a model fit run in plaintext.
+ * Public rows on which a pass runs: the patterns of a table, or the units of a plaintext cohort.
  *
- * @param rows each unit's values of {@link Tabulation#listFitColumns}
- * @param frequencies how often each row occurs
+ * @param rows the inputs of {@link FitPass#tabulation}
+ * @param frequencies how often each row occurs, or additive shares of that
  */
-public record PlaintextUnits(List<long[]> rows, long[] frequencies) {
-  public static PlaintextUnits of(List<long[]> rows) {
-    return new PlaintextUnits(rows, rows.stream().mapToLong(_ -> 1).toArray());
+public record WeightedRows(List<long[]> rows, long[] frequencies) {
+  public static WeightedRows of(List<long[]> rows) {
+    return new WeightedRows(rows, rows.stream().mapToLong(_ -> 1).toArray());
   }
 
-  /** Returns the statistics of a pass without noise. */
-  public long[] computeStatistics(FitPass pass) {
+  /** Returns the totals of a pass. They are linear in the frequencies. */
+  public long[] computeTotals(FitPass pass) {
     Map<Expression, long[]> values = new HashMap<>();
     for (Expression node : Expression.listNodes(pass.tabulation().listExpressions())) {
       values.put(node, evaluateNode(node, values));
@@ -40,23 +39,17 @@ public record PlaintextUnits(List<long[]> rows, long[] frequencies) {
         totals[index] += frequencies[row] * filter[row] * left[row] * right[row];
       }
     }
-    return pass.computeStatistics(totals);
+    return totals;
   }
 
-  /** Returns the statistics of a pass with cube noise. */
-  long[] evaluatePass(FitPass pass, RandomGenerator random) {
-    long[] statistics = computeStatistics(pass);
-    int position = 0;
-    for (FitPass.StatisticVector vector : pass.vectors()) {
-      long side = 0;
-      for (int index = 0; index <= vector.statistics().size(); index++) {
-        side += (long) (vector.noiseScale() * random.nextExponential());
-      }
-      for (int index = 1; index <= vector.statistics().size(); index++) {
-        statistics[position++] += random.nextLong(side + index) - (side + index) / 2;
-      }
-    }
-    return statistics;
+  /**
+   * Returns the cells of a table in row-major order.
+   *
+   * @param totals has the count of each cell, from {@code offset} on
+   */
+  static WeightedRows readTable(List<Tabulation.Factor> factors, long[] totals, int offset) {
+    List<long[]> rows = Tabulation.listCells(factors);
+    return new WeightedRows(rows, Arrays.copyOfRange(totals, offset, offset + rows.size()));
   }
 
   private long[] evaluateNode(Expression node, Map<Expression, long[]> values) {

@@ -1,0 +1,45 @@
+package org.ruvale.query.fit;
+
+import org.ruvale.query.fit.PassBuilder.NoisySum;
+
+/**
+ * The most expected events of one unit. The noise of a score is proportional to it, and a cap that
+ * binds for many units biases the fit.
+ */
+final class HazardCap {
+  private static final double MAX_CUMULATIVE_HAZARD = 16;
+  private static final double MIN_VALUE = 1.0 / 256;
+
+  /** The cap grows if its excess exceeds this many standard deviations of the noise. */
+  private static final double EXCESS_DEVIATIONS = 4;
+
+  private final double maxValue;
+  private final double growthFactor;
+  private double value;
+
+  /**
+   * Chooses the first step's cap.
+   *
+   * @param eventShare the share of the units that have an event
+   * @param samplingToNoise the events' sampling deviation times the epsilon of one unit
+   */
+  HazardCap(boolean isLogistic, boolean hasRareEvents, double eventShare, double samplingToNoise) {
+    maxValue = isLogistic ? 1 : MAX_CUMULATIVE_HAZARD;
+    growthFactor = hasRareEvents ? 2 : 1.25;
+    // Frequent events need a higher cap, and a cohort whose noise is negligible affords one.
+    double required = hasRareEvents ? 7 * eventShare : Math.max(1, 0.4 + 4 * eventShare);
+    double affordable = samplingToNoise / (hasRareEvents ? 500 : 300);
+    value = Math.clamp(Math.max(required, affordable), MIN_VALUE, maxValue);
+  }
+
+  double getValue() {
+    return value;
+  }
+
+  /** {@code excess} counts the capped units, or sums their expected events above the cap. */
+  void growIfBinding(NoisySum excess) {
+    if (excess.value() > EXCESS_DEVIATIONS * Math.sqrt(excess.variance())) {
+      value = Math.min(maxValue, growthFactor * value);
+    }
+  }
+}
