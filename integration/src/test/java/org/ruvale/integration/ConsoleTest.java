@@ -193,6 +193,11 @@ class ConsoleTest {
   @Test
   void showsEveryPartOfAStudy() throws Exception {
     String query = Files.readString(Path.of("src/test/resources/client-study.yaml")).strip();
+    long epoch = client.fetchLatestEpoch();
+    cluster
+        .runCommand(
+            "project pin study-%d --json --days 1 --epoch %d".formatted(projectCount, epoch))
+        .parseOutput();
     browser.enterQuery(query);
     runQuery();
 
@@ -200,6 +205,7 @@ class ConsoleTest {
     assertThat(readChart(ConsoleBrowser.DESKTOP_WIDTH, "study").at("/x/title").asString())
         .isEqualTo("Standardized rate of admitted (%)");
     assertThat(browser.getText("#attrition")).contains("adult");
+    browser.waitForText("#budget", "pinned to epoch " + epoch);
     assertThat(browser.getText("#measures figcaption")).contains("Hazard ratio (log scale)");
     assertThat(
             browser
