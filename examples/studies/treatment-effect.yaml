@@ -26,5 +26,5 @@ measure:
     treatment: treatment
     regional: regional
     distant: distant
-    age: {value: age, min: 40, max: 90}
+    elderly: age >= 70
 epsilon: 1.0

@@ -21,6 +21,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -124,6 +125,59 @@ class AggregatorTest {
     }
     assertThat(computeOutput(List.of(getTriple(0, 1, 0)))).isEqualTo(expected);
     assertThat(computeOutput(List.of(getTriple(1, 0, 0), getTriple(0, 1, 1)))).isEqualTo(expected);
+  }
+
+  /** One model's steps sum over the units, and the other's over a table of 1,024 patterns. */
+  @Test
+  void fitsRepeatTheirNoiseOnAnyShards() throws Exception {
+    String query =
+        """
+        variables:
+          age: {aggregate: max, value: age}
+          male: {aggregate: exists, where: sex = 'male'}
+          visits: {aggregate: count}
+          admitted: {aggregate: exists, where: record_type = 'inpatient'}
+        cohort: age BETWEEN 0 AND 90
+        measures:
+          units:
+            type: poisson_regression
+            time: age
+            event: admitted
+            max: 90
+            covariates: {male: male, visits: {value: visits, min: 1, max: 4}}
+          table:
+            type: logistic_regression
+            outcome: admitted
+            covariates:
+              male: male
+              age: {value: age, bins: [0, 20, 40, 60, 91]}
+              a: visits > 1
+              b: visits > 2
+              c: visits > 3
+              d: age > 10
+              e: age > 30
+              f: age > 50
+              g: age > 70
+        epsilon: 2
+        """;
+    JsonNode result = client.runQuery(query).parseBody();
+    Function<List<List<NodeDescriptor>>, long[]> rerun =
+        shards ->
+            computeOutput(
+                createRequest(shards)
+                    .setQuery(query)
+                    .setQueryId(result.get("query_id").asString())
+                    .setEpoch(result.get("epoch").asLong()),
+                shards);
+
+    long[] expected = rerun.apply(List.of(getTriple(0, 0, 0)));
+
+    assertThat(rerun.apply(List.of(getTriple(1, 0, 0), getTriple(0, 1, 1)))).isEqualTo(expected);
+    for (JsonNode cells : result.get("measures")) {
+      double coefficient = cells.requiredAt("/0/coefficients/1").doubleValue();
+      assertThat(Arrays.stream(expected).mapToDouble(Double::longBitsToDouble))
+          .anyMatch(value -> Math.abs(value / coefficient - 1) < 1e-8);
+    }
   }
 
   @ParameterizedTest
@@ -364,7 +418,12 @@ class AggregatorTest {
 
   /** Runs the released readmission query again, which its debit allows. */
   private static long[] computeOutput(List<List<NodeDescriptor>> shards) {
-    List<AggregatorEvaluateResponse> responses = runSession(createRequest(shards).build(), shards);
+    return computeOutput(createRequest(shards), shards);
+  }
+
+  private static long[] computeOutput(
+      AggregatorEvaluateRequest.Builder request, List<List<NodeDescriptor>> shards) {
+    List<AggregatorEvaluateResponse> responses = runSession(request.build(), shards);
     long[] output = new long[responses.getFirst().getOutput().getOwnShareCount()];
     for (AggregatorEvaluateResponse response : responses.subList(0, 3)) {
       assertThat(response.getFailure().getMessage()).isEmpty();
