@@ -26,6 +26,9 @@ placeholder_dates <- c(
   sprintf("19%1$02d-%1$02d-%1$02d", 1:12)
 )
 birth[birth %in% as.Date(placeholder_dates)] <- NA
+# The generator's default date of the third site, which that site must learn.
+third_site <- unique(records$site)[3]
+birth[records$site == third_site & records$birth_date %in% "1950-06-15"] <- NA
 years <- as.integer(format(records$start, "%Y")) -
   as.integer(format(birth, "%Y")) -
   (format(records$start, "%m%d") < format(birth, "%m%d"))
