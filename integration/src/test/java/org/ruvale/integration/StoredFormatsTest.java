@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -31,11 +33,16 @@ import tools.jackson.databind.json.JsonMapper;
 class StoredFormatsTest {
   private static final Path FIXTURE_DIRECTORY = Path.of("src/test/resources/stored-clusters");
 
+  private static final Pattern DAILY_LOG = Pattern.compile("(ledger|audit)/\\d{4}-.*");
+
   /** Log messages of a node that discards or repairs stored data. */
   private static final Pattern REPAIR_MESSAGE =
       Pattern.compile("(?i)corrupt|unreadable|Repairing|name counts");
 
   private final List<Path> storedFiles = new ArrayList<>();
+
+  /** The initial contents of the daily logs, to which nodes append on the fixture's own day. */
+  private final Map<Path, byte[]> storedLogs = new HashMap<>();
 
   static List<Path> listFixtures() throws Exception {
     String version = System.getProperty("ruvale.newFixture");
@@ -73,6 +80,11 @@ class StoredFormatsTest {
               assertThat(Files.getLastModifiedTime(file))
                   .as("modification time of %s", file)
                   .isEqualTo(ClusterFixture.UNPACKED_TIME));
+      for (Map.Entry<Path, byte[]> log : storedLogs.entrySet()) {
+        assertThat(Files.readAllBytes(log.getKey()))
+            .as("%s", log.getKey())
+            .startsWith(log.getValue());
+      }
 
       // The upgrade step of a new encoding version.
       cluster.createSiteClient(STANDBY_SITE).rotateLinkageKey();
@@ -111,9 +123,13 @@ class StoredFormatsTest {
           && node.getDescriptor().role() != Role.LINKER) {
         Path dataDirectory = node.getDirectory().getDataDirectory();
         // The top level has only the lock, the control log position and the batch order.
-        ClusterFixture.listFiles(dataDirectory).stream()
-            .filter(file -> !dataDirectory.equals(file.getParent()))
-            .forEach(storedFiles::add);
+        for (Path file : ClusterFixture.listFiles(dataDirectory)) {
+          if (DAILY_LOG.matcher(dataDirectory.relativize(file).toString()).matches()) {
+            storedLogs.put(file, Files.readAllBytes(file));
+          } else if (!dataDirectory.equals(file.getParent())) {
+            storedFiles.add(file);
+          }
+        }
       }
     }
     return cluster;
