@@ -49,6 +49,9 @@ A level that is released in under half of the runs is released when noise has ra
 intervals cover in about 90%. Widening by the distance from the threshold changed that by under 3 points;
 more epsilon for the last margins raised it from 85%.
 
+Where some units' risk is far above the cap, the cap grows too slowly: intervals still covered, but were 19
+times R's at 1,000,000 persons. So from 3,000 events times epsilon, the steps sum residuals again.
+
 ## The minimum of persons
 
 The first version showed a coefficient if its noisy weight exceeded 10 by three standard deviations, so

@@ -16,6 +16,9 @@ record FitSchedule(List<Step> steps, Method method) {
   private static final double MIN_SIGNAL_OF_EXPECTED_EVENTS = 1e5;
   private static final double MAX_RARE_EVENT_SHARE = 0.04;
 
+  /** With more, residuals have little noise, and need no low cap on a high-risk unit. */
+  private static final double MAX_SIGNAL_OF_RARE_EVENTS = 3_000;
+
   /** The share of pairs that are too many to measure well, or that need no more. */
   private static final double MIN_PAIR_SHARE = 0.025;
 
@@ -87,7 +90,7 @@ record FitSchedule(List<Step> steps, Method method) {
     if (signal >= MIN_SIGNAL_OF_EXPECTED_EVENTS) {
       return Method.MODEL_WEIGHTS;
     }
-    if (eventShare < MAX_RARE_EVENT_SHARE) {
+    if (eventShare < MAX_RARE_EVENT_SHARE && signal < MAX_SIGNAL_OF_RARE_EVENTS) {
       return Method.RARE_EVENTS;
     }
     return isLogistic ? Method.MODEL_WEIGHTS : Method.EVENT_WEIGHTS;
