@@ -27,6 +27,8 @@ import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.statemachine.SnapshotInfo;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,6 +99,12 @@ final class RaftMessageFilter {
               }
 
               @Override
+              public @Nullable TermIndex shouldNotifyToInstallSnapshot() {
+                return requireNewestSnapshot(
+                    super.shouldNotifyToInstallSnapshot(), division, follower);
+              }
+
+              @Override
               public long getWaitTimeMs() {
                 // Without a wait, Ratis would poll a follower that downloads a snapshot in a busy
                 // loop.
@@ -109,6 +117,23 @@ final class RaftMessageFilter {
         return appender;
       }
     };
+  }
+
+  /**
+   * Returns the entry before which a follower must have a snapshot, or null for none. If its
+   * snapshot ends just before the leader's log, and the leader has a newer one, Ratis cannot name
+   * the previous entry of an append. The follower would report "already installed" until the next
+   * purge.
+   */
+  private static @Nullable TermIndex requireNewestSnapshot(
+      @Nullable TermIndex firstEntry, RaftServer.Division division, FollowerInfo follower) {
+    SnapshotInfo newest = division.getStateMachine().getLatestSnapshot();
+    return firstEntry != null
+            && firstEntry.getIndex() == follower.getNextIndex()
+            && newest != null
+            && newest.getIndex() >= firstEntry.getIndex()
+        ? TermIndex.valueOf(newest.getTerm(), newest.getIndex() + 1)
+        : firstEntry;
   }
 
   private <T> T filterCalls(Class<T> type, T target) {

@@ -142,6 +142,31 @@ class RecoveryTest {
   }
 
   @Test
+  void memberCatchesUpFromASnapshotThatEndsJustBeforeTheLeadersLog() throws Exception {
+    group.settings = new ControlSettings(200, 300, 20, 1 << 20, 60, 10, 90);
+    startWithFirstKey();
+    commitKeys(30);
+    group.readKeysAfter("second", "a");
+    group.stopMembers(ALL);
+    // Every member is now in the state after a download.
+    for (Path segment : findFiles("a", "log_")) {
+      Files.delete(segment);
+    }
+    for (String name : List.of("b", "c", "d", "e", "backup")) {
+      group.copyDisk("a", name);
+    }
+    group.startMembers(ALL);
+    group.waitUntilReady();
+    group.stopMembers("a");
+    IntStream.range(0, 50).forEach(index -> group.commitKey("later-" + index));
+    group.copyDisk("backup", "a");
+
+    group.startMembers("a");
+
+    assertThat(group.readKeysAfter("last", "a")).contains("first", "later-49");
+  }
+
+  @Test
   void emptyAndCorruptMembersInstallSnapshotOfCompactedLog() throws Exception {
     group.settings = new ControlSettings(200, 300, 20, 2048, 60, 10, 90);
     startWithFirstKey();
