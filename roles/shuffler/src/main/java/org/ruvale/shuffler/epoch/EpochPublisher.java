@@ -243,6 +243,8 @@ public final class EpochPublisher {
             .setPlannedAtMillis(backlog.nowMillis())
             .build(),
         backlog);
+    LOGGER.info(
+        "Published epoch {}, which completes a refit or relink", current.epoch().getNumber() + 1);
     clustersInconsistent = false;
     lastRepairNanos -= REPAIR_INTERVAL.toNanos();
   }

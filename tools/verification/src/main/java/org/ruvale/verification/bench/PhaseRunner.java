@@ -30,12 +30,12 @@ record PhaseRunner(LocalCluster cluster, Workspace workspace, ClusterDriver driv
       throws IOException, InterruptedException {
     Fault fault = new Fault(cluster, phase);
     Duration duration = Duration.ofMillis((long) (1000 * phase.durationSeconds));
-    List<Workspace.Batch> batches = new ArrayList<>();
-    while (phase.sequentialCount == 0
-        && phase.batchRowCount > 0
-        && BATCH_INTERVAL.multipliedBy(batches.size()).compareTo(duration) < 0) {
-      batches.add(workspace.createBatch(phase.batchRowCount));
-    }
+    List<Workspace.Batch> batches =
+        phase.sequentialCount == 0 && phase.batchRowCount > 0
+            ? workspace.createBatches(
+                (int) Math.ceilDiv(duration.toMillis(), BATCH_INTERVAL.toMillis()),
+                phase.batchRowCount)
+            : List.of();
     List<NodeDescriptor> nodes = cluster.getNetwork().nodes();
     List<NodeDescriptor> failedNodes =
         fault.listNodes().stream().map(NodeProcess::getDescriptor).toList();

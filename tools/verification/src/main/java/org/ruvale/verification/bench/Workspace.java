@@ -109,12 +109,22 @@ final class Workspace {
     saveState(true, state.runCount(), state.batches());
   }
 
-  /** Writes the next batch. The sites take turns. */
-  Batch createBatch(int rowCount) throws IOException {
-    int number = state.batches().size() + 1;
-    int siteIndex = (number - 1) % population.sites().size();
-    writeBatch(number, rowCount, siteIndex);
-    return addBatch(new Batch(number, population.sites().get(siteIndex)));
+  /** Writes the next batches in parallel, since a small site's takes seconds. Sites take turns. */
+  List<Batch> createBatches(int batchCount, int rowCount) throws IOException, InterruptedException {
+    List<Batch> batches =
+        TaskGroup.mapConcurrently(
+            IntStream.rangeClosed(1, batchCount).boxed().toList(),
+            Runtime.getRuntime().availableProcessors(),
+            offset -> {
+              int number = state.batches().size() + offset;
+              int siteIndex = (number - 1) % population.sites().size();
+              writeBatch(number, rowCount, siteIndex);
+              return new Batch(number, population.sites().get(siteIndex));
+            });
+    for (Batch batch : batches) {
+      addBatch(batch);
+    }
+    return batches;
   }
 
   /** Writes the file of a batch, without recording it. Thread-safe. */
