@@ -125,6 +125,12 @@ class AggregatorTest {
     }
     assertThat(computeOutput(List.of(getTriple(0, 1, 0)))).isEqualTo(expected);
     assertThat(computeOutput(List.of(getTriple(1, 0, 0), getTriple(0, 1, 1)))).isEqualTo(expected);
+    List<List<NodeDescriptor>> shards = List.of(getTriple(0, 0, 0), getTriple(1, 1, 1));
+    for (int slowIndex = 0; slowIndex < shards.size(); slowIndex++) {
+      var request = createRequest(shards);
+      request.getShardsBuilder(slowIndex).setHalvingCount(1 + 2 * slowIndex);
+      assertThat(computeOutput(request, shards)).isEqualTo(expected);
+    }
   }
 
   /** One model's steps sum over the units, and the other's over a table of 1,024 patterns. */

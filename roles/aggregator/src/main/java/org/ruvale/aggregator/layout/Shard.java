@@ -1,6 +1,7 @@
 package org.ruvale.aggregator.layout;
 
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,14 +13,23 @@ import java.util.stream.IntStream;
  *
  * @param tripleCount the triples that the network describes
  * @param triplePositions for each shard of the query, the position of its triple among those
+ * @param halvingCounts for each shard, how often its part is halved; 0 for at least one
  * @param index this shard's index in {@code triplePositions}
  */
-public record Shard(int tripleCount, List<Integer> triplePositions, int index) {
+public record Shard(
+    int tripleCount, List<Integer> triplePositions, List<Integer> halvingCounts, int index) {
+  public static final int MAX_HALVING_COUNT = 8;
+
   private static final int KEY_COUNT = 4096;
   private static final Map<Integer, int[]> HOME_POSITIONS = new ConcurrentHashMap<>();
 
   /** The only shard of a query. */
   public static final Shard WHOLE = new Shard(1, List.of(0), 0);
+
+  /** Creates one of equal shards. */
+  public Shard(int tripleCount, List<Integer> triplePositions, int index) {
+    this(tripleCount, triplePositions, Collections.nCopies(triplePositions.size(), 0), index);
+  }
 
   /** Returns the shard of the triple at {@code position} in a query on all triples. */
   public static Shard createHome(int tripleCount, int position) {
@@ -30,12 +40,22 @@ public record Shard(int tripleCount, List<Integer> triplePositions, int index) {
   public int getOwnerIndex(int key) {
     int[] homePositions = HOME_POSITIONS.computeIfAbsent(tripleCount, Shard::dealKeys);
     int position = homePositions[key % KEY_COUNT];
-    if (triplePositions.contains(position)) {
-      return triplePositions.indexOf(position);
+    int homeIndex = triplePositions.indexOf(position);
+    if (homeIndex >= 0 && halvingCounts.get(homeIndex) == 0) {
+      return homeIndex;
     }
     long rank =
         Arrays.stream(homePositions, 0, key % KEY_COUNT).filter(other -> other == position).count();
-    return (int) ((rank + position) % triplePositions.size());
+    if (homeIndex >= 0) {
+      int divisor = 1 << halvingCounts.get(homeIndex);
+      if (rank % divisor == 0) {
+        return homeIndex;
+      }
+      rank -= Math.ceilDiv(rank, divisor);
+    }
+    int[] fullIndexes =
+        IntStream.range(0, halvingCounts.size()).filter(i -> halvingCounts.get(i) == 0).toArray();
+    return fullIndexes[(int) ((rank + position) % fullIndexes.length)];
   }
 
   /**

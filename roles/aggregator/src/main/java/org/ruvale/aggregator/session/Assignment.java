@@ -2,6 +2,7 @@ package org.ruvale.aggregator.session;
 
 import io.grpc.Status;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -50,9 +51,15 @@ record Assignment(List<List<NodeDescriptor>> triples, Shard shard, int partyInde
         network.getNodes(Role.AGGREGATOR, network.aggregatorOperators().getFirst());
     List<Integer> positions =
         triples.stream().map(triple -> leaders.indexOf(triple.getFirst())).toList();
+    List<Integer> halvingCounts = shards.stream().map(AggregatorShard::getHalvingCount).toList();
+    checkRequest(
+        Collections.min(halvingCounts) == 0
+            && Collections.max(halvingCounts) <= Shard.MAX_HALVING_COUNT,
+        "halving counts %s must be from 0 to %d, and include 0"
+            .formatted(halvingCounts, Shard.MAX_HALVING_COUNT));
     return new Assignment(
         triples,
-        new Shard(leaders.size(), positions, shardIndex),
+        new Shard(leaders.size(), positions, halvingCounts, shardIndex),
         network.aggregatorOperators().indexOf(self.organization()));
   }
 

@@ -46,9 +46,9 @@ final class GatewayCall implements Session.Caller {
   }
 
   @Override
-  public void sendOutput(Optional<SharedPlane> output) {
+  public void sendOutput(Optional<SharedPlane> output, Duration evaluationDuration) {
     output.ifPresent(shares -> Failpoints.corruptWord("aggregator.output-share", shares.own()));
-    var message = AggregatorOutput.newBuilder();
+    var message = AggregatorOutput.newBuilder().setEvaluationMillis(evaluationDuration.toMillis());
     output.ifPresent(shares ->
         message
             .addAllOwnShare(Longs.asList(shares.own()))

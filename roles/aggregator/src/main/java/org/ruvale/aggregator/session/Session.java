@@ -3,6 +3,8 @@ package org.ruvale.aggregator.session;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import com.google.common.base.Stopwatch;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -52,7 +54,7 @@ final class Session {
     CompletableFuture<Void> requestDebit();
 
     /** Delivers the output shares of shard 0, and nothing for another shard. */
-    void sendOutput(Optional<SharedPlane> output);
+    void sendOutput(Optional<SharedPlane> output, Duration evaluationDuration);
   }
 
   /** The leader's queue ticket and memory permit; null on the other workers. */
@@ -99,6 +101,7 @@ final class Session {
     }
     List<SiteContribution> contributions = fetchMissingColumns(plan);
     timer.endPhase("fetch");
+    Stopwatch evaluation = Stopwatch.createStarted();
 
     // The selection opens nothing, so it runs while the debit is committed.
     CompletableFuture<Void> debit =
@@ -119,6 +122,7 @@ final class Session {
     List<PlannedChunk> chunks = runner.compute(() -> planner.planChunks(selected, capacities));
     List<UnitPlanes> units = new ArrayList<>();
     PartialSums sums = evaluateChunks(chunks, agreement, units);
+    evaluation.stop();
     if (agreement.admission() != null) {
       // Waiting for other shards while holding this could deadlock with their leaders' queues.
       agreement.admission().memory().close();
@@ -128,7 +132,7 @@ final class Session {
     Failpoints.hit("aggregator.evaluated");
 
     try (FairQueue.Ticket ticket = agreement.getTicket()) {
-      caller.sendOutput(finishShard(sums, units, ticket));
+      caller.sendOutput(finishShard(sums, units, ticket), evaluation.elapsed());
     }
     timer.endPhase("release");
     timer.logIfSlow(task, plan, chunks);

@@ -136,7 +136,6 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
                 * Math.ceilDiv(worker.taskLoader().layouts().countLatestSlots(), SLOT_COUNT_STEP))
         .setCold(isCold())
         .setSentBytes(worker.network().countSentBytes())
-        .setBytesPerSecond(worker.throughputMeter().getBytesPerSecond())
         .build();
   }
 

@@ -38,6 +38,23 @@ class ShardTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 4})
+  void halvedShardKeepsItsPartAndNoOtherKeyMoves(int halvingCount) {
+    Shard before = Shard.createHome(4, 0);
+    Shard after = new Shard(4, before.triplePositions(), List.of(0, halvingCount, 0, 0), 0);
+    int[] keyCounts = new int[4];
+    for (int key = 0; key < KEY_COUNT; key++) {
+      assertThat(before.getOwnerIndex(key)).isIn(after.getOwnerIndex(key), 1);
+      keyCounts[after.getOwnerIndex(key)]++;
+    }
+    int halvedCount = (KEY_COUNT / 4) >> halvingCount;
+    for (int index = 0; index < keyCounts.length; index++) {
+      int expectedCount = index == 1 ? halvedCount : (KEY_COUNT - halvedCount) / 3;
+      assertThat(keyCounts[index]).isBetween(expectedCount - 3, expectedCount + 3);
+    }
+  }
+
   private static void assertBalanced(Shard shard) {
     int[] keyCounts = new int[shard.triplePositions().size()];
     IntStream.range(0, KEY_COUNT).forEach(key -> keyCounts[shard.getOwnerIndex(key)]++);

@@ -1,5 +1,6 @@
 package org.ruvale.gateway.execution;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -9,7 +10,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.rpc.RpcChannels;
 import org.ruvale.protocol.wire.AggregatorEvaluateRequest;
@@ -49,22 +52,26 @@ final class Attempt {
   private final TripleSelector selector;
   private final List<Triple> triples;
   private final int timeoutCount;
-  private final Runnable checkActive;
+  private final Consumer<Attempt> checkActive;
   private final long sessionId = RANDOM.nextLong();
+  private final List<WorkerCall> calls = new ArrayList<>();
   private final List<AggregatorShard> shards = new ArrayList<>();
 
   /**
    * Prepares an attempt.
    *
+   * @param halvingCounts how often the shard of each of {@code triples} is halved
    * @param timeoutCount the heartbeat timeouts after which a worker is replaced
-   * @param checkActive throws when the query has been cancelled or its deadline has passed
+   * @param checkActive is polled, and throws when the query has been cancelled or its deadline has
+   *     passed
    */
   Attempt(
       RpcChannels channels,
       TripleSelector selector,
       List<Triple> triples,
+      List<Integer> halvingCounts,
       int timeoutCount,
-      Runnable checkActive) {
+      Consumer<Attempt> checkActive) {
     this.timeoutCount = timeoutCount;
     this.channels = channels;
     this.selector = selector;
@@ -73,6 +80,7 @@ final class Attempt {
     for (Triple triple : triples) {
       shards.add(
           AggregatorShard.newBuilder()
+              .setHalvingCount(halvingCounts.get(shards.size()))
               .addAllWorkers(triple.workers().stream().map(NodeDescriptor::name).toList())
               .build());
     }
@@ -98,23 +106,39 @@ final class Attempt {
             .setBackground(background)
             .setTicket(query.ticket())
             .build();
-    List<WorkerCall> calls = new ArrayList<>();
     try {
       for (Triple triple : triples) {
         for (NodeDescriptor worker : triple.workers()) {
           calls.add(new WorkerCall(worker, channels.getChannel(worker), request));
         }
       }
-      awaitCalls(calls, call -> call.fetched);
+      awaitCalls(call -> call.fetched);
       awaitDebit.run();
       calls.forEach(WorkerCall::announceDebit);
-      awaitCalls(calls, call -> call.output);
+      awaitCalls(call -> call.output);
       int operatorCount = triples.getFirst().workers().size();
       return reconstructOutput(
           calls.stream().limit(operatorCount).map(call -> call.output.resultNow()).toList());
     } finally {
       calls.forEach(WorkerCall::cancel);
     }
+  }
+
+  /** Returns the triples for which the attempt waits. The first shard waits for all others. */
+  List<Triple> listAwaitedTriples() {
+    List<Triple> unfinished =
+        IntStream.range(1, triples.size())
+            .filter(shard -> !calls.get(shard * calls.size() / triples.size()).output.isDone())
+            .mapToObj(triples::get)
+            .toList();
+    return unfinished.isEmpty() ? List.of(triples.getFirst()) : unfinished;
+  }
+
+  /** Returns the evaluation time of each shard, once {@link #run} has returned. */
+  List<Long> listEvaluationMillis() {
+    return Lists.partition(calls, calls.size() / triples.size()).stream()
+        .map(shardCalls -> shardCalls.getFirst().output.resultNow().getEvaluationMillis())
+        .toList();
   }
 
   /** Combines the operators' shares, in party order, if both copies of each share are equal. */
@@ -135,8 +159,7 @@ final class Attempt {
   }
 
   /** Waits for one step of all calls, and throws at the first failure of any. */
-  private void awaitCalls(List<WorkerCall> calls, Function<WorkerCall, CompletableFuture<?>> step)
-      throws FailedException {
+  private void awaitCalls(Function<WorkerCall, CompletableFuture<?>> step) throws FailedException {
     Semaphore completions = new Semaphore(0);
     for (WorkerCall call : calls) {
       var _ = step.apply(call).whenComplete((_, _) -> completions.release());
@@ -152,7 +175,7 @@ final class Attempt {
       if (complete) {
         return;
       }
-      checkActive.run();
+      checkActive.accept(this);
       var replaceable = selector.findReplaceableWorker(triples, timeoutCount);
       if (replaceable.isPresent()) {
         throw new FailedException(replaceable.get(), "does not answer");

@@ -1,22 +1,27 @@
 package org.ruvale.gateway.execution;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.ruvale.protocol.node.NodeContext;
 
 /** Runs an attempt on acquired triples, and repeats it on others if those are late and stalled. */
 final class AttemptDispatcher {
-  /** After this time, the triple's measured throughput decides its share again. */
-  private static final Duration OVERTAKEN_SUSPICION = Duration.ofSeconds(20);
+  /** A triple whose shard would be halved this often is excluded instead, if the others suffice. */
+  private static final int EXCLUDING_HALVING_COUNT = 2;
 
   private final NodeContext context;
-  private final WorkerMonitor monitor;
   private final TripleSelector selector;
   private final QueryQueue queue;
   private final Ticker ticker;
+  private final ShardBalancer balancer;
   private final HedgePolicy policy = new HedgePolicy();
 
   /**
@@ -33,41 +38,47 @@ final class AttemptDispatcher {
       Runnable checkActive,
       Runnable awaitDebit) {}
 
-  AttemptDispatcher(
-      NodeContext context,
-      WorkerMonitor monitor,
-      TripleSelector selector,
-      QueryQueue queue,
-      Ticker ticker) {
+  AttemptDispatcher(NodeContext context, TripleSelector selector, QueryQueue queue, Ticker ticker) {
     this.context = context;
-    this.monitor = monitor;
     this.selector = selector;
     this.queue = queue;
     this.ticker = ticker;
+    balancer = new ShardBalancer(ticker);
   }
 
   /** Returns the job's output, and releases {@code triples}. */
   long[] runJob(Job job, List<Triple> triples) throws Attempt.FailedException {
     Stopwatch age = Stopwatch.createStarted(ticker);
-    AttemptRace race = new AttemptRace(() -> offerHedge(job, triples, age.elapsed()));
-    long[] output = race.runRace(checkpoint -> runAttempt(job, triples, checkpoint));
+    AtomicReference<List<Triple>> awaitedTriples = new AtomicReference<>(triples);
+    AttemptRace race =
+        new AttemptRace(
+            () -> offerHedge(job, triples, requireNonNull(awaitedTriples.get()), age.elapsed()));
+    long[] output =
+        race.runRace(checkpoint ->
+            runAttempt(
+                job,
+                triples,
+                attempt -> {
+                  awaitedTriples.set(attempt.listAwaitedTriples());
+                  checkpoint.run();
+                }));
     if (race.hasHedgeWon()) {
       context.metrics().counter("ruvale.gateway.won.hedges").increment();
       triples.stream()
           .filter(triple -> !race.getHedgeTriples().contains(triple))
-          .flatMap(triple -> triple.workers().stream())
-          .forEach(worker -> monitor.suspectWorker(worker, OVERTAKEN_SUSPICION));
+          .forEach(this::excludeTriple);
     } else {
       policy.recordDuration(age.elapsed());
     }
     return output;
   }
 
-  private Optional<AttemptRace.Hedge> offerHedge(Job job, List<Triple> running, Duration age) {
+  private Optional<AttemptRace.Hedge> offerHedge(
+      Job job, List<Triple> running, List<Triple> awaited, Duration age) {
     if (!queue.hasFreeSlot() || !policy.acquireHedge(age)) {
       return Optional.empty();
     }
-    List<Triple> triples = selector.acquireHedgeTriples(running, job.request().getPrice());
+    List<Triple> triples = selector.acquireHedgeTriples(running, awaited, job.request().getPrice());
     if (triples.isEmpty()) {
       policy.releaseHedge();
       return Optional.empty();
@@ -78,23 +89,46 @@ final class AttemptDispatcher {
             triples,
             checkpoint -> {
               try {
-                return runAttempt(job, triples, checkpoint);
+                return runAttempt(job, triples, _ -> checkpoint.run());
               } finally {
                 policy.releaseHedge();
               }
             }));
   }
 
-  private long[] runAttempt(Job job, List<Triple> triples, Runnable checkpoint)
+  private void excludeTriple(Triple triple) {
+    if (selector.excludeTriple(triple)) {
+      balancer.resetTriple(triple);
+    }
+  }
+
+  private long[] runAttempt(Job job, List<Triple> triples, Consumer<Attempt> checkpoint)
       throws Attempt.FailedException {
-    Runnable checkActive =
-        () -> {
-          job.checkActive().run();
-          checkpoint.run();
-        };
     try {
-      return new Attempt(context.channels(), selector, triples, job.timeoutCount(), checkActive)
-          .run(job.request(), job.background(), job.awaitDebit());
+      List<Integer> halvingCounts = balancer.listHalvingCounts(triples);
+      Attempt attempt =
+          new Attempt(
+              context.channels(),
+              selector,
+              triples,
+              halvingCounts,
+              job.timeoutCount(),
+              running -> {
+                job.checkActive().run();
+                checkpoint.accept(running);
+              });
+      long[] output = attempt.run(job.request(), job.background(), job.awaitDebit());
+      balancer.recordDurations(triples, halvingCounts, attempt.listEvaluationMillis());
+      List<Integer> nextCounts = balancer.listHalvingCounts(triples);
+      for (int shard = 0; shard < triples.size(); shard++) {
+        if (nextCounts.get(shard) >= EXCLUDING_HALVING_COUNT) {
+          excludeTriple(triples.get(shard));
+        }
+      }
+      if (Collections.max(halvingCounts) > 0) {
+        context.metrics().counter("ruvale.gateway.uneven.attempts").increment();
+      }
+      return output;
     } finally {
       selector.releaseTriples(triples, job.request().getPrice());
     }

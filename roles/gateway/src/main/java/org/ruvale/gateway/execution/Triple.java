@@ -29,17 +29,8 @@ record Triple(List<NodeDescriptor> workers) {
     return triples;
   }
 
-  /**
-   * Divides {@code triples} into as many groups of at least {@code shardCount} as possible, or into
-   * one smaller group. The same triples give the same groups, so a triple keeps its shard.
-   */
-  static List<List<Triple>> groupTriples(List<Triple> triples, int shardCount) {
-    int groupCount = Math.min(triples.size(), Math.max(1, triples.size() / shardCount));
-    return IntStream.range(0, groupCount)
-        .mapToObj(group ->
-            triples.subList(
-                group * triples.size() / groupCount, (group + 1) * triples.size() / groupCount))
-        .toList();
+  boolean hasWorker(String name) {
+    return workers.stream().anyMatch(worker -> worker.name().equals(name));
   }
 
   private static List<Triple> zipWorkers(List<List<NodeDescriptor>> workersByOperator) {

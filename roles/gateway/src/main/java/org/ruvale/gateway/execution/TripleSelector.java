@@ -1,7 +1,6 @@
 package org.ruvale.gateway.execution;
 
 import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -9,30 +8,32 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.ruvale.gateway.execution.WorkerMonitor.Health;
-import org.ruvale.protocol.config.NetworkConfig;
+import org.ruvale.gateway.execution.WorkerStates.Health;
 import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
 
 /** Chooses the triples for each attempt. */
 final class TripleSelector {
-  private static final int IDLE_SHARD_COUNT = 4;
-
-  /** The caches of a shard of this size fit a heap of 6 GB. */
-  private static final long MAX_SHARD_SLOT_COUNT = 64_000_000;
+  /** A rerun of shards starts with cold caches, so it waits this many times longer for a worker. */
+  private static final int SHARDED_TIMEOUT_FACTOR = 3;
 
   /** A triple is stalled while it sends at less than this part of another one's peak rate. */
   private static final double STALLED_RATE_SHARE = 0.25;
 
-  private final Supplier<NetworkConfig> network;
-  private final WorkerMonitor monitor;
+  /** It has recovered once it reaches this part in a replay, which is a single query. */
+  private static final double RECOVERED_RATE_SHARE = 0.2;
+
+  private final WorkerStates monitor;
+
+  /** These get no query while the others suffice, until a replay shows their recovery. */
+  private final Set<Triple> excludedTriples = ConcurrentHashMap.newKeySet();
+
   private int rotation;
 
-  TripleSelector(Supplier<NetworkConfig> network, WorkerMonitor monitor) {
-    this.network = network;
+  TripleSelector(WorkerStates monitor) {
     this.monitor = monitor;
   }
 
@@ -49,15 +50,14 @@ final class TripleSelector {
     if (triples.isEmpty()) {
       return List.of();
     }
-    List<Triple> untried = new ArrayList<>(triples);
-    untried.removeAll(failedTriples);
-    TripleLoads loads = getLoads(triples);
-    List<List<Triple>> groups =
-        new ArrayList<>(Triple.groupTriples(untried, countShards(triples, loads)));
+    List<List<Triple>> groups = new ArrayList<>(formGroups(triples, failedTriples::contains));
+    if (createPlanner(triples).countNeededShards() == 1) {
+      groups.removeIf(failedTriples::containsAll);
+    }
     Collections.rotate(groups, rotation++);
     List<Triple> selected =
         groups.stream()
-            .min(Comparator.comparingDouble(group -> loads.estimateFinishTime(group, weight)))
+            .min(Comparator.comparingLong(this::getGroupWeight))
             .orElseGet(() ->
                 List.of(
                     findUntriedCombination(failedTriples).orElseGet(() -> pickRandomly(triples))));
@@ -71,46 +71,106 @@ final class TripleSelector {
 
   /** Returns the number of triples, or of groups of shards, that can run queries side by side. */
   int countGroups() {
-    List<Triple> triples = formBestTriples();
-    return triples.isEmpty() ? 0 : Triple.groupTriples(triples, countNeededShards(triples)).size();
+    return formGroups(formBestTriples(), _ -> false).size();
+  }
+
+  /** Excludes a slow or failing triple, and returns false if the others are too few for that. */
+  synchronized boolean excludeTriple(Triple triple) {
+    List<Triple> others = new ArrayList<>(formBestTriples());
+    others.remove(triple);
+    if (others.size() >= createPlanner(others).countNeededShards()) {
+      excludedTriples.add(triple);
+    }
+    return excludedTriples.contains(triple);
+  }
+
+  int countExcludedTriples() {
+    return excludedTriples.size();
+  }
+
+  /** Returns an excluded triple that is idle and healthy. */
+  Optional<Triple> findExcludedTriple() {
+    excludedTriples.retainAll(Triple.formTriples(monitor.listWorkersByOperator(), _ -> true));
+    return excludedTriples.stream()
+        .filter(triple -> getWeight(triple) == 0)
+        .filter(triple -> triple.workers().stream().allMatch(x -> isAtLeast(x, Health.HEALTHY)))
+        .findAny();
+  }
+
+  /** Ends the exclusion of {@code triple} if it now sends fast enough. */
+  synchronized void readmitIfRecovered(Triple triple) {
+    double peakRate = formBestTriples().stream().mapToDouble(this::getPeakRate).max().orElse(0);
+    if (getCurrentRate(triple) >= RECOVERED_RATE_SHARE * peakRate) {
+      readmitTriple(triple);
+    }
+  }
+
+  void readmitTriple(Triple triple) {
+    excludedTriples.remove(triple);
   }
 
   /**
-   * Acquires triples for a hedge, if one of {@code running} sends much less than they have shown
-   * that they can. An attempt that is merely large keeps its links busy, and gets no hedge.
+   * Acquires triples for a hedge, if the attempt waits for an excluded triple, or for one that
+   * sends much less than the others have shown that they can. An attempt that is merely large keeps
+   * its links busy, and gets no hedge.
+   *
+   * @param awaited those of {@code running} for which the attempt waits
    */
-  synchronized List<Triple> acquireHedgeTriples(List<Triple> running, long weight) {
+  synchronized List<Triple> acquireHedgeTriples(
+      List<Triple> running, List<Triple> awaited, long weight) {
     List<Triple> serving = formBestTriples();
     List<Triple> all = Stream.concat(serving.stream(), running.stream()).distinct().toList();
     if (serving.isEmpty() || hasSharedHosts(all)) {
       return List.of();
     }
-    double rate = running.stream().mapToDouble(this::getCurrentRate).max().orElseThrow();
-    TripleLoads loads = getLoads(serving);
-    List<Triple> others =
-        serving.stream()
-            // Which of several shards is slow is unknown, so the hedge may use any of their
-            // triples.
-            .filter(triple -> running.size() > 1 || !running.contains(triple))
-            .filter(triple -> rate < STALLED_RATE_SHARE * getPeakRate(triple))
-            .toList();
-    int shardCount = countNeededShards(serving);
+    // The other shards wait for the slow one, so it is the one that still sends.
+    Triple straggler =
+        running.stream()
+            .filter(excludedTriples::contains)
+            .findFirst()
+            .orElseGet(
+                () -> Collections.max(awaited, Comparator.comparingDouble(this::getCurrentRate)));
+    double rate = excludedTriples.contains(straggler) ? 0 : getCurrentRate(straggler);
     List<Triple> selected =
-        Triple.groupTriples(others, shardCount).stream()
-            .filter(group -> group.size() >= shardCount)
-            .min(Comparator.comparingDouble(group -> loads.estimateFinishTime(group, weight)))
+        formGroups(serving, straggler::equals).stream()
+            .filter(group -> !group.contains(straggler))
+            .filter(group ->
+                group.stream().allMatch(triple -> rate < STALLED_RATE_SHARE * getPeakRate(triple)))
+            .min(Comparator.comparingLong(this::getGroupWeight))
             .orElse(List.of());
     addWeight(selected, weight);
     return selected;
   }
 
+  /** Returns the shards of a replay on {@code triple}, in which it has the slices of its group. */
+  synchronized List<Triple> formReplayGroup(Triple triple) {
+    List<Triple> triples =
+        Stream.concat(Stream.of(triple), formBestTriples().stream())
+            .distinct()
+            .filter(other ->
+                other.equals(triple) || Collections.disjoint(other.workers(), triple.workers()))
+            .sorted(
+                Comparator.comparingInt(other ->
+                    monitor.listWorkersByOperator().getFirst().indexOf(other.workers().getFirst())))
+            .toList();
+    return hasSharedHosts(triples)
+        ? List.of(triple)
+        : createPlanner(triples).formGroups(triples).stream()
+            .filter(group -> group.contains(triple))
+            .findFirst()
+            .orElse(triples);
+  }
+
   /** Returns a worker whose heartbeat is overdue while its operator has a responsive one. */
   Optional<NodeDescriptor> findReplaceableWorker(List<Triple> triples, int timeoutCount) {
+    int factor = triples.size() > 1 ? SHARDED_TIMEOUT_FACTOR : 1;
     return triples.stream()
         .flatMap(triple -> triple.workers().stream())
-        .filter(worker -> monitor.hasTimedOut(worker, timeoutCount))
+        .filter(worker -> monitor.hasTimedOut(worker, factor * timeoutCount))
         .filter(worker ->
-            network.get().getNodes(Role.AGGREGATOR, worker.organization()).stream()
+            monitor.listWorkersByOperator().stream()
+                .flatMap(List::stream)
+                .filter(other -> other.organization().equals(worker.organization()))
                 .anyMatch(other -> isAtLeast(other, Health.SUSPECTED)))
         .findFirst();
   }
@@ -118,54 +178,65 @@ final class TripleSelector {
   /** Returns an idle triple that gets no queries because one of its workers is cold. */
   Optional<Triple> findColdTriple() {
     List<Triple> servingTriples = formBestTriples();
-    return Triple.formTriples(listWorkersByOperator(), worker -> isAtLeast(worker, Health.COLD))
+    return Triple.formTriples(
+            monitor.listWorkersByOperator(), worker -> isAtLeast(worker, Health.COLD))
         .stream()
         .filter(triple -> !servingTriples.contains(triple) && getWeight(triple) == 0)
         .filter(triple ->
-            !breaksLiveTriple(triple, Triple.formTriples(listWorkersByOperator(), _ -> true)))
+            !breaksLiveTriple(
+                triple, Triple.formTriples(monitor.listWorkersByOperator(), _ -> true)))
         .filter(triple ->
             !triple.workers().stream().allMatch(worker -> isAtLeast(worker, Health.HEALTHY)))
         .findFirst();
   }
 
-  /** Returns an idle triple that gets few queries or none because it has been slow. */
-  Optional<Triple> findSlowTriple() {
-    List<Triple> triples =
-        Triple.formTriples(listWorkersByOperator(), _ -> true).stream()
-            .filter(triple ->
-                triple.workers().stream().allMatch(worker -> isAtLeast(worker, Health.SUSPECTED)))
-            .toList();
-    if (hasSharedHosts(triples)) {
-      return Optional.empty();
-    }
-    TripleLoads loads = getLoads(triples);
-    List<Triple> servingTriples = formBestTriples();
-    return triples.stream()
-        .filter(triple -> getWeight(triple) == 0)
-        .filter(triple -> loads.isSlow(triple) || !servingTriples.contains(triple))
-        .findFirst();
-  }
-
   /** Returns the operators that have no worker up. */
   List<String> listUnavailableOperators() {
-    NetworkConfig config = network.get();
-    return config.aggregatorOperators().stream()
-        .filter(operator ->
-            config.getNodes(Role.AGGREGATOR, operator).stream()
-                .noneMatch(worker -> isAtLeast(worker, Health.UNREADY)))
+    return monitor.listWorkersByOperator().stream()
+        .filter(workers -> workers.stream().noneMatch(worker -> isAtLeast(worker, Health.UNREADY)))
+        .map(workers -> workers.getFirst().organization())
         .toList();
+  }
+
+  /**
+   * Returns the triples that serve queries. A worker on a saturated link can blame any other one,
+   * so a suspected triple is preferred to an excluded one.
+   */
+  private List<Triple> formBestTriples() {
+    if (!excludedTriples.isEmpty()) {
+      for (Health level : List.of(Health.HEALTHY, Health.SUSPECTED)) {
+        List<Triple> triples =
+            Triple.formTriples(monitor.listWorkersByOperator(), _ -> true).stream()
+                .filter(triple -> !excludedTriples.contains(triple))
+                .filter(triple ->
+                    triple.workers().stream().allMatch(x -> isAtLeast(x, level) || isAwaited(x)))
+                .toList();
+        if (triples.size() >= createPlanner(triples).countNeededShards()) {
+          return triples;
+        }
+      }
+    }
+    return formHealthiestTriples();
+  }
+
+  /** Moving a shard to triples that have not cached it costs more than a short wait. */
+  private boolean isAwaited(NodeDescriptor worker) {
+    return monitor.isOnlyLate(worker) && !monitor.hasTimedOut(worker, SHARDED_TIMEOUT_FACTOR);
   }
 
   /**
    * Forms triples of the healthiest workers. A mixed triple starts without cached shares and
    * invalidates those of its workers' own triples, so a late heartbeat is no reason to form one.
    */
-  private List<Triple> formBestTriples() {
-    List<List<NodeDescriptor>> workersByOperator = listWorkersByOperator();
+  private List<Triple> formHealthiestTriples() {
+    List<List<NodeDescriptor>> workersByOperator = monitor.listWorkersByOperator();
     List<Triple> alignedTriples = Triple.formTriples(workersByOperator, _ -> true);
+    boolean isSharded = !hasSharedHosts(alignedTriples);
     for (Health level : EnumSet.range(Health.HEALTHY, Health.LATE)) {
       List<Triple> triples =
-          Triple.formTriples(workersByOperator, worker -> isAtLeast(worker, level));
+          Triple.formTriples(
+              workersByOperator,
+              worker -> isAtLeast(worker, level) || (isSharded && isAwaited(worker)));
       if (!Collections.disjoint(triples, alignedTriples)) {
         return triples.stream()
             .filter(triple -> !breaksLiveTriple(triple, alignedTriples))
@@ -196,7 +267,7 @@ final class TripleSelector {
   /** When links between some workers are cut, only a mixed triple may work. */
   private Optional<Triple> findUntriedCombination(Set<Triple> failedTriples) {
     List<List<NodeDescriptor>> responsiveWorkers =
-        listWorkersByOperator().stream()
+        monitor.listWorkersByOperator().stream()
             .map(all -> all.stream().filter(worker -> isAtLeast(worker, Health.SUSPECTED)).toList())
             .toList();
     List<Triple> untried =
@@ -207,40 +278,27 @@ final class TripleSelector {
     return untried.isEmpty() ? Optional.empty() : Optional.of(pickRandomly(untried));
   }
 
-  /**
-   * Each shard repeats the fetch, so shards pay only on machines of their own: while those are
-   * idle, or always if the layout is too large for one of them.
-   */
-  private int countShards(List<Triple> triples, TripleLoads loads) {
-    int neededCount = countNeededShards(triples);
-    return neededCount == 1
-            && !hasSharedHosts(triples)
-            && loads.isIdle()
-            && loads.isShardingFaster()
-        ? IDLE_SHARD_COUNT
-        : neededCount;
+  /** Returns the alternatives for an attempt, without {@code avoided} if the others suffice. */
+  private List<List<Triple>> formGroups(List<Triple> serving, Predicate<Triple> avoided) {
+    ShardPlanner planner = createPlanner(serving);
+    List<Triple> usable = planner.removeIfEnough(serving, avoided);
+    return hasSharedHosts(serving)
+        ? usable.stream().map(List::of).toList()
+        : planner.formGroups(usable);
   }
 
-  private int countNeededShards(List<Triple> triples) {
-    long slotCount = monitor.getSlotCount(triples.getFirst().workers().getFirst());
-    return hasSharedHosts(triples)
-        ? 1
-        : (int) Math.max(1, Math.ceilDiv(slotCount, MAX_SHARD_SLOT_COUNT));
+  private ShardPlanner createPlanner(List<Triple> triples) {
+    return new ShardPlanner(
+        monitor.listWorkersByOperator().getFirst(),
+        hasSharedHosts(triples)
+            ? 0
+            : triples.stream()
+                .mapToLong(triple -> monitor.getSlotCount(triple.workers().getFirst()))
+                .max()
+                .orElse(0));
   }
 
-  /**
-   * Triples on the same hosts are equally fast, and their measurements include each other's load.
-   */
-  private TripleLoads getLoads(List<Triple> triples) {
-    boolean comparable = !hasSharedHosts(triples);
-    return new TripleLoads(
-        Maps.toMap(
-            triples,
-            triple ->
-                new TripleLoads.Load(
-                    getWeight(triple), comparable ? getBytesPerSecond(triple) : 0)));
-  }
-
+  /** Shards add no resources to triples that share hosts, so each query runs on one of them. */
   private static boolean hasSharedHosts(List<Triple> triples) {
     return triples.stream().map(triple -> triple.workers().getFirst().host()).distinct().count()
         < triples.size();
@@ -251,19 +309,12 @@ final class TripleSelector {
         triple -> triple.workers().forEach(worker -> monitor.addWeight(worker, change)));
   }
 
-  private List<List<NodeDescriptor>> listWorkersByOperator() {
-    NetworkConfig config = network.get();
-    return config.aggregatorOperators().stream()
-        .map(operator -> config.getNodes(Role.AGGREGATOR, operator))
-        .toList();
-  }
-
   private long getWeight(Triple triple) {
     return triple.workers().stream().mapToLong(monitor::getWeight).max().orElseThrow();
   }
 
-  private long getBytesPerSecond(Triple triple) {
-    return triple.workers().stream().mapToLong(monitor::getBytesPerSecond).min().orElseThrow();
+  private long getGroupWeight(List<Triple> group) {
+    return group.stream().mapToLong(this::getWeight).max().orElseThrow();
   }
 
   private double getCurrentRate(Triple triple) {

@@ -6,9 +6,11 @@ import io.grpc.Context;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.node.FailureDetector;
@@ -18,7 +20,7 @@ import org.ruvale.protocol.wire.AggregatorLoadRequest;
 import org.ruvale.protocol.wire.AggregatorServiceGrpc;
 
 /** Watches every worker's load reports, which are also its heartbeats. */
-final class WorkerMonitor implements AutoCloseable {
+final class WorkerMonitor implements WorkerStates, AutoCloseable {
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
 
   /** Without a heartbeat for this long, a worker gets no new queries. */
@@ -29,27 +31,12 @@ final class WorkerMonitor implements AutoCloseable {
 
   private static final Duration MAX_TIMEOUT = Duration.ofSeconds(3);
 
-  /** How willingly a worker is used, best first. */
-  enum Health {
-    HEALTHY,
-    /** It has just started, and would answer slowly. */
-    COLD,
-    /** It reports, but a recent session failed because of it. */
-    SUSPECTED,
-    /** It has missed reports, as in a long garbage collection. */
-    LATE,
-    /** It is still loading its first layout. */
-    UNREADY,
-    DOWN
-  }
-
   private final class WorkerState {
     final FailureDetector detector = new FailureDetector(MIN_TIMEOUT, MAX_TIMEOUT, ticker);
     final SendRate sendRate = new SendRate(ticker);
     final AtomicLong localWeight = new AtomicLong();
     volatile long otherWeight;
     volatile long slotCount;
-    volatile long bytesPerSecond;
     volatile boolean connected = true;
     volatile boolean ready;
     volatile boolean cold;
@@ -67,7 +54,16 @@ final class WorkerMonitor implements AutoCloseable {
     context.network().getNodes(Role.AGGREGATOR).forEach(this::getState);
   }
 
-  Health getHealth(NodeDescriptor worker) {
+  @Override
+  public List<List<NodeDescriptor>> listWorkersByOperator() {
+    NetworkConfig network = context.network();
+    return network.aggregatorOperators().stream()
+        .map(operator -> network.getNodes(Role.AGGREGATOR, operator))
+        .toList();
+  }
+
+  @Override
+  public Health getHealth(NodeDescriptor worker) {
     WorkerState state = getState(worker);
     Duration heartbeatAge = state.detector.getTimeSinceHeartbeat();
     if (!state.connected || heartbeatAge.compareTo(MAX_TIMEOUT) > 0) {
@@ -85,34 +81,38 @@ final class WorkerMonitor implements AutoCloseable {
     return state.cold ? Health.COLD : Health.HEALTHY;
   }
 
-  boolean hasTimedOut(NodeDescriptor worker, int timeoutCount) {
+  @Override
+  public boolean isOnlyLate(NodeDescriptor worker) {
+    WorkerState state = getState(worker);
+    return getHealth(worker) == Health.LATE
+        && !state.cold
+        && ticker.read() - state.suspectedUntilNanos >= 0;
+  }
+
+  @Override
+  public boolean hasTimedOut(NodeDescriptor worker, int timeoutCount) {
     return getState(worker).detector.hasTimedOut(timeoutCount);
   }
 
-  SendRate getSendRate(NodeDescriptor worker) {
+  @Override
+  public SendRate getSendRate(NodeDescriptor worker) {
     return getState(worker).sendRate;
   }
 
-  /**
-   * Returns the weight of the worker's sessions: this gateway's exactly, and the others' as last
-   * reported.
-   */
-  long getWeight(NodeDescriptor worker) {
+  @Override
+  public long getWeight(NodeDescriptor worker) {
     WorkerState state = getState(worker);
     return state.localWeight.get() + state.otherWeight;
   }
 
-  void addWeight(NodeDescriptor worker, long change) {
+  @Override
+  public void addWeight(NodeDescriptor worker, long change) {
     getState(worker).localWeight.addAndGet(change);
   }
 
-  long getSlotCount(NodeDescriptor worker) {
+  @Override
+  public long getSlotCount(NodeDescriptor worker) {
     return getState(worker).slotCount;
-  }
-
-  /** Returns the worker's measured throughput, or 0 if it is unknown. */
-  long getBytesPerSecond(NodeDescriptor worker) {
-    return getState(worker).bytesPerSecond;
   }
 
   /** Makes other workers preferred to {@code worker} for {@code duration}. */
@@ -159,7 +159,6 @@ final class WorkerMonitor implements AutoCloseable {
       state.ready = load.getReady();
       state.cold = load.getCold();
       state.slotCount = load.getSlotCount();
-      state.bytesPerSecond = load.getBytesPerSecond();
       state.sendRate.recordTotal(load.getSentBytes());
       state.detector.recordHeartbeat();
       state.connected = true;

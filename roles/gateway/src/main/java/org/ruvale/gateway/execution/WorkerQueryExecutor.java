@@ -54,13 +54,16 @@ public final class WorkerQueryExecutor implements QueryExecutor {
     this.context = context;
     Ticker ticker = Ticker.systemTicker();
     monitor = new WorkerMonitor(context, ticker);
-    selector = new TripleSelector(context::network, monitor);
+    selector = new TripleSelector(monitor);
     warmer = new WorkerWarmer(context.channels(), selector);
     queue = new QueryQueue(selector::countGroups, ticker);
-    dispatcher = new AttemptDispatcher(context, monitor, selector, queue, ticker);
+    dispatcher = new AttemptDispatcher(context, selector, queue, ticker);
     context
         .metrics()
         .gauge("ruvale.gateway.waiting.queries", queue, QueryQueue::countWaitingQueries);
+    context
+        .metrics()
+        .gauge("ruvale.gateway.excluded.triples", selector, TripleSelector::countExcludedTriples);
     context.metrics().gauge("ruvale.gateway.capacity", queue, QueryQueue::getCapacity);
   }
 
@@ -238,7 +241,13 @@ public final class WorkerQueryExecutor implements QueryExecutor {
       if (failure.getKind() != Kind.TRANSIENT && failureCount > 0) {
         failedTriples.clear();
       } else {
-        failedTriples.addAll(triples);
+        // Of several shards, only the triple of the worker that the failure names has failed.
+        for (Triple triple : triples) {
+          if (triples.size() == 1
+              || (triple.hasWorker(failure.getWorker()) && selector.excludeTriple(triple))) {
+            failedTriples.add(triple);
+          }
+        }
       }
       context
           .network()

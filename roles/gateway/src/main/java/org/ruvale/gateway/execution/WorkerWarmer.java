@@ -1,6 +1,9 @@
 package org.ruvale.gateway.execution;
 
+import com.google.common.base.Stopwatch;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
@@ -13,16 +16,19 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Replays recent queries on a triple that gets none. After a worker's restart, that compiles its
- * code and fills its caches. On a slow triple, it renews the measurement that shows a recovery. A
- * replay repeats a debited query's noise, so it reveals nothing new.
+ * code and fills its caches. On an excluded triple, it shows the recovery. A replay repeats a
+ * debited query's noise, so it reveals nothing new.
  */
 final class WorkerWarmer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(WorkerWarmer.class);
   private static final int MAX_QUERY_COUNT = 16;
   private static final long REPLAY_INTERVAL_MILLIS = 300;
 
-  /** A slow triple is measured once in this many intervals, and only after a new query. */
-  private static final int INTERVALS_PER_MEASUREMENT = 10;
+  /** An excluded triple gets a replay once in this many intervals. */
+  private static final int INTERVALS_PER_PROBE = 10;
+
+  /** A replay this short shows a recovery, although it sends too little to show a rate. */
+  private static final Duration MAX_FAST_REPLAY_DURATION = Duration.ofSeconds(1);
 
   private final RpcChannels channels;
   private final TripleSelector selector;
@@ -33,26 +39,21 @@ final class WorkerWarmer implements AutoCloseable {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
 
-  private int intervalsSinceMeasurement;
-  private boolean hasNewQuery;
+  private int intervalCount;
 
   WorkerWarmer(RpcChannels channels, TripleSelector selector) {
     this.channels = channels;
     this.selector = selector;
     var _ =
         timer.scheduleWithFixedDelay(
-            () -> selector.findColdTriple().or(this::findSlowTriple).ifPresent(this::replayQuery),
+            () ->
+                selector.findColdTriple().or(this::findExcludedTriple).ifPresent(this::replayQuery),
             REPLAY_INTERVAL_MILLIS,
             REPLAY_INTERVAL_MILLIS,
             TimeUnit.MILLISECONDS);
   }
 
   synchronized void recordQuery(ExecutionRequest request) {
-    hasNewQuery = true;
-    addQuery(request);
-  }
-
-  private synchronized void addQuery(ExecutionRequest request) {
     recentQueries.addLast(request);
     if (recentQueries.size() > MAX_QUERY_COUNT) {
       recentQueries.removeFirst();
@@ -64,13 +65,10 @@ final class WorkerWarmer implements AutoCloseable {
     timer.shutdown();
   }
 
-  private synchronized Optional<Triple> findSlowTriple() {
-    if (!hasNewQuery || ++intervalsSinceMeasurement < INTERVALS_PER_MEASUREMENT) {
-      return Optional.empty();
-    }
-    hasNewQuery = false;
-    intervalsSinceMeasurement = 0;
-    return selector.findSlowTriple();
+  private Optional<Triple> findExcludedTriple() {
+    return ++intervalCount % INTERVALS_PER_PROBE == 0
+        ? selector.findExcludedTriple()
+        : Optional.empty();
   }
 
   private synchronized Optional<ExecutionRequest> takeQuery() {
@@ -83,9 +81,20 @@ final class WorkerWarmer implements AutoCloseable {
       return;
     }
     try {
-      new Attempt(channels, selector, List.of(triple), 1, () -> {})
+      List<Triple> group = selector.formReplayGroup(triple);
+      Stopwatch duration = Stopwatch.createStarted();
+      new Attempt(
+              channels,
+              selector,
+              group,
+              Collections.nCopies(group.size(), 0),
+              1,
+              _ -> selector.readmitIfRecovered(triple))
           .run(query.get(), true, () -> {});
-      addQuery(query.get());
+      if (duration.elapsed().compareTo(MAX_FAST_REPLAY_DURATION) <= 0) {
+        selector.readmitTriple(triple);
+      }
+      recordQuery(query.get());
     } catch (Attempt.FailedException e) {
       LOGGER.debug("a warm-up query failed: {}", e.getMessage());
     }

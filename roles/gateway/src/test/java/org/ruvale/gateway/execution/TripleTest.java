@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,21 +36,5 @@ class TripleTest {
                     triple.workers().stream().map(NodeDescriptor::name).collect(joining()))
                 .collect(joining(" ")))
         .isEqualTo(expectedTriples);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"0, 1, ''", "3, 1, 1 1 1", "3, 4, 3", "7, 3, 3 4", "8, 4, 4 4"})
-  void putsEachTripleIntoOneGroupOfShards(int tripleCount, int shardCount, String expectedSizes) {
-    List<Triple> triples =
-        IntStream.range(0, tripleCount)
-            .mapToObj(
-                i -> new Triple(List.of(new NodeDescriptor("a" + i, Role.AGGREGATOR, "a", "", 0))))
-            .toList();
-
-    List<List<Triple>> groups = Triple.groupTriples(triples, shardCount);
-
-    assertThat(groups.stream().flatMap(List::stream)).containsExactlyElementsOf(triples);
-    assertThat(groups.stream().map(group -> "" + group.size()).collect(joining(" ")))
-        .isEqualTo(expectedSizes);
   }
 }
