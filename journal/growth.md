@@ -1,0 +1,69 @@
+# Growth by machines
+
+## Problem
+
+Nothing had run above 42M records. Every worker indexed the whole layout and fetched all rows, every linker decrypted
+every mix, and one machine generated the population and held the oracle. docs/scaling.md has the current figures.
+
+## Decisions
+
+| limit | change | gain by itself |
+|---|---|---|
+| a worker's layout and fetch | It reads only its slices. Each site is called by one shard, which forwards the other shards' rows | not measured alone |
+| the shuffler sent each mix to all linkers | One linker decrypts it, and the others read their frames from that one | not measured alone. With 12 linkers, the old way needed 12 times the shuffler's link, which is the bottleneck |
+| the generator and the oracle | Sites generate their own rows. The oracle splits records by linked person, and adds up the partitions' strata | 357 answers at 126M were checked in about 5 minutes on 21 machines |
+| groups of shards | one group of twice the needed triples, chosen by position | see below |
+| the shuffler | **not partitioned** | It is now the steepest growth: 304 s of the 588 s load at 126M, over 12 GB, and a failover of 75 s |
+
+## Which triples share a query
+
+Before, a layout was cut into the fewest shards that fit, and the triples formed as many groups as possible. At 126M
+that gave two groups of three. Each group filled its own caches over the same links. One lost triple regrouped all of them.
+
+| 126M, six triples, 1 query/s; one run each, with different queries | two groups of three | one group of six |
+|---|---|---|
+| first minute: p50, refused, MB a query | 13.0 s, 3, 1,001 | 4.9 s, 0, 600 |
+| second minute: p50, p99, MB a query | 4.9 s, 12.3 s, 583 | 3.7 s, 22.7 s, 530 |
+| a worker's peak memory | 9.9 to 17.9 GB | 6.1 to 8.4 GB |
+
+The p99 of 60 queries is one logistic regression, and says little. At 42M the old rule sharded only while all triples
+were idle. With 1 Gbit/s and 10 ms, the same queries, restarted workers and `max_concurrent_batches: 40`, one run each:
+
+| p50 / p99 / MB a query | sharded only when idle | always sharded |
+|---|---|---|
+| 50 s at 0.7 queries/s | 7.3 s / 19.1 s / 239 | 4.2 s / 12.5 s / 214 |
+| then 60 s at 1 query/s | 9.6 s / 24.9 s / 206 | 8.3 s / 19.5 s / 188 |
+
+The price is that the survivor of a lost triple has not cached that triple's slices. So a sharded attempt waits three times
+longer for a silent worker: one stall of a healthy worker had moved seven running queries to a cold triple.
+
+A wrong guess: that 12 batches in flight were too few for 10 ms. With 12, the same queries took 4.2 / 11.7 s and 7.0 / 16.7 s,
+on a slightly later build. The links were full, and their queues had raised the round trip from 1.4 ms to 10-40 ms even without a limit.
+
+The audit also found that a replay on a restarted triple, and a rerun after all triples had failed, used one triple for
+the whole layout, which does not fit at large sizes.
+
+## A slow triple
+
+42M, 0.5 queries/s, one worker limited to 100 Mbit/s for 70 s.
+
+| design | result |
+|---|---|
+| halve shards by each triple's measured bytes a second | Not run with the limit. After one stall, a healthy triple sent about a third of the other's bytes. That figure rises with a triple's load, so an idle triple keeps looking slow |
+| halve by the time of the shards of one query, down to a sixteenth, and double again after a delay | p50 11.0 s, longest 46 s. A worker on a saturated link blamed its healthy peer, so queries moved to the slow triple. Even a sixteenth took up to 13 s |
+| the same for a slowdown below 4; otherwise exclude the triple until a replay sends fast | p50 3.7 s, longest 23 s, on other queries. Both gateways excluded it within 8 s, and readmitted it within 11 s of the end |
+
+## Shards can wait for each other
+
+The debit follows the fetch of all shards, and each triple admits 12 queries. With up to 32 running queries, one shard
+waited for the debit while the other was still queued, and 11 attempts ended at the 10 s debit timeout. Disjoint sets could
+block each other until then. A gateway now runs 8 queries for each group, not for each triple.
+
+That run also showed what a cold start costs: a burst of queries each replicated the same uncached columns, and the
+first minute at 0.7 queries/s refused 7 of 42. Sessions do not share a replication in flight.
+
+## Control with 3M results
+
+An empty member downloaded the 2.1 GB snapshot in 14 minutes over 20 Mbit/s, and then stalled for 18 more. The
+leader's log began right after that snapshot, and the leader had taken a newer one meanwhile. So Ratis could not
+name the previous entry, and asked for a snapshot before its first entry, which the member had. The leader now asks for its newest.
