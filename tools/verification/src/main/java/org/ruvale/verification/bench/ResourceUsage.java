@@ -55,7 +55,10 @@ record ResourceUsage(Map<NodeDescriptor, Counters> nodes) {
     Map<NodeDescriptor, Counters> counters = new HashMap<>();
     nodes.forEach((node, end) -> {
       Counters start = earlier.nodes.get(node);
-      if (start != null) {
+      if (start != null && end.cpuSeconds < start.cpuSeconds) {
+        // The node has restarted, and its counters with it.
+        counters.put(node, end);
+      } else if (start != null) {
         counters.put(
             node,
             new Counters(
