@@ -38,3 +38,11 @@ before the phase with a sweep had ended. The two fixes below have tests but were
 When a test machine ran out of memory and stalled for minutes, the gateway afterwards refused a query with an
 estimate of 191 s. The whole stall had counted as busy time, which decays only over 40 answers. A fixed cap on
 an interval would overestimate a network whose queries really take 20 s, so the cap is also 8 mean intervals.
+
+## One query is not a capacity either
+
+On a machine with a load average of 80, a fault test's burst of 16 queries was refused with an estimate of 117 s, at
+least twice the true wait. The gateway had seen only queries that ran one at a time, and counted all their time as
+busy. Two corrections were tried: counting time in proportion to the running queries, up to two for each group, or
+up to one. Both admit more of a sweep, and in one of five simulations other projects then waited 2.9 times as long
+as usual, against a limit of 2.5. So the underestimate hides a gap in the isolation, and neither was kept.

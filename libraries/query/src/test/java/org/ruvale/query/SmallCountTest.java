@@ -152,7 +152,7 @@ class SmallCountTest {
     assertThat(many.get("truncated_share").asDouble())
         .isCloseTo(2000.0 / (2000 + 4020), within(1e-9));
     assertThat(many.get("warning").asString())
-        .startsWith("33.2% of the index records are past limit: 3");
+        .startsWith("33.2% or more of the index records are past limit: 3");
     assertThat(few.get("truncated_share").isNull()).isTrue();
     assertThat(few.at("/truncated_share_interval/1").asDouble()).isBetween(16.0 / 3024, 0.05);
   }

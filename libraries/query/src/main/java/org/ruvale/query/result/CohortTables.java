@@ -128,7 +128,7 @@ final class CohortTables {
                   ? "an unknown share"
                   : String.format(
                       Locale.ROOT,
-                      isKnown ? "%.1f%%" : "up to %.1f%%",
+                      isKnown ? "%.1f%% or more" : "up to %.1f%%",
                       100 * (isKnown ? share : upper)),
               limit,
               isKnown ? "raise limit" : "a larger cohort or epsilon would measure that share"));
