@@ -67,3 +67,12 @@ first minute at 0.7 queries/s refused 7 of 42. Sessions do not share a replicati
 An empty member downloaded the 2.1 GB snapshot in 14 minutes over 20 Mbit/s, and then stalled for 18 more. The
 leader's log began right after that snapshot, and the leader had taken a newer one meanwhile. So Ratis could not
 name the previous entry, and asked for a snapshot before its first entry, which the member had. The leader now asks for its newest.
+With that the stall is gone, but the catch-up still took 28 minutes: the newer snapshot shared almost no file with the first,
+probably because RocksDB had compacted the benchmark's merged state. That was not examined.
+
+## Still open
+
+- At 12 queries/s on 1 Gbit/s, over 1% of the refusals came at the 60 s timeout, not at once. The gateway had admitted those queries, so its
+  estimate was too low; later arrivals of other projects probably passed them.
+- Under a sweep the estimate errs the other way: it admitted 25 of 300 queries, which used half of their timeout.
+- A lost or slow triple costs the whole attempt of every running query. Rerunning one shard needs the others to keep their sums.
