@@ -42,7 +42,9 @@ record CommandResult(int exitStatus, String output, String errorOutput) {
   }
 
   static ProcessBuilder createProcessBuilder(Object... arguments) throws IOException {
-    List<String> command = new ArrayList<>();
+    // Linux shares the processors among sessions. In that of the tests, a command would share one
+    // node's part with every in-process test, and could get no processor for 15 s.
+    List<String> command = new ArrayList<>(List.of("setsid"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     if (arguments.length > 2 && arguments[0].equals("node") && arguments[1].equals("--config")) {
       command.addAll(JvmOptions.prepareOptions(Path.of(arguments[2].toString())));
