@@ -18,7 +18,7 @@ include the selector or the hedges.
 
 ## What 13 machines showed
 
-The figures are in docs/performance.md. The machines were released before the oracle had finished, and
+The figures are in [earlier-measurements.md](earlier-measurements.md#on-slow-links-and-under-overload). The machines were released before the oracle had finished, and
 before the phase with a sweep had ended. The two fixes below have tests but were not measured there.
 
 - **Admission works.** At 10 queries/s, 1.13 were answered each second, and all of them within their timeout.

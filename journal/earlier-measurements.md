@@ -1,0 +1,201 @@
+# Earlier measurements
+
+Runs that [the performance page](../docs/performance.md) once reported. They show how much machines of one type
+differ, and what each later change started from.
+
+## The standard load, before the work on the workers' memory
+
+Three runs of `./ruvale bench --people 18000000 --seed 21` on one 32-core machine. The answers were not checked.
+
+| figure | measured | goal |
+|---|---|---|
+| at 5 queries/s | p50 6 to 13 s; 5 to 38% refused; about 3 answers/s | p99 1 s |
+| p99 at 1 query/s, warm (one run, 30 queries) | 1.24 s | |
+| p99 at 1 query/s in the first minute | 19.8, 2.0 and 2.4 s | 2 s |
+| core-s of a warm query | 7.5 to 8 | 1.5 |
+| mean MB that an operator sends | 154 to 203 | 100 |
+
+In two runs both workers of one operator stopped answering at 5 queries/s, and all later queries were refused.
+[The cause](worker-memory.md) was found later.
+
+## Release 0.1.0
+
+These figures and those of the next four sections are for `--mix dense`, which was the standard load then.
+
+42M records of 18M persons at 17 sites; all 52 nodes and the client on one otherwise idle AMD EPYC
+machine with 32 threads and 125 GB. Run A is commit 444a430 with the command below. Machines of this
+type differ by 60% in the CPU time of a query, and run A had a slow one. Runs B (commit d6e7eb7, seed
+11) and C (commit 7b9386f, seed 12, with [standby shares](../docs/standby-shares.md#cost) at the largest site)
+had a fast one. All 3,197 answers agreed with the oracle.
+
+```sh
+./ruvale bench --people 18000000 --seed 15 --warm-up 8 \
+    --phase rate=5,duration=60 --phase rate=5,duration=60 --phase rate=5,duration=60 \
+    --phase rate=1,duration=30 --phase mix=count,sequential=15 --phase mix=readmission,sequential=15 \
+    --phase mix=groups300,sequential=4 --phase mix=regression,sequential=4 \
+    --phase mix=logistic,sequential=4 --phase rate=1,duration=15,kill=gateway-1 # one for each fault
+```
+
+In run A the load, from gzip CSV to a published epoch, took 266 s, 6,100 core-s, 58 GB of memory and
+39 GB of disk. With warm caches the nodes hold 84 GB, and up to 87 GB after faults. Batches of 1,000
+rows were acknowledged within 0.9 s, except for 13 s while a shuffler was paused. A local cluster publishes
+at once; [epochs](../docs/epochs.md#acknowledgement) has the times under a real network's default.
+
+| standard load | run and minute | queries | p50 | p99 | core-s a query | refused |
+|---|---|---|---|---|---|---|
+| **5 queries/s** | A, first | 300 | 0.44 s | **2.86 s** | 4.0 | 0 |
+| | A, second | 300 | 0.30 s | **2.13 s** | 3.3 | 0 |
+| | A, third | 300 | 0.30 s | **1.64 s** | 3.1 | 0 |
+| | B, first | 300 | 0.22 s | 1.11 s | 2.6 | 0 |
+| | B, second | 300 | 0.16 s | 0.72 s | 2.3 | 0 |
+| | B, third | 300 | 0.21 s | 0.86 s | 2.3 | 0 |
+| | C, first | 300 | 0.25 s | 1.36 s | 2.9 | 0 |
+| | C, second | 300 | 0.20 s | 1.11 s | 2.4 | 0 |
+| 1 query/s | A | 30 | 0.23 s | 0.68 s | 4.4 | 0 |
+
+**The goal of 1 s at 5 queries/s is missed in run A, and met in two of the other five minutes.** A
+regression needs the whole machine for 0.3 to 0.5 s, so the slowest queries are regressions that overlap,
+and the tail depends strongly on the processor. After a restart of all nodes, a slower machine had 2.3 to
+2.9 s for the first 300 queries, while code is compiled and caches fill (commit 93ada7f). In other runs
+beside other work, a burst of 100 queries took 9 to 10 s.
+
+Alternating runs on one machine, three each at 4.2M records, show no slowdown in two steps towards run A's
+commit: a p99 of 0.60 s (0.55-1.27) at 57d77aa against 0.46 s (0.43-0.76) at abc2615, and 0.51 s (0.43-0.62) at
+e42a611 against 0.52 s (0.48-0.61) for run A's code. Runs A and B were not compared in that way.
+
+| one at a time | p50, run A / B | core-s of all nodes, run A / B | MB that an operator sends | DuckDB on pooled plaintext, run B |
+|---|---|---|---|---|
+| count | 0.13 / 0.08 s | 1.6 / 0.8 | 16 | 0.24 s |
+| readmission, 20 groups | 0.23 / 0.15 s | 3.4 / 2.1 | 150 | 0.24 s |
+| readmission, 300 groups | 0.42 / 0.28 s | 8.6 / 5.1 | 590 | 0.51 s |
+| linear regression | 0.47 / 0.33 s | 9.2 / 6.6 | 741 | 0.42 s |
+| logistic regression | 0.67 / 0.45 s | 13.2 / 9.2 | 1,215 | 0.37 s |
+
+Each query has new record expressions. The date columns and the [matrices](../docs/secure-computation.md) of
+record order and windows are cached. DuckDB runs the oracle's generated SQL, which is not tuned,
+on all cores after the last phase.
+
+The `ruvale query` command takes 1.0 s on a cluster of 100,000 persons (0.95 to 1.16 s, the medians of
+three runs of 11 new queries). Nearly all of that is the start of its JVM and its TLS handshake.
+
+## While a node fails
+
+Run A, at 1 query/s. Each fault has 15 queries, about 10 of them during the fault, so the
+table gives the longest wait. Nothing was refused.
+
+| node | killed | paused |
+|---|---|---|
+| gateway | 0.50 s | 1.64 s |
+| control leader | 1.10 s | 0.58 s |
+| replica of the largest site | 0.53 s | 0.72 s |
+| aggregator worker | 0.53 s | 1.65 s |
+| shuffler | 0.65 s | 0.79 s |
+| linker | 1.39 s | 0.70 s |
+
+Workers get longer silence limits as their load grows, so at peak load a pause can take up to 10 s
+to detect. [Standby shares](../docs/standby-shares.md#cost) has the outage of a whole site.
+
+## Against a general engine
+
+HPMPC (`chart21/hpmpc`, commit a6a4a6a; Trio protocol, AVX-512, TLS, 8 processes for each party) ran a
+readmission circuit on as many persons and records, on the machine of run B, directly after a run of
+commit 908d489.
+Its records were random and already grouped by person, and it had no sites, noise or ledger. The range
+is over three runs; [the journal](peers.md) has the circuit.
+
+| readmission | wait | core-s | MB that a party sends |
+|---|---|---|---|
+| Ruvale, all nodes, commit 908d489 | 0.20 s | 3.0 | 149 |
+| Ruvale, all nodes, run B | 0.15 s | 2.1 | 149 |
+| HPMPC | 0.67-0.69 s | 8.6-8.8, and 1.6 to share its input | 447 |
+| HPMPC, records sorted by date beforehand | 0.58-0.60 s | 7.2-7.6, and the same | 371 |
+
+## Against the baseline, at 4.2M records
+
+Three alternating runs each on an idle machine of the same type; median and range. Every answer was
+right. The host delayed two of the baseline's runs, so its best run is the fair comparison.
+
+```sh
+./ruvale bench --people 1800000 --seed 5 --warm-up 3 --phase mix=readmission,sequential=10 --phase rate=5,duration=20
+```
+
+| | tag `baseline` | commit b86d5d5 |
+|---|---|---|
+| p99 at 5 queries/s | 1.63 s (1.39-1.85) | 0.49 s (0.47-0.50) |
+| p50 | 0.29 s (0.23-0.29) | 0.16 s (0.16-0.18) |
+| core-s a query | 2.27 (2.07-2.42) | 1.43 (1.42-1.44) |
+| MB a query | 27 (26-30) | 19 (18-20) |
+| load | 52 s (46-53) | 36 s (35-37) |
+
+## 100 sites, and growth
+
+4.2M records on the machine of run B; commit d6e7eb7, three alternating runs each. Every answer was
+right, and none was refused. 100 sites have not been run at 42M records.
+
+```sh
+./ruvale bench --site-count 100 --people 1800000 --seed 5 --warm-up 3 \
+    --phase rate=5,duration=60 --phase rate=5,duration=60
+```
+
+| | 17 sites | 100 sites | ratio of the medians |
+|---|---|---|---|
+| p99, first minute | 0.53-0.70 s | 1.28-1.40 s | 2.6 |
+| p99, second minute | 0.40-0.41 s | 0.54-0.64 s | 1.54 |
+| core-s a query | 0.96 | 2.13 | 2.2 |
+| memory | 37-40 GB | 73-77 GB | |
+| load | 36 s | 86 s | |
+
+The goal of 1.5 times is missed: each query makes 200 calls to 200 JVMs that share the machine.
+
+At 17 sites, ten times the records cost 9 times the bytes, 5.4 times the load time, and 2.4 times the
+CPU of a query, because calls and compilation dominate at the small size.
+
+## On slow links and under overload
+
+42M records and the standard load on 13 virtual machines of 8 cores: six workers, three for all sites, three
+for the other roles, and the client. Each pair of operators shared 1 Gbit/s each way. Round trips between
+operators and to the sites were set to 10 ms. One download between two workers reached 626 Mbit/s beside a
+light load, and one from a site 1,005 Mbit/s. The links were tunnels that use the machines' cores, so speeds vary.
+Each row is one short phase of `bench`, and **its answers were not checked against the oracle**.
+
+| offered queries/s | queries | refused | answers' p50 / p99 | MB a query | conditions |
+|---|---|---|---|---|---|
+| 0.3 | 15 | 0 | 4.5 / 11.3 s | 176 | no batches; an export ran on the sites' machines |
+| 1 | 60 | 0 | 19.1 / 62.7 s | 179 | nearly cold caches; a worker was cut off during the last answers |
+| 1 | 40 | 0 | 7.9 / 22.4 s | 154 | that worker returned, and another fell to 100 Mbit/s for 32 s |
+| 1 | 40 | 0 | 11.0 / 29.6 s | 150 | directly afterwards |
+| 1.5 | 75 | 29 | 32.2 / 68.4 s | 252 | no batches; the first load after the start, with needless standby evaluations |
+| 10 | 200 | 139 | 25.5 / 50.5 s | 114 | no batches; 1.13 answers/s; refusals after p99 0.094 s |
+
+```mermaid
+xychart-beta
+  title "Waits of answered queries: p99 (bars) and p50 (line)"
+  x-axis "offered queries/s; for 1, the last phase" ["0.3", "1", "10"]
+  y-axis "seconds" 0 --> 60
+  bar [11.3, 29.6, 50.5]
+  line [4.5, 11.0, 25.5]
+```
+
+The targets of 3 s at 1 query/s, and of 5 s during a fault, are missed. A worker sends 86% of its bytes to one
+peer, so at 150 MB a query the link carries about 1 query/s, and the peak load saturates it. Ten times that
+load does not lower the throughput, and refusals meet their target of 0.2 s.
+
+## On separate machines
+
+42M records on 20 virtual machines: 4 cores for each worker, and 8 machines of 8 cores for all other
+nodes; commit 9011569, seed 31. Their tunnels carried roughly 1 Gbit/s, which limited every figure, and
+their speeds differed and varied. This is one `bench` run on a cluster from `cluster init --nodes
+aggregator=4 --hosts ...`, with warm caches, in which workers were stopped between phases of
+`mix=readmission`. All 1,131 answers agreed with the oracle.
+
+| worker machines for each operator | 1 | 2 | 4 |
+|---|---|---|---|
+| queries/s, offered 1.25 for each machine; three phases of 30 s | 0.84-0.96 | 1.29-1.63 | 2.93-3.22 |
+| one at a time, p50 | 1.3 s | 1.1 s | 1.5 s |
+| with 1 Gbit/s and 10 ms between operators, p50 / longest of 10 | 2.0 / 2.3 s | | |
+
+The median throughput grows 3.3 times. Four shards gave a single query no gain on these links. A linear
+regression took 6 to 14 s with the 10 ms. With one of the 12 workers limited to 100 Mbit/s, the
+longest of 30 waits at 1 query/s was 3.6, 3.8 and 9.0 s in three phases, and nothing was refused;
+[the journal](query-failover.md#a-slow-triple) has the phases in between, with an older
+gateway. The load took 606 s.
