@@ -46,3 +46,13 @@ stops the heap from shrinking.
 After a start every query lacks the wide columns, so only two or three are admitted at a time. The others kept
 that price after the first had cached the columns, and waited up to 11 s at 2 queries/s. An admitted query now
 returns the difference. Its gain was not measured alone.
+
+## What this cost, and what is left
+
+On an idle machine no worker ran out of memory, but the gain of the cold minute was smaller than above: its p99 was
+6 to 8 s when the sites had restarted too. Workers touch their heap at the first large epoch, which comes before the
+end of a first load, so the load's peak rose from 64 to 79 GB.
+
+At 5 queries/s that machine took 5.4 to 7.8 core-s a query, where a cluster that had served for 20 minutes took 3.5.
+`dense` had a p99 of 10 s after the standard load. No profile was taken there. The first suspects are the slice
+cache, which fell from 2.2 to 2.0 GB and holds about 190 planes, and the stricter rule for building matrices.
