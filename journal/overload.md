@@ -46,3 +46,7 @@ least twice the true wait. The gateway had seen only queries that ran one at a t
 busy. Two corrections were tried: counting time in proportion to the running queries, up to two for each group, or
 up to one. Both admit more of a sweep, and in one of five simulations other projects then waited 2.9 times as long
 as usual, against a limit of 2.5. So the underestimate hides a gap in the isolation, and neither was kept.
+
+That diagnosis was wrong. On an idle machine the same test was refused with 144 s, in a run of 9 s. A project's own
+sequential queries had counted as other projects' arrivals, which left its burst 5% of the capacity. Arrivals are
+now kept for each project, and its own count as at most one query.

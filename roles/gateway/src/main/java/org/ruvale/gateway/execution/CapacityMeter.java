@@ -1,6 +1,8 @@
 package org.ruvale.gateway.execution;
 
 import com.google.common.base.Ticker;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Measures, in query prices a second, what the workers complete for this gateway while they have
@@ -11,6 +13,7 @@ final class CapacityMeter {
   private static final double WINDOW_QUERY_COUNT = 40;
 
   private static final double ARRIVAL_WINDOW_SECONDS = 5;
+  private static final double MIN_ARRIVED_PRICE = 0.001;
 
   /**
    * A longer interval between two completions is an outage, and counts only up to these limits. A
@@ -23,7 +26,7 @@ final class CapacityMeter {
   private final Ticker ticker;
   private long updatedAtNanos;
   private boolean busy;
-  private double arrivedPrice;
+  private final Map<String, Double> arrivedPrices = new HashMap<>();
 
   /** Until there are measurements, the capacity is 10 cheap queries a second. */
   private double completedPrice = 5;
@@ -53,9 +56,9 @@ final class CapacityMeter {
     intervalSeconds = 0;
   }
 
-  void recordArrival(double price) {
+  void recordArrival(String project, double price) {
     advanceTime();
-    arrivedPrice += price;
+    arrivedPrices.merge(project, price, Double::sum);
   }
 
   double getCapacity() {
@@ -63,9 +66,12 @@ final class CapacityMeter {
     return completedPrice / (busySeconds + intervalSeconds);
   }
 
-  double getArrivalRate() {
+  /** Returns the recent arrival rate, of which {@code project} adds at most {@code maxOwnPrice}. */
+  double getArrivalRate(String project, double maxOwnPrice) {
     advanceTime();
-    return arrivedPrice / ARRIVAL_WINDOW_SECONDS;
+    double totalPrice = arrivedPrices.values().stream().mapToDouble(Double::doubleValue).sum();
+    double ownExcess = Math.max(0, arrivedPrices.getOrDefault(project, 0.0) - maxOwnPrice);
+    return (totalPrice - ownExcess) / ARRIVAL_WINDOW_SECONDS;
   }
 
   private void advanceTime() {
@@ -73,6 +79,8 @@ final class CapacityMeter {
     double seconds = (now - updatedAtNanos) / 1e9;
     updatedAtNanos = now;
     intervalSeconds += busy ? seconds : 0;
-    arrivedPrice *= Math.exp(-seconds / ARRIVAL_WINDOW_SECONDS);
+    double retainedFraction = Math.exp(-seconds / ARRIVAL_WINDOW_SECONDS);
+    arrivedPrices.replaceAll((_, price) -> price * retainedFraction);
+    arrivedPrices.values().removeIf(price -> price < MIN_ARRIVED_PRICE);
   }
 }

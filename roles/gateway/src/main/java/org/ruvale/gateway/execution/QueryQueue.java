@@ -131,7 +131,7 @@ final class QueryQueue {
     }
     Entry entry = new Entry(project, price);
     if (entry.finishTag <= virtualTime + price) {
-      meter.recordArrival(price);
+      meter.recordArrival(project, price);
     }
     double seconds = canStartAtOnce(entry) ? 0 : estimateSeconds(entry);
     double excessSeconds = seconds - USABLE_TIMEOUT_SHARE * timeout.toMillis() / 1e3;
@@ -198,7 +198,9 @@ final class QueryQueue {
     }
     double capacity = meter.getCapacity();
     double spareCapacity =
-        Math.max(capacity - meter.getArrivalRate(), MIN_SPARE_CAPACITY_SHARE * capacity);
+        Math.max(
+            capacity - meter.getArrivalRate(entry.project, entry.price),
+            MIN_SPARE_CAPACITY_SHARE * capacity);
     boolean isFirstRound = entry.finishTag <= virtualTime + entry.price;
     return firstRoundPrice / capacity + laterPrice / (isFirstRound ? capacity : spareCapacity);
   }

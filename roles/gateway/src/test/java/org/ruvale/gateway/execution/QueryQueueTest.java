@@ -89,6 +89,23 @@ class QueryQueueTest {
   }
 
   @Test
+  void earlierQueriesOfAProjectDoNotCountAgainstItsBurst() {
+    QueueSimulation simulation = new QueueSimulation(0);
+    QueryQueue timedQueue = new QueryQueue(() -> 1, simulation);
+    for (int index = 0; index < 100; index++) {
+      try (QueryQueue.Entry entry = timedQueue.reserveEntry("study", 1, TIMEOUT)) {
+        entry.requestSlot().join();
+        simulation.runLoad(0.5, 1, () -> "unrelated queue");
+        entry.releaseSlot(true);
+      }
+    }
+
+    for (int index = 0; index < 10; index++) {
+      assertThat(timedQueue.reserveEntry("study", 1, TIMEOUT).isBackground()).isFalse();
+    }
+  }
+
+  @Test
   void reservationsOfOneProjectRefuseOnlyThatProject() {
     assertThatExceptionOfType(OverloadedException.class)
         .isThrownBy(() -> {
