@@ -67,6 +67,22 @@ public final class JvmOptions {
        {match: "*.*", c2: {Exclude: true}}]
       """;
 
+  private static final int MAX_OPTIMIZED_REPLICA_COUNT = 16;
+
+  /**
+   * More replicas than {@link #MAX_OPTIMIZED_REPLICA_COUNT} do not optimize their RPC code, which
+   * would take a third of their processor time for minutes; see journal/query-path.md.
+   */
+  private static final String SITE_DIRECTIVES =
+      """
+      [{match: ["io/grpc/*.*", "io/micrometer/*.*", "com/google/protobuf/*.*",
+                "com/google/common/cache/*.*", "com/google/common/util/*.*", "tools/jackson/*.*",
+                "java/util/concurrent/*.*", "java/util/stream/*.*", "java/lang/VirtualThread.*",
+                "org/ruvale/query/*.*", "org/ruvale/circuit/expression/*.*",
+                "org/ruvale/site/SiteService.*", "org/ruvale/site/audit/*.*"],
+        c2: {Exclude: true}}]
+      """;
+
   private JvmOptions() {}
 
   /** Returns the options of packaging/jvm.options, which every JVM needs. */
@@ -143,6 +159,8 @@ public final class JvmOptions {
                   "-XX:MaxHeapFreeRatio=45",
                   "-XX:G1HeapRegionSize=8m",
                   "-XX:MaxGCPauseMillis=50",
+                  // A query's shares reach the old generation, which must be reclaimed as fast.
+                  "-XX:G1MixedGCCountTarget=2",
                   // The soft caches are for a full heap; by default an idle hour would empty them.
                   "-XX:SoftRefLRUPolicyMSPerMB=1000000",
                   "-XX:CICompilerCount=6",
@@ -155,9 +173,13 @@ public final class JvmOptions {
           case CONTROL, GATEWAY, ADMIN ->
               List.of("-Xms64m", "-XX:TieredStopAtLevel=1", formatGcThreads(machine, 2));
         });
-    if (role == Role.SITE && machine.roles().count(Role.SITE) > MAX_LARGE_REPLICA_COUNT) {
-      options.addAll(SMALL_SITE);
-      Path file = Files.writeString(nodeDirectory.resolve("jvm.directives"), SMALL_SITE_DIRECTIVES);
+    if (role == Role.SITE && machine.roles().count(Role.SITE) > MAX_OPTIMIZED_REPLICA_COUNT) {
+      boolean isSmall = machine.roles().count(Role.SITE) > MAX_LARGE_REPLICA_COUNT;
+      options.addAll(isSmall ? SMALL_SITE : List.of());
+      Path file =
+          Files.writeString(
+              nodeDirectory.resolve("jvm.directives"),
+              isSmall ? SMALL_SITE_DIRECTIVES : SITE_DIRECTIVES);
       options.addAll(
           List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:CompilerDirectivesFile=" + file));
     }

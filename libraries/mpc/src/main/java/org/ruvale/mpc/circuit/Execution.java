@@ -1,12 +1,10 @@
 package org.ruvale.mpc.circuit;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.ruvale.mpc.circuit.Program.Instruction;
 import org.ruvale.mpc.circuit.Program.Opcode;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
@@ -89,81 +87,80 @@ public final class Execution {
   }
 
   void runLocalInstructions(int round) {
-    for (; isInRound(position, round); position++) {
-      Instruction instruction = program.instructions[position];
-      if (instruction.opcode() == Opcode.RESHARE) {
-        return;
-      }
-      long[] target = pool.allocate(instruction.rowCount() * wordCount);
-      runInstruction(instruction, target);
-      registers[instruction.target()] = target;
+    for (;
+        program.isInRound(position, round) && program.getOpcode(position) != Opcode.RESHARE;
+        position++) {
+      long[] target = pool.allocate(countWords(position));
+      runInstruction(position, target);
+      registers[program.getTarget(position)] = target;
       releaseOperands(position);
     }
   }
 
-  private void runInstruction(Instruction instruction, long[] target) {
-    int[] operands = instruction.operands();
-    int length = instruction.rowCount() * wordCount;
-    switch (instruction.opcode()) {
+  private void runInstruction(int index, long[] target) {
+    int length = countWords(index);
+    switch (program.getOpcode(index)) {
       case ZERO -> Arrays.fill(target, 0, length, 0);
-      case NOT -> PlaneKernels.computeNot(target, registers[operands[0]], length);
+      case NOT -> PlaneKernels.computeNot(target, getOperand(index, 0), length);
       case XOR ->
-          PlaneKernels.computeXor(target, registers[operands[0]], registers[operands[1]], length);
+          PlaneKernels.computeXor(target, getOperand(index, 0), getOperand(index, 1), length);
       case SUM ->
-          PlaneKernels.sumRows(
-              target, registers[operands[0]], requireNonNull(instruction.terms()), wordCount);
+          PlaneKernels.sumRows(target, getOperand(index, 0), program.getTerms(index), wordCount);
       case AND ->
           PlaneKernels.sumAnds(
               target,
-              registers[operands[0]],
-              registers[operands[1]],
-              requireNonNull(instruction.terms()),
+              getOperand(index, 0),
+              getOperand(index, 1),
+              program.getTerms(index),
               wordCount);
       case MULTIPLY ->
           PlaneKernels.sumProducts(
               target,
-              registers[operands[0]],
-              registers[operands[1]],
-              registers[operands[2]],
-              registers[operands[3]],
-              requireNonNull(instruction.terms()),
+              getOperand(index, 0),
+              getOperand(index, 1),
+              getOperand(index, 2),
+              getOperand(index, 3),
+              program.getTerms(index),
               wordCount);
       case RESHARE -> throw new IllegalStateException("RESHARE is not a local instruction");
     }
   }
 
   private void sendShares(Party party, int round) {
-    for (int index = position; isInRound(index, round); index++) {
-      Instruction reshare = program.instructions[index];
-      int length = reshare.rowCount() * wordCount;
-      long[] share = pool.allocate(length);
-      party.sendRerandomized(registers[reshare.operands()[0]], share, length);
-      registers[getShareRegister(reshare, party.getReshareTarget())] = share;
+    for (int index = position; program.isInRound(index, round); index++) {
+      long[] share = pool.allocate(countWords(index));
+      party.sendRerandomized(getOperand(index, 0), share, countWords(index));
+      registers[getShareRegister(index, party.getReshareTarget())] = share;
       releaseOperands(index);
     }
   }
 
   private void receiveShares(Party party, int round) {
-    for (; isInRound(position, round); position++) {
-      Instruction reshare = program.instructions[position];
-      int length = reshare.rowCount() * wordCount;
-      long[] share = pool.allocate(length);
-      party.receiveRerandomized(share, length);
-      registers[getShareRegister(reshare, party.getReshareTarget().getOpposite())] = share;
+    for (; program.isInRound(position, round); position++) {
+      long[] share = pool.allocate(countWords(position));
+      party.receiveRerandomized(share, countWords(position));
+      registers[getShareRegister(position, party.getReshareTarget().getOpposite())] = share;
     }
   }
 
   /** Returns the register of the share that this party has in common with {@code peer}. */
-  private static int getShareRegister(Instruction reshare, Peer peer) {
-    return reshare.target() + (peer == Peer.NEXT ? 0 : 1);
+  private int getShareRegister(int reshareIndex, Peer peer) {
+    return program.getTarget(reshareIndex) + (peer == Peer.NEXT ? 0 : 1);
   }
 
-  private boolean isInRound(int index, int round) {
-    return index < program.instructions.length && program.instructions[index].round() == round;
+  private long[] getOperand(int index, int operandIndex) {
+    return registers[program.getOperand(index, operandIndex)];
+  }
+
+  private int countWords(int index) {
+    return program.getRowCount(index) * wordCount;
   }
 
   private void releaseOperands(int index) {
-    for (int operand : program.instructions[index].operands()) {
+    for (int operandIndex = 0;
+        operandIndex < program.getOpcode(index).operandCount;
+        operandIndex++) {
+      int operand = program.getOperand(index, operandIndex);
       if (program.lastUses[operand] == index) {
         releaseRegister(operand);
       }

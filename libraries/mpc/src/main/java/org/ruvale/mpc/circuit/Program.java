@@ -1,5 +1,7 @@
 package org.ruvale.mpc.circuit;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -13,17 +15,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class Program {
   enum Opcode {
-    ZERO,
-    XOR,
-    NOT,
+    ZERO(0),
+    XOR(2),
+    NOT(1),
     /** Adds rows of one operand. */
-    SUM,
+    SUM(1),
     /** Adds ANDs of rows of two operands. */
-    AND,
+    AND(2),
     /** An additive share of ANDs of two replicated values: own and previous share of each. */
-    MULTIPLY,
+    MULTIPLY(4),
     /** Turns an additive share into the registers target (own) and target + 1 (previous). */
-    RESHARE
+    RESHARE(1);
+
+    final int operandCount;
+
+    Opcode(int operandCount) {
+      this.operandCount = operandCount;
+    }
   }
 
   record Instruction(
@@ -34,8 +42,23 @@ final class Program {
       int[] operands,
       @Nullable RowTerms terms) {}
 
-  /** Within a round, the RESHARE instructions come last. */
-  final Instruction[] instructions;
+  private static final Opcode[] OPCODES = Opcode.values();
+
+  // The offsets of an instruction's fields in the code.
+  private static final int OPCODE = 0;
+  private static final int ROUND = 1;
+  private static final int TARGET = 2;
+  private static final int ROW_COUNT = 3;
+  private static final int OPERANDS = 4;
+  private static final int INSTRUCTION_LENGTH = 8;
+
+  /**
+   * The instructions' fields. Cached programs have millions of instructions, which as objects would
+   * be most of the garbage collector's work. Within a round, the RESHARE instructions come last.
+   */
+  private final int[] code;
+
+  private final @Nullable RowTerms[] terms;
 
   final int inputCount;
   final int registerCount;
@@ -63,7 +86,8 @@ final class Program {
     live.sort(
         Comparator.comparingInt(instruction ->
             2 * instruction.round() + (instruction.opcode() == Opcode.RESHARE ? 1 : 0)));
-    this.instructions = live.toArray(Instruction[]::new);
+    this.code = new int[INSTRUCTION_LENGTH * live.size()];
+    this.terms = new RowTerms[live.size()];
     this.inputCount = inputCount;
     this.registerCount = registerCount;
     this.outputRegisters = outputRegisters;
@@ -72,8 +96,9 @@ final class Program {
     Arrays.fill(lastUses, -1);
     int rounds = 0;
     long resharedRows = 0;
-    for (int index = 0; index < instructions.length; index++) {
-      Instruction instruction = instructions[index];
+    for (int index = 0; index < live.size(); index++) {
+      Instruction instruction = live.get(index);
+      storeInstruction(index, instruction);
       for (int operand : instruction.operands()) {
         lastUses[operand] = operand < 2 * inputCount ? -1 : index;
       }
@@ -87,6 +112,43 @@ final class Program {
     }
     this.roundCount = rounds;
     this.resharedRowCount = resharedRows;
+  }
+
+  /** Returns whether instruction {@code index} exists and belongs to {@code round}. */
+  boolean isInRound(int index, int round) {
+    return index < terms.length && code[INSTRUCTION_LENGTH * index + ROUND] == round;
+  }
+
+  Opcode getOpcode(int index) {
+    return OPCODES[code[INSTRUCTION_LENGTH * index + OPCODE]];
+  }
+
+  int getTarget(int index) {
+    return code[INSTRUCTION_LENGTH * index + TARGET];
+  }
+
+  int getRowCount(int index) {
+    return code[INSTRUCTION_LENGTH * index + ROW_COUNT];
+  }
+
+  int getOperand(int index, int operandIndex) {
+    return code[INSTRUCTION_LENGTH * index + OPERANDS + operandIndex];
+  }
+
+  RowTerms getTerms(int index) {
+    return requireNonNull(terms[index]);
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The code never leaves this process.
+  private void storeInstruction(int index, Instruction instruction) {
+    int offset = INSTRUCTION_LENGTH * index;
+    code[offset + OPCODE] = instruction.opcode().ordinal();
+    code[offset + ROUND] = instruction.round();
+    code[offset + TARGET] = instruction.target();
+    code[offset + ROW_COUNT] = instruction.rowCount();
+    System.arraycopy(
+        instruction.operands(), 0, code, offset + OPERANDS, instruction.opcode().operandCount);
+    terms[index] = instruction.terms();
   }
 
   /** Keeps every RESHARE, so that the three parties' messages match. */

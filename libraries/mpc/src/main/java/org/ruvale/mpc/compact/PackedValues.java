@@ -14,24 +14,59 @@ record PackedValues(long[] words, int width) {
 
   static final int TILE_LANES = TILE_WORDS * Long.SIZE;
 
+  /** The cache lines of this many values fit the first-level cache. */
+  private static final int GATHER_STEP = 256;
+
   private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
 
   long getValue(int index) {
-    long position = (long) index * width;
-    int word = (int) (position >>> 6);
-    return (words[word] >>> position | words[word + 1] << 1 << ~position) & (-1L >>> -width);
+    return completeValue(index, words[(int) ((long) index * width >>> 6)]);
   }
 
-  /** Writes value {@code order[i]} as value i of {@code target}, for a multiple of 64 values. */
+  /** Writes value {@code order[i]} as value i of {@code target}, for a whole number of tiles. */
   void gatherValues(int[] order, PackedValues target) {
+    if (target.width == Long.SIZE) {
+      gatherValues(order, target.words);
+      return;
+    }
+    long[] values = new long[GATHER_STEP];
+    for (int from = 0; from < order.length; from += GATHER_STEP) {
+      gatherStep(order, from, GATHER_STEP, values, 0);
+      target.packValues(values, from / Long.SIZE * target.width);
+    }
+  }
+
+  /** Writes value {@code indexes[i]} to {@code values[i]}. */
+  void gatherValues(int[] indexes, long[] values) {
+    for (int from = 0; from < indexes.length; from += GATHER_STEP) {
+      gatherStep(indexes, from, Math.min(GATHER_STEP, indexes.length - from), values, from);
+    }
+  }
+
+  /** The first loop is short, so that the processor overlaps many of its cache misses. */
+  private void gatherStep(int[] indexes, int from, int count, long[] values, int offset) {
+    for (int i = 0; i < count; i++) {
+      values[offset + i] = words[(int) ((long) indexes[from + i] * width >>> 6)];
+    }
+    for (int i = 0; i < count && width < Long.SIZE; i++) {
+      values[offset + i] = completeValue(indexes[from + i], values[offset + i]);
+    }
+  }
+
+  private long completeValue(int index, long firstWord) {
+    long position = (long) index * width;
+    long nextWord = words[(int) (position >>> 6) + 1];
+    return (firstWord >>> position | nextWord << 1 << ~position) & (-1L >>> -width);
+  }
+
+  private void packValues(long[] values, int firstWord) {
     long buffer = 0;
     int bitCount = 0;
-    int word = 0;
-    for (int index : order) {
-      long value = getValue(index);
+    int word = firstWord;
+    for (long value : values) {
       buffer |= value << bitCount;
-      target.words[word] = buffer;
-      int endBit = bitCount + target.width;
+      words[word] = buffer;
+      int endBit = bitCount + width;
       buffer = endBit < Long.SIZE ? buffer : value >>> 1 >>> ~bitCount;
       word += endBit >>> 6;
       bitCount = endBit & (Long.SIZE - 1);

@@ -13,8 +13,8 @@ import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.BitMatrix;
@@ -53,7 +53,15 @@ public final class ShuffleCompaction {
   private record BitRow(SharedPlane plane, int offset, int wordCount) {}
 
   /** Lane i of the result is lane {@code order[i]} of the source. */
-  private record Shuffle(int[] order, Prg masks) {}
+  private record Shuffle(int[] order, Prg masks) {
+    Shuffle selectLanes(int[] lanes) {
+      int[] selected = new int[lanes.length];
+      for (int index = 0; index < lanes.length; index++) {
+        selected[index] = order[lanes[index]];
+      }
+      return new Shuffle(selected, masks);
+    }
+  }
 
   private final Party party;
   private final Input input;
@@ -144,7 +152,7 @@ public final class ShuffleCompaction {
     for (ShuffleCompaction run : openers) {
       for (List<BitRow> column : run.listLaterColumns()) {
         long[] values = new long[run.outputWordCount * Long.SIZE];
-        run.receiveValues(column, run.keptLanes.length, index -> run.keptLanes[index], values);
+        run.receiveValues(column, run.keptLanes, values);
         run.addKeptRows(column, values);
       }
     }
@@ -202,29 +210,28 @@ public final class ShuffleCompaction {
 
   private long[] receiveFirstColumn() {
     long[] values = pool.allocate(laneCount);
-    receiveValues(columns.getFirst(), laneCount, lane -> lane, values);
+    receiveValues(columns.getFirst(), null, values);
     return values;
   }
 
-  /** Writes this party's share of {@code count} lanes of the twice permuted column. */
-  private void receiveValues(
-      List<BitRow> column, int count, IntUnaryOperator getLane, long[] values) {
+  /**
+   * Writes this party's share of the twice permuted column.
+   *
+   * @param lanes ascending, or null for all
+   */
+  private void receiveValues(List<BitRow> column, int @Nullable [] lanes, long[] values) {
     PackedValues received = allocateValues(column.size());
     party.receive(Peer.NEXT, received.words(), countPackedWords(column.size()));
+    int count = lanes == null ? laneCount : lanes.length;
     if (role == Role.FIRST) {
-      for (int index = 0; index < count; index++) {
-        values[index] = received.getValue(getLane.applyAsInt(index));
-      }
+      Arrays.fill(values, 0, count, 0);
     } else {
       Shuffle shuffle = requireNonNull(shuffles.get(Peer.PREVIOUS));
-      int[] order = shuffle.order();
-      PackedValues masks = allocateValues(column.size());
-      shuffle.masks().fill(masks.words(), 0, countPackedWords(column.size()));
-      for (int index = 0; index < count; index++) {
-        int lane = getLane.applyAsInt(index);
-        values[index] = received.getValue(order[lane]) ^ masks.getValue(lane);
-      }
-      pool.release(masks.words());
+      received.gatherValues(shuffle.order(), values);
+      shuffle.masks().fill(received.words(), 0, countPackedWords(column.size()));
+    }
+    for (int index = 0; index < count; index++) {
+      values[index] ^= received.getValue(lanes == null ? index : lanes[index]);
     }
     pool.release(received.words());
   }
@@ -255,6 +262,7 @@ public final class ShuffleCompaction {
       values[index] = firstColumn[keptLanes[index]];
     }
     pool.release(firstColumn);
+    shuffles.computeIfPresent(Peer.PREVIOUS, (_, shuffle) -> shuffle.selectLanes(keptLanes));
     addKeptRows(columns.getFirst(), values);
   }
 

@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.Prg;
@@ -82,7 +81,7 @@ final class ProductSumProtocol {
     }
   }
 
-  long[] run(PlanePool pool) {
+  long[] run() {
     if (party.getIndex() == dealer) {
       runDealer();
     } else if (party.getIndex() == Peer.NEXT.getIndex(dealer)) {
@@ -91,7 +90,7 @@ final class ProductSumProtocol {
       runHelper();
     }
     party.flush();
-    return lifter.finish(pool);
+    return lifter.finish();
   }
 
   private void runDealer() {

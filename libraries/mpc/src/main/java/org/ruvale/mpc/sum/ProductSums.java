@@ -83,8 +83,8 @@ public final class ProductSums {
    */
   public long[] evaluate(
       Party party, int dealer, List<SharedPlane> planes, int wordCount, PlanePool pool) {
-    if (pairs.length == 0) {
-      return new long[0];
+    if (pairs.length == 0 || wordCount == 0) {
+      return new long[pairs.length];
     }
     List<List<SharedPlane>> columns = new ArrayList<>();
     int firstPlane = 0;
@@ -95,7 +95,7 @@ public final class ProductSums {
       firstPlane += width;
     }
     List<SplitColumn> splitColumns = SplitColumn.splitAll(party, dealer, columns, wordCount, pool);
-    long[] sums = new ProductSumProtocol(this, party, dealer, splitColumns, wordCount).run(pool);
+    long[] sums = new ProductSumProtocol(this, party, dealer, splitColumns, wordCount).run();
     splitColumns.forEach(column -> column.release(pool));
     return sums;
   }

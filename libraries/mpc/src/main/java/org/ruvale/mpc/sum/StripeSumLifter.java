@@ -2,11 +2,10 @@ package org.ruvale.mpc.sum;
 
 import static org.ruvale.mpc.sum.Tile.STRIPE_COUNT;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.ruvale.mpc.circuit.Bit;
-import org.ruvale.mpc.circuit.PlanePool;
+import org.ruvale.mpc.circuit.Rows;
 import org.ruvale.mpc.circuit.SharedCircuit;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
@@ -29,14 +28,16 @@ final class StripeSumLifter {
   private final int[] ringWidths;
   private final RingCodec codec;
 
-  /** This and the next three have one element for each pair and stripe. */
+  /** This and the next two have one element for each pair and stripe. */
   private final int[] dealerPart;
 
   private final int[] ringMasks;
   private final long[] shareSums;
 
-  /** Element g has the top bits of the 64 tiles from tile {@code 64 * g} on. */
-  private final long[][] topBits;
+  private final int wordCount;
+
+  /** One row for each stripe of each tile, and one lane for each pair. */
+  private final long[] topBits;
 
   StripeSumLifter(Party party, int dealer, int[] ringWidths, int tileCount) {
     this.party = party;
@@ -46,7 +47,8 @@ final class StripeSumLifter {
     this.dealerPart = new int[ringWidths.length * STRIPE_COUNT];
     this.ringMasks = new int[dealerPart.length];
     this.shareSums = new long[dealerPart.length];
-    this.topBits = new long[Math.ceilDiv(tileCount, Long.SIZE)][dealerPart.length];
+    this.wordCount = Math.ceilDiv(ringWidths.length, Long.SIZE);
+    this.topBits = new long[tileCount * STRIPE_COUNT * wordCount];
     Arrays.setAll(ringMasks, index -> (1 << (ringWidths[index / STRIPE_COUNT] - 1)) - 1);
   }
 
@@ -66,56 +68,47 @@ final class StripeSumLifter {
     } else {
       codec.fillRandom(party.getPrg(Peer.NEXT), dealerPart);
     }
-    long[] bits = topBits[tile / Long.SIZE];
     for (int index = 0; index < dealerPart.length; index++) {
       long share =
           (((long) stripeSums[index] + dealerPart[index] + rounding) >> 1) & ringMasks[index];
       shareSums[index] += share;
-      bits[index] |= (((ringMasks[index] >>> 1) - share) >>> 63) << tile;
+      int pair = index / STRIPE_COUNT;
+      int row = tile * STRIPE_COUNT + index % STRIPE_COUNT;
+      topBits[row * wordCount + pair / Long.SIZE] |=
+          (((ringMasks[index] >>> 1) - share) >>> 63) << pair;
     }
   }
 
   /** Returns additive shares of each pair's total. */
-  long[] finish(PlanePool pool) {
-    int wordsPerPair = topBits.length * STRIPE_COUNT;
-    SharedPlane overflows = computeOverflows(wordsPerPair);
-    List<ParityCounter.Input> inputs = new ArrayList<>();
-    for (int pair = 0; pair < ringWidths.length; pair++) {
-      SharedPlane plane = SharedPlane.allocate(wordsPerPair);
-      overflows.copyTo(pair * wordsPerPair, plane, 0, wordsPerPair);
-      inputs.add(new ParityCounter.Input(ParitySet.SINGLE, List.of(plane), wordsPerPair));
-    }
-    long[][] counts = new ParityCounter(party, dealer, pool).countLanes(inputs);
+  long[] finish() {
+    long[] counts =
+        RingConversion.convertToRing(party, dealer, countOverflows(), ringWidths.length);
     long[] totals = new long[ringWidths.length];
     Arrays.setAll(
         totals,
         pair ->
             Arrays.stream(shareSums, pair * STRIPE_COUNT, (pair + 1) * STRIPE_COUNT).sum()
-                - (counts[pair][0] << (ringWidths[pair] - 1)));
+                - (counts[pair] << (ringWidths[pair] - 1)));
     return totals;
   }
 
-  /** Returns the OR of the two holders' top bits, with the words of each pair together. */
-  private SharedPlane computeOverflows(int wordsPerPair) {
-    long[] bits = new long[ringWidths.length * wordsPerPair];
-    for (int pair = 0; pair < ringWidths.length; pair++) {
-      for (int group = 0; group < topBits.length; group++) {
-        int to = pair * wordsPerPair + group * STRIPE_COUNT;
-        System.arraycopy(topBits[group], pair * STRIPE_COUNT, bits, to, STRIPE_COUNT);
-      }
-    }
-    long[] zeros = new long[bits.length];
+  /** Returns the digits of each pair's number of stripes in which a holder's top bit is set. */
+  private List<SharedPlane> countOverflows() {
+    long[] zeros = new long[topBits.length];
     boolean isFirstHolder = party.getIndex() == Peer.NEXT.getIndex(dealer);
     List<SharedPlane> sharedBits =
         Replicator.replicate(
             party,
             List.of(
-                new PairShare(dealer, bits.length, isFirstHolder ? bits : zeros),
-                new PairShare(dealer, bits.length, isFirstHolder ? zeros : bits)));
-    Bit first = Bit.input();
-    Bit second = Bit.input();
-    return new SharedCircuit(party.getIndex(), List.of(first, second), List.of(first.or(second)))
-        .evaluate(party, sharedBits, bits.length)
-        .getFirst();
+                new PairShare(dealer, topBits.length, isFirstHolder ? topBits : zeros),
+                new PairShare(dealer, topBits.length, isFirstHolder ? zeros : topBits)));
+    int rowCount = topBits.length / wordCount;
+    Bit first = Bit.input(rowCount);
+    Bit second = Bit.input(rowCount);
+    return new SharedCircuit(
+            party.getIndex(),
+            List.of(first, second),
+            Rows.countRows(first.or(second), rowCount).bits())
+        .evaluate(party, sharedBits, wordCount);
   }
 }
