@@ -79,7 +79,10 @@ public final class JvmOptions {
                 "com/google/common/cache/*.*", "com/google/common/util/*.*", "tools/jackson/*.*",
                 "java/util/concurrent/*.*", "java/util/stream/*.*", "java/lang/VirtualThread.*",
                 "org/ruvale/query/*.*", "org/ruvale/circuit/expression/*.*",
-                "org/ruvale/site/SiteService.*", "org/ruvale/site/audit/*.*"],
+                "org/ruvale/site/SiteService.*", "org/ruvale/site/audit/*.*",
+                "org/ruvale/site/share/ColumnShareSource$*.*", "org/ruvale/protocol/node/*.*",
+                "java/lang/invoke/MethodType.*", "java/lang/ClassLoader.*",
+                "jdk/internal/loader/*.*", "jdk/internal/classfile/*.*"],
         c2: {Exclude: true}}]
       """;
 
@@ -164,6 +167,12 @@ public final class JvmOptions {
                   // The soft caches are for a full heap; by default an idle hour would empty them.
                   "-XX:SoftRefLRUPolicyMSPerMB=1000000",
                   "-XX:CICompilerCount=6",
+                  // Else each caller compiles these again, and is slow until it has.
+                  "-XX:CompileCommand=dontinline,org.ruvale.mpc.party.Prg::*",
+                  "-XX:CompileCommand=dontinline,org.ruvale.mpc.circuit.PlanePool::*",
+                  "-XX:CompileCommand=dontinline,org.ruvale.aggregator.link.PeerStream::*",
+                  "-XX:CompileCommand=dontinline,org.ruvale.aggregator.layout.StagingIndex::*",
+                  "-XX:CompileCommand=dontinline,org.ruvale.aggregator.layout.BitTransposer::*",
                   // Load reports must not wait behind the sites' shares.
                   "-Dio.grpc.netty.shaded.io.netty.eventLoopThreads=8",
                   "-XX:+UnlockExperimentalVMOptions",

@@ -24,6 +24,15 @@ enum SampleQuery {
       group_by: {sex: sex}
       measure: {type: mean, value: age, min: 0, max: 90}
       """),
+  MEAN_OF_MANY_GROUPS(
+      """
+      group_by:
+        sex: sex
+        readmitted: readmitted
+        decade: {value: age, bins: [0, 10, 20, 30, 40, 50, 60, 70, 80, 91]}
+        childhood: {value: age, bins: [0, 1, 2, 3, 4, 5, 6, 7, 8, 9]}
+      measure: {type: mean, value: age, min: 0, max: 90}
+      """),
   REGRESSION(
       """
       measure:

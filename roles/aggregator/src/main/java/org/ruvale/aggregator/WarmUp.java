@@ -26,6 +26,7 @@ import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.node.JitCompiler;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.query.QueryCompiler;
 import org.ruvale.query.QuerySettings;
@@ -93,6 +94,7 @@ final class WarmUp {
         PermutationWarmUp.runPasses();
         var _ = runQueries();
       }
+      JitCompiler.awaitIdleState();
       LOGGER.info("warmed up in {}", stopwatch);
     } catch (IOException | RuntimeException e) {
       LOGGER.error("the warm-up failed, so the first queries will be slow", e);

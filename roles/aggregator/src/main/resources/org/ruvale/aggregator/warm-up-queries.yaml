@@ -27,6 +27,16 @@ epsilon: 1.0
 ---
 index: {select: first, where: "has_code(diagnoses, 'I50')"}
 variables:
+  site: {aggregate: index, value: site}
+  sex: {aggregate: index, value: sex}
+  age: {aggregate: index, value: age}
+  cost: {aggregate: index, value: cost}
+group_by: {site: site, sex: sex, age: {value: age, bins: [0, 18, 30, 45, 55, 65, 75, 91]}}
+measure: {type: mean, value: cost, min: 0, max: 100000}
+epsilon: 1.0
+---
+index: {select: first, where: "has_code(diagnoses, 'I50')"}
+variables:
   cost: {aggregate: index, value: cost}
   age: {aggregate: index, value: age}
   stays: {aggregate: count, where: record_type = 'inpatient', window: {anchor: start_date, from: -365, to: -1}}

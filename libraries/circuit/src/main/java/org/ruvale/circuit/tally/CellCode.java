@@ -25,6 +25,19 @@ record CellCode(List<Digit> digits) {
     return digits.stream().mapToInt(Digit::levelCount).reduce(1, Math::multiplyExact);
   }
 
+  /** Returns the cell's index among the wires of {@link #decode}. */
+  BitVector computeIndex() {
+    BitVector index = BitVector.of();
+    int cellCount = 1;
+    for (Digit digit : digits) {
+      cellCount *= digit.levelCount();
+      int width = BitVector.constant(cellCount - 1).getWidth();
+      index =
+          BitVector.constant(digit.levelCount()).multiply(index, width).add(digit.level(), width);
+    }
+    return index;
+  }
+
   /** Returns one wire for each cell, set where {@code mask} is set and the unit is in that cell. */
   List<Bit> decode(Bit mask) {
     List<Bit> cells = List.of(mask);

@@ -5,13 +5,18 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.ruvale.circuit.tally.CellCode.Digit;
 import org.ruvale.circuit.tally.CellCode.Split;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
+import org.ruvale.mpc.sort.KeySums;
+import org.ruvale.mpc.sum.LaneSums;
 import org.ruvale.mpc.sum.ProductSums;
 import org.ruvale.mpc.sum.ProductSums.Pair;
+import org.ruvale.mpc.sum.SortedSums;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.plan.Tabulation;
 import org.ruvale.query.plan.Tabulation.Factor;
@@ -22,7 +27,7 @@ import org.ruvale.query.plan.Tabulation.ProductSum;
  * Expresses sums as linear combinations of sums of column products.
  *
  * <p>Values are split into limbs. Without groups a pair is two limbs, and with groups it is a limb
- * and one element of the group's one-hot vector.
+ * and one element of the group's one-hot vector. Many groups are cheaper to sort by.
  */
 final class SumBuilder {
   /** Wider limbs need fewer columns, but a wider ring for each group's column. */
@@ -30,16 +35,25 @@ final class SumBuilder {
 
   private static final BitVector ONE = BitVector.of(Bit.ONE);
 
-  /** Adds {@code coefficient} times a pair's sum to a total. */
-  record Contribution(int totalIndex, int pairIndex, long coefficient) {}
+  /** Adds {@code coefficient} times one of the protocol's sums to a total. */
+  record Contribution(int totalIndex, int sumIndex, long coefficient) {}
+
+  /** A protocol, its input {@code planes}, and the totals that its sums contribute to. */
+  record Sums(List<Bit> planes, LaneSums protocol, List<Contribution> contributions) {
+    /** Counts one gate for each plane. */
+    private long estimateSentBits() {
+      return planes.size() + protocol.estimateSentBitsPerLane();
+    }
+  }
 
   private record Addend(BitVector value, long weight) {}
 
   private record Product(BitVector left, BitVector right) {}
 
-  final Map<BitVector, Integer> columns = new LinkedHashMap<>();
-  final Map<Pair, Integer> pairs = new LinkedHashMap<>();
-  final List<Contribution> contributions = new ArrayList<>();
+  private final Sums sums;
+  private final Map<BitVector, Integer> columns = new LinkedHashMap<>();
+  private final Map<Pair, Integer> pairs = new LinkedHashMap<>();
+  private final List<Contribution> contributions = new ArrayList<>();
 
   private final Tabulation tabulation;
   private final UnitFields fields;
@@ -49,7 +63,7 @@ final class SumBuilder {
   private final Map<Product, BitVector> products = new HashMap<>();
   private final Map<Product, BitVector> maskedValues = new HashMap<>();
 
-  SumBuilder(Tabulation tabulation, UnitFields fields, List<Bit> planes) {
+  private SumBuilder(Tabulation tabulation, UnitFields fields, List<Bit> planes) {
     this.tabulation = tabulation;
     this.fields = fields;
     this.planes = planes;
@@ -69,6 +83,18 @@ final class SumBuilder {
       total += tally.getCellCount();
     }
     addGroupedSums(addendsByTotal);
+    ProductSums productSums =
+        new ProductSums(listWidths(columns.keySet()), List.copyOf(pairs.keySet()));
+    Sums unsorted = new Sums(listPlanes(columns.keySet()), productSums, contributions);
+    sums =
+        buildSortedSums(addendsByTotal)
+            .filter(sorted -> sorted.estimateSentBits() < unsorted.estimateSentBits())
+            .orElse(unsorted);
+  }
+
+  /** Returns the cheapest way to compute the tabulation's sums from the unit {@code planes}. */
+  static Sums buildSums(Tabulation tabulation, UnitFields fields, List<Bit> planes) {
+    return new SumBuilder(tabulation, fields, planes).sums;
   }
 
   /** Sums convert the groups' one-hot vector anyway, which gives the groups' counts for free. */
@@ -87,9 +113,7 @@ final class SumBuilder {
         if (tabulation.getGroupCount() > 1) {
           Addend product =
               new Addend(multiply(left.value(), right.value()), left.weight() * right.weight());
-          grouped
-              .computeIfAbsent(total, _ -> new ArrayList<>())
-              .addAll(splitLimbs(product, GROUPED_LIMB_WIDTH));
+          grouped.computeIfAbsent(total, _ -> new ArrayList<>()).add(product);
         } else {
           addLimbProducts(total, left, right);
         }
@@ -113,10 +137,13 @@ final class SumBuilder {
   }
 
   /** Many groups are split in two codes, and each limb gets a masked copy for the second one. */
-  private void addGroupedSums(Map<Integer, List<Addend>> limbsByTotal) {
-    if (limbsByTotal.isEmpty()) {
+  private void addGroupedSums(Map<Integer, List<Addend>> addendsByTotal) {
+    if (addendsByTotal.isEmpty()) {
       return;
     }
+    Map<Integer, List<Addend>> limbsByTotal = new LinkedHashMap<>(addendsByTotal);
+    limbsByTotal.replaceAll((_, addends) ->
+        addends.stream().flatMap(x -> splitLimbs(x, GROUPED_LIMB_WIDTH).stream()).toList());
     double limbCost =
         limbsByTotal.values().stream()
             .flatMap(List::stream)
@@ -139,6 +166,45 @@ final class SumBuilder {
         }
       }
     }
+  }
+
+  /** Returns nothing if there is nothing to sum, or if the groups are too many for a sort. */
+  private Optional<Sums> buildSortedSums(Map<Integer, List<Addend>> addendsByTotal) {
+    int groupCount = tabulation.getGroupCount();
+    if (groupCount > KeySums.MAX_KEY_COUNT) {
+      return Optional.empty();
+    }
+    Map<BitVector, Integer> values = new LinkedHashMap<>();
+    List<Contribution> terms = new ArrayList<>();
+    addendsByTotal.forEach((total, addends) -> {
+      for (Addend addend : addends) {
+        BitVector value = addend.value().equals(ONE) ? BitVector.of(isCounted) : addend.value();
+        int firstSum = groupCount * values.computeIfAbsent(value, _ -> values.size());
+        for (int group = 0; group < groupCount; group++) {
+          terms.add(
+              new Contribution(group * totalCount + total, firstSum + group, addend.weight()));
+        }
+      }
+    });
+    if (values.isEmpty()) {
+      return Optional.empty();
+    }
+    BitVector key = encodeCell(tabulation.groups().stream()).computeIndex();
+    List<Bit> inputs = new ArrayList<>(key.bits());
+    inputs.addAll(listPlanes(values.keySet()));
+    return Optional.of(
+        new Sums(
+            inputs,
+            new SortedSums(key.getWidth(), groupCount, listWidths(values.keySet())),
+            terms));
+  }
+
+  private static List<Integer> listWidths(Set<BitVector> values) {
+    return values.stream().map(BitVector::getWidth).toList();
+  }
+
+  private static List<Bit> listPlanes(Set<BitVector> values) {
+    return values.stream().flatMap(value -> value.bits().stream()).toList();
   }
 
   private void addPair(int total, BitVector left, BitVector right, long coefficient) {

@@ -12,9 +12,9 @@ import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.circuit.SharedCircuit;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
+import org.ruvale.mpc.sum.LaneSums;
 import org.ruvale.mpc.sum.ParityCounter;
 import org.ruvale.mpc.sum.ParitySet;
-import org.ruvale.mpc.sum.ProductSums;
 import org.ruvale.query.plan.Tabulation;
 
 /**
@@ -27,7 +27,7 @@ final class TallyCircuit {
 
   private final List<Counts> counts = new ArrayList<>();
   private final SharedCircuit circuit;
-  private final ProductSums productSums;
+  private final LaneSums sumProtocol;
   private final List<Contribution> contributions;
 
   /** Compiles the tally for the unit planes {@code usedPlanes}, and zeros in the others. */
@@ -42,26 +42,23 @@ final class TallyCircuit {
             .bits();
     List<Bit> outputs = new ArrayList<>();
     histograms.forEach(basis -> addHistogram(basis, fields, planes, outputs));
-    SumBuilder sums = new SumBuilder(tabulation, fields, planes);
-    sums.columns.keySet().forEach(column -> outputs.addAll(column.bits()));
+    SumBuilder.Sums sums = SumBuilder.buildSums(tabulation, fields, planes);
+    outputs.addAll(sums.planes());
     this.circuit =
         new SharedCircuit(partyIndex, usedPlanes.stream().mapToObj(planes::get).toList(), outputs);
-    this.productSums =
-        new ProductSums(
-            sums.columns.keySet().stream().map(BitVector::getWidth).toList(),
-            List.copyOf(sums.pairs.keySet()));
-    this.contributions = sums.contributions;
+    this.sumProtocol = sums.protocol();
+    this.contributions = sums.contributions();
   }
 
   double estimateSentBitsPerUnit() {
     return counts.stream().map(Counts::set).mapToDouble(ParityCounter::estimateSentBits).sum()
         + circuit.getSentBitsPerLane()
-        + productSums.estimateSentBitsPerLane();
+        + sumProtocol.estimateSentBitsPerLane();
   }
 
   /** {@link ParityCounter} bounds its own memory. */
   long estimateMemoryBitsPerUnit() {
-    return circuit.getMemoryBitsPerLane() + productSums.estimateMemoryBitsPerLane();
+    return circuit.getMemoryBitsPerLane() + sumProtocol.estimateMemoryBitsPerLane();
   }
 
   /** Adds this party's additive shares to {@code totals}. */
@@ -90,9 +87,9 @@ final class TallyCircuit {
         }
       }
     }
-    long[] sums = productSums.evaluate(party, dealer, planes, wordCount, pool);
+    long[] sums = sumProtocol.evaluate(party, dealer, planes, wordCount, pool);
     for (Contribution term : contributions) {
-      totals[term.totalIndex()] += term.coefficient() * sums[term.pairIndex()];
+      totals[term.totalIndex()] += term.coefficient() * sums[term.sumIndex()];
     }
     execution.releaseOutputs();
   }

@@ -20,7 +20,7 @@ record PackedValues(long[] words, int width) {
   private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
 
   long getValue(int index) {
-    return completeValue(index, words[(int) ((long) index * width >>> 6)]);
+    return completeValue(index, words[(int) (((long) index * width) >>> 6)]);
   }
 
   /** Writes value {@code order[i]} as value i of {@code target}, for a whole number of tiles. */
@@ -46,7 +46,7 @@ record PackedValues(long[] words, int width) {
   /** The first loop is short, so that the processor overlaps many of its cache misses. */
   private void gatherStep(int[] indexes, int from, int count, long[] values, int offset) {
     for (int i = 0; i < count; i++) {
-      values[offset + i] = words[(int) ((long) indexes[from + i] * width >>> 6)];
+      values[offset + i] = words[(int) (((long) indexes[from + i] * width) >>> 6)];
     }
     for (int i = 0; i < count && width < Long.SIZE; i++) {
       values[offset + i] = completeValue(indexes[from + i], values[offset + i]);
@@ -56,7 +56,7 @@ record PackedValues(long[] words, int width) {
   private long completeValue(int index, long firstWord) {
     long position = (long) index * width;
     long nextWord = words[(int) (position >>> 6) + 1];
-    return (firstWord >>> position | nextWord << 1 << ~position) & (-1L >>> -width);
+    return ((firstWord >>> position) | (nextWord << 1 << ~position)) & (-1L >>> -width);
   }
 
   private void packValues(long[] values, int firstWord) {

@@ -16,7 +16,7 @@ import org.ruvale.mpc.party.SharedPlane;
  * of 124 lanes are then local, and the ring is just wide enough for twice a stripe's sum and a
  * spare bit. Traffic therefore grows with the number of columns, and hardly with that of pairs.
  */
-public final class ProductSums {
+public final class ProductSums implements LaneSums {
   /** The widest column whose ring elements are non-negative integers. */
   public static final int MAX_COLUMN_WIDTH = 11;
 
@@ -56,12 +56,12 @@ public final class ProductSums {
     return SplitColumn.getLowWidth(width) + getRingWidth(width, partnerWidth);
   }
 
-  /** Returns about how many bits of memory one lane needs, with the messages in flight. */
+  @Override
   public long estimateMemoryBitsPerLane() {
     return MEMORY_BITS_PER_PLANE * Arrays.stream(columnWidths).sum() + estimateSentBitsPerLane();
   }
 
-  /** Returns the mean number of bits that a party sends for one lane. */
+  @Override
   public long estimateSentBitsPerLane() {
     double bits = 0;
     for (int column = 0; column < columnWidths.length; column++) {
@@ -75,12 +75,7 @@ public final class ProductSums {
     return Math.round(bits);
   }
 
-  /**
-   * Returns an additive share of each pair's sum.
-   *
-   * @param dealer selects the parties' roles; rotate it to balance their work
-   * @param planes the columns' planes in order, least significant first
-   */
+  @Override
   public long[] evaluate(
       Party party, int dealer, List<SharedPlane> planes, int wordCount, PlanePool pool) {
     if (pairs.length == 0 || wordCount == 0) {

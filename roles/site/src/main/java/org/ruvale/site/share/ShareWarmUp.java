@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
 import java.util.List;
+import org.ruvale.protocol.node.JitCompiler;
 import org.ruvale.protocol.sharing.ColumnSharing;
 import org.ruvale.query.QueryCompiler;
 import org.ruvale.query.QuerySettings;
@@ -51,6 +52,7 @@ public final class ShareWarmUp {
       if (!hasRun && snapshot.rowCount() >= MIN_ROW_COUNT) {
         hasRun = true;
         shareColumns(snapshot);
+        JitCompiler.awaitIdleState();
       }
     } finally {
       hasChecked = true;

@@ -1,0 +1,98 @@
+package org.ruvale.mpc.sum;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import org.ruvale.mpc.circuit.PlanePool;
+import org.ruvale.mpc.party.BitMatrix;
+import org.ruvale.mpc.party.Party;
+import org.ruvale.mpc.party.Peer;
+import org.ruvale.mpc.party.SharedPlane;
+import org.ruvale.mpc.sort.KeySums;
+
+/**
+ * Sums unsigned columns by a key, in (column, key) order. Its traffic grows with the logarithm of
+ * the number of keys, where that of {@link ProductSums} grows with the square root.
+ *
+ * @param keyWidth the number of the key's planes, which precede those of the columns
+ */
+public record SortedSums(int keyWidth, int keyCount, List<Integer> columnWidths)
+    implements LaneSums {
+  private static final int LIMB_WIDTH = ProductSums.MAX_COLUMN_WIDTH;
+  private static final long SORT_MEMORY_BITS = 512;
+  private static final long MEMORY_BITS_PER_COLUMN = 6L * Long.SIZE;
+
+  @Override
+  public long estimateSentBitsPerLane() {
+    long conversionBits =
+        columnWidths.stream()
+            .mapToLong(width -> 4L * width + (long) Long.SIZE * Math.ceilDiv(width, LIMB_WIDTH))
+            .sum();
+    return conversionBits / Party.COUNT
+        + KeySums.estimateSentBits(keyWidth, keyCount, columnWidths.size());
+  }
+
+  @Override
+  public long estimateMemoryBitsPerLane() {
+    return SORT_MEMORY_BITS + MEMORY_BITS_PER_COLUMN * columnWidths.size();
+  }
+
+  @Override
+  public long[] evaluate(
+      Party party, int dealer, List<SharedPlane> planes, int wordCount, PlanePool pool) {
+    if (wordCount == 0) {
+      return new long[columnWidths.size() * keyCount];
+    }
+    List<List<SharedPlane>> limbs = new ArrayList<>();
+    int firstPlane = keyWidth;
+    for (int width : columnWidths) {
+      limbs.addAll(Lists.partition(planes.subList(firstPlane, firstPlane + width), LIMB_WIDTH));
+      firstPlane += width;
+    }
+    List<SplitColumn> splitLimbs = SplitColumn.splitAll(party, dealer, limbs, wordCount, pool);
+    Iterator<SplitColumn> nextLimb = splitLimbs.iterator();
+    List<long[]> columns =
+        columnWidths.stream()
+            .map(width -> convertColumn(party, dealer, nextLimb, width, wordCount))
+            .toList();
+    splitLimbs.forEach(limb -> limb.release(pool));
+    return new KeySums(party, Peer.NEXT.getIndex(dealer), wordCount * Long.SIZE, keyCount)
+        .sumColumns(planes.subList(0, keyWidth), columns);
+  }
+
+  /** Returns additive shares modulo 2^64 of the next limbs' number. The dealer's are zeros. */
+  private static long[] convertColumn(
+      Party party, int dealer, Iterator<SplitColumn> limbs, int width, int wordCount) {
+    int laneCount = wordCount * Long.SIZE;
+    boolean isDealer = party.getIndex() == dealer;
+    long[] zeros = new long[wordCount];
+    long[][] lowPlanes = new long[Long.SIZE][];
+    Arrays.fill(lowPlanes, zeros);
+    long[] shares = new long[laneCount];
+    for (int shift = 0; shift < width; shift += LIMB_WIDTH) {
+      SplitColumn limb = limbs.next();
+      int lowWidth = limb.lowPlanes().size();
+      for (int bit = 0; bit < lowWidth; bit++) {
+        lowPlanes[shift + bit] = limb.lowPlanes().get(bit);
+      }
+      SharedPlane high = new SharedPlane(limb.highPlane(), isDealer ? zeros : limb.highPlane());
+      addMultiple(
+          shares,
+          RingConversion.convertToRing(party, dealer, List.of(high), laneCount),
+          1L << shift << lowWidth);
+    }
+    if (!isDealer && width > 1) {
+      boolean isCombiner = party.getIndex() == Peer.NEXT.getIndex(dealer);
+      addMultiple(shares, BitMatrix.convertToValues(lowPlanes, laneCount), isCombiner ? 1 : -1);
+    }
+    return shares;
+  }
+
+  private static void addMultiple(long[] target, long[] source, long factor) {
+    for (int lane = 0; lane < target.length; lane++) {
+      target[lane] += factor * source[lane];
+    }
+  }
+}
