@@ -142,11 +142,7 @@ final class ConsoleBrowser {
   }
 
   void waitForText(String selector, String text) throws Exception {
-    try {
-      waitUntil(selector + " contains " + text, () -> getText(selector).contains(text));
-    } catch (AssertionError e) {
-      throw new AssertionError(e.getMessage() + "; the page has: " + getText("body"), e);
-    }
+    waitUntil(selector + " contains " + text, () -> getText(selector).contains(text));
   }
 
   void waitUntilDisplayed(String selector) throws Exception {
@@ -160,8 +156,16 @@ final class ConsoleBrowser {
         driver.getScreenshotAs(OutputType.BYTES));
   }
 
-  static void waitUntil(String description, Callable<Boolean> condition) throws Exception {
-    TestCluster.waitUntil(description, Duration.ofSeconds(90), condition);
+  /** Waits for {@code condition}. A timeout reports the page's alerts and its visible text. */
+  void waitUntil(String description, Callable<Boolean> condition) throws Exception {
+    try {
+      TestCluster.waitUntil(description, Duration.ofSeconds(90), condition);
+    } catch (AssertionError e) {
+      throw new AssertionError(
+          "%s; alerts: %s; page text: %s"
+              .formatted(e.getMessage(), listTexts("[role=alert]:not([hidden])"), getText("body")),
+          e);
+    }
   }
 
   private static File findProgram(String name) {

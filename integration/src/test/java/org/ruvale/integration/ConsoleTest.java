@@ -2,7 +2,6 @@ package org.ruvale.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
-import static org.ruvale.integration.ConsoleBrowser.waitUntil;
 
 import java.math.BigDecimal;
 import java.nio.file.Files;
@@ -19,6 +18,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.openqa.selenium.Point;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.protocol.security.PemFiles;
@@ -115,7 +117,7 @@ class ConsoleTest {
     browser.selectTemplate(template);
     if (!template.equals("count")) {
       String text = Files.readString(Path.of("../examples", template + ".yaml"));
-      waitUntil("the template is loaded", () -> browser.getQueryText().equals(text));
+      browser.waitUntil("the template is loaded", () -> browser.getQueryText().equals(text));
     }
     runQuery();
     assertThat(browser.getText("#provenance"))
@@ -265,7 +267,7 @@ class ConsoleTest {
     assertThat(browser.listTexts("img")).isEmpty();
     browser.findElement("#export").click();
     Path file = downloadDirectory.resolve("ruvale-" + result.path("query_id").asString() + ".csv");
-    waitUntil("the export is saved", () -> Files.exists(file) && Files.size(file) > 0);
+    browser.waitUntil("the export is saved", () -> Files.exists(file) && Files.size(file) > 0);
     assertThat(file).content().contains("'" + label);
   }
 
@@ -340,9 +342,32 @@ class ConsoleTest {
 
     cluster.local.getNode("gateway-1").kill();
     browser.findElement("#run").click();
+    browser.waitForText("#validation", "Running");
     cluster.startNodes("gateway-1");
     browser.waitUntilDisplayed("#result");
     browser.waitForText("#budget", "epsilon 9.4949 of 10 left");
+  }
+
+  @Test
+  void runsAQueryWhenTheConnectionFailsDuringTheClick() throws Exception {
+    browser.enterQuery(COUNT_QUERY);
+    browser.waitForText("#run", "Run for epsilon 0.25");
+    WebElement runButton = browser.findElement("#run");
+    Point pressedLocation = runButton.getLocation();
+    new Actions(browser.driver).clickAndHold(runButton).perform();
+    try {
+      cluster.local.getNode("gateway-1").kill();
+      browser.waitUntilDisplayed("#connection");
+      new Actions(browser.driver).release().perform();
+
+      assertThat(browser.getText("#validation")).startsWith("Running");
+      assertThat(runButton.getLocation()).isEqualTo(pressedLocation);
+      browser.saveScreenshot("lost-connection");
+    } finally {
+      cluster.startNodes("gateway-1");
+    }
+    browser.waitUntilDisplayed("#result");
+    browser.waitForText("#budget", "epsilon 9.75 of 10 left");
   }
 
   @Test
@@ -416,7 +441,7 @@ class ConsoleTest {
 
   /** Runs the editor's query, and waits for its result and for the dry run that follows. */
   private static void runQuery() throws Exception {
-    waitUntil("the query is valid", () -> browser.findElement("#run").isEnabled());
+    browser.waitUntil("the query is valid", () -> browser.findElement("#run").isEnabled());
     browser.findElement("#run").click();
     browser.waitForText("#run:enabled", "Run for free");
     assertThat(browser.findElement("#result").isDisplayed()).isTrue();
@@ -433,7 +458,7 @@ class ConsoleTest {
   }
 
   private static void checkPageWidth() throws Exception {
-    waitUntil(
+    browser.waitUntil(
         "the page needs no horizontal scrolling",
         () -> browser.evaluate("document.documentElement.scrollWidth <= innerWidth").asBoolean());
   }
