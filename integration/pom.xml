@@ -8,9 +8,6 @@
   </parent>
   <artifactId>ruvale-integration</artifactId>
   <description>Architecture tests and tests on clusters of real processes</description>
-  <properties>
-    <integration.forks>1</integration.forks>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>org.ruvale</groupId>
@@ -45,7 +42,12 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>${integration.forks}</forkCount>
+          <!-- The longest class starts first and short ones last; see journal/test-duration.md. -->
+          <runOrder>reversealphabetical</runOrder>
+          <properties>
+            <!-- Without this parameter, runOrder also sorts the methods of each class. -->
+            <configurationParameters>junit.jupiter.testmethod.order.default=</configurationParameters>
+          </properties>
           <forkedProcessTimeoutInSeconds>4800</forkedProcessTimeoutInSeconds>
         </configuration>
       </plugin>

@@ -38,6 +38,11 @@ the old result unmarked until the dry run returns, and for ever without a connec
   It also loaded an image that we had not unpacked. Only the test of the browser's log showed either.
 - Repeating a submission until the gateway is back is safe for the ledger, but could pay for text that the user
   had edited meanwhile. It is repeated only while the text is unchanged.
+- The connection notice was `position: sticky`, so it moved the page by more than a button's height. A dry run fails
+  300 ms after a budget change, about when `ConsoleTest` clicks Run, and one of three full runs timed out. We suspected
+  a refusal by the restarted gateway, or a disabled button; 60 restarts showed neither. With clicks timed near the
+  failing request, 1 of 30 reached the editor, 2 ms after the notice. It is now `position: fixed`, and a test holds
+  the mouse button down until it appears.
 
 ## Tables
 
