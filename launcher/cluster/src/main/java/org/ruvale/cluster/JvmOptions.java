@@ -81,6 +81,8 @@ public final class JvmOptions {
                 "org/ruvale/query/*.*", "org/ruvale/circuit/expression/*.*",
                 "org/ruvale/site/SiteService.*", "org/ruvale/site/audit/*.*",
                 "org/ruvale/site/share/ColumnShareSource$*.*", "org/ruvale/protocol/node/*.*",
+                "org/ruvale/site/share/ColumnShareSource.lambda*", "org/ruvale/mpc/circuit/Bit*.*",
+                "org/ruvale/mpc/circuit/Program*.*", "org/ruvale/mpc/circuit/PlaintextCircuit.*",
                 "java/lang/invoke/MethodType.*", "java/lang/ClassLoader.*",
                 "jdk/internal/loader/*.*", "jdk/internal/classfile/*.*"],
         c2: {Exclude: true}}]

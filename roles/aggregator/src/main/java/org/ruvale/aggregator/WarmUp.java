@@ -94,7 +94,7 @@ final class WarmUp {
         PermutationWarmUp.runPasses();
         var _ = runQueries();
       }
-      JitCompiler.awaitIdleState();
+      JitCompiler.awaitEmptyQueue();
       LOGGER.info("warmed up in {}", stopwatch);
     } catch (IOException | RuntimeException e) {
       LOGGER.error("the warm-up failed, so the first queries will be slow", e);

@@ -1,27 +1,32 @@
 package org.ruvale.protocol.node;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import javax.management.JMException;
+import javax.management.ObjectName;
 
 /** This JVM's compiler, whose backlog after a warm-up would slow the first queries. */
 public final class JitCompiler {
-  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
-  private static final int MAX_POLL_COUNT = 15;
-  private static final long MAX_IDLE_MILLIS_PER_POLL = 100;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final int MAX_POLL_COUNT = 100;
 
   private JitCompiler() {}
 
-  /** Waits until the compiler is nearly idle, for at most 15 s. */
-  public static void awaitIdleState() {
-    CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
-    for (int poll = 0; poll < MAX_POLL_COUNT; poll++) {
-      long startMillis = compiler.getTotalCompilationTime();
+  /** Waits until no method is queued or being compiled, for at most 20 s. */
+  public static void awaitEmptyQueue() {
+    for (int poll = 0; poll < MAX_POLL_COUNT && describeQueue().contains("::"); poll++) {
       Uninterruptibles.sleepUninterruptibly(POLL_INTERVAL);
-      if (compiler.getTotalCompilationTime() - startMillis < MAX_IDLE_MILLIS_PER_POLL) {
-        return;
-      }
+    }
+  }
+
+  /** Returns the output of {@code jcmd Compiler.queue}, which names methods as Class::method. */
+  private static String describeQueue() {
+    try {
+      var commands = new ObjectName("com.sun.management:type=DiagnosticCommand");
+      return (String) ManagementFactory.getPlatformMBeanServer().invoke(commands, "compilerQueue", new Object[0], new String[0]);
+    } catch (JMException e) {
+      throw new IllegalStateException("The JVM lacks the command Compiler.queue", e);
     }
   }
 }

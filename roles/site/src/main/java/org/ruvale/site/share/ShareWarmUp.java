@@ -52,7 +52,7 @@ public final class ShareWarmUp {
       if (!hasRun && snapshot.rowCount() >= MIN_ROW_COUNT) {
         hasRun = true;
         shareColumns(snapshot);
-        JitCompiler.awaitIdleState();
+        JitCompiler.awaitEmptyQueue();
       }
     } finally {
       hasChecked = true;
