@@ -82,6 +82,8 @@ collection adds a tenth. The extraction and the permutation are bound by memory,
 | counting a batch's members without padding each chunk to the largest | up to 3 MB a query, by calculation |
 | a compacted chunk credits a matrix only with what is left after moving it | meant to remove most of the 5% above; not measured alone |
 | extracting eight rows for each tile of the selectors, to keep those in the second-level cache | none: 0.94-1.07 against 0.86-1.00 core-s in `CircuitBenchmark`. Reverted |
+| extracting two rows in one loop, for half the reads of the selectors | none: 22-24% of the profile against 24%. Reverted |
+| no unrolling of the extraction's short vector loops (`-XX:LoopMaxUnroll=1`) | 2.0-2.2 against 3.3-4.2 ns a vector in a microbenchmark, or about 2% of a worker. The option applies to all loops. Not adopted |
 | vector kernels without bounds checks | none, within 3%. Not adopted |
 | a vector gather in the permutation's second pass | 0.76 against 1.07 ns a slot in a microbenchmark on a busy machine, or under 2% of a query. Not adopted |
 
@@ -89,9 +91,6 @@ Not built:
 
 - Schedules for large capacities. One set of ratios serves all capacities from 500; by a mean-field estimate,
   50,000 members need 1.75 outputs each and not 2.5, which is about 8% of such a chunk's bytes.
-- Opening padded cell codes after a shuffle. A mean over about 1,000 groups sends 3,300 bits for each person, so
-  on a cohort of 20% it is the load's largest query, at 1.8 GB. Each chunk would need dummies in every cell.
-
 - Descending a group by subtree parities, which are free, would halve a pass's bytes. It selects nobody in a group
   with an even number of members, so the schedules would need a new analysis.
 - One capacity for all chunks with more than 16 slots.

@@ -54,5 +54,20 @@ On an idle machine no worker ran out of memory, but the gain of the cold minute 
 end of a first load, so the load's peak rose from 64 to 79 GB.
 
 At 5 queries/s that machine took 5.4 to 7.8 core-s a query, where a cluster that had served for 20 minutes took 3.5.
-`dense` had a p99 of 10 s after the standard load. No profile was taken there. The first suspects are the slice
-cache, which fell from 2.2 to 2.0 GB and holds about 190 planes, and the stricter rule for building matrices.
+`dense` had a p99 of 10 s after the standard load. The suspects were the slice cache and the rule for building matrices.
+
+## The collector and the compilers, not the caches
+
+A profile of the third minute after a start, with native and JVM threads, showed that guess to be wrong. Of 4.7 core-s a query, a
+quarter went to the JVMs' collectors and compilers. The machine was shared, so the shares below count, and the totals less.
+
+| change | gain by itself |
+|---|---|
+| compiled programs as arrays of integers. The program cache had held 2.9M instructions, as 85% of a worker's objects. In the same run, mixed collections went from eight steps to two | collector from 18% to 8% of a worker's profile |
+| a shuffle loads 256 values before it packs them, so that more cache misses overlap | its gather from 6.2% to 4.8% |
+| [a sort for sums in many groups](grouped-sums.md) | the heaviest query halves |
+| on a machine with many site replicas, RPC and query parsing get only the quick compiler | the sites' compilers from 71 to 32 core-s in 48 s |
+| workers do not inline the PRG, the pools, the links and the permutation's loops; a large node is ready only when its compiler's queue is empty | not measured alone |
+
+In one run each, the third minute's p99 went from 17.8 s to 4.9 s without the sort and the last row, and to 1.9 s with them; a query took
+4.7, 3.4 and 3.0 core-s. In the first minute, 65 to 70% of a site's time was still its compilers.

@@ -71,7 +71,7 @@ public final class JvmOptions {
 
   /**
    * More replicas than {@link #MAX_OPTIMIZED_REPLICA_COUNT} do not optimize their RPC code, which
-   * would take a third of their processor time for minutes; see journal/query-path.md.
+   * would take a third of their processor time for minutes; see journal/worker-memory.md.
    */
   private static final String SITE_DIRECTIVES =
       """

@@ -11,6 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.mpc.party.Party;
+import org.ruvale.mpc.sort.KeySums;
 import org.ruvale.query.plan.Plan;
 
 class CircuitCostTest {
@@ -37,6 +38,17 @@ class CircuitCostTest {
                 (circuit.estimateSelectionBitsPerPerson(2)
                     + circuit.estimateDenseBitsPerPerson(new Chunk.Shape(2, true, Set.of()))),
             withinPercentage(10));
+  }
+
+  /** So the tests over all sample queries include the sort. */
+  @Test
+  void manyGroupsAreSummedByASort() {
+    Plan plan = SampleQuery.MEAN_OF_MANY_GROUPS.compilePlan();
+    long sortBits = KeySums.estimateSentBits(10, plan.tabulation().getGroupCount(), 2);
+    assertThat(
+            new QueryCircuit(plan, 0)
+                .estimateDenseBitsPerPerson(new Chunk.Shape(2, true, Set.of())))
+        .isBetween(sortBits, 2 * sortBits);
   }
 
   @Test

@@ -168,7 +168,10 @@ final class SumBuilder {
     }
   }
 
-  /** Returns nothing if there is nothing to sum, or if the groups are too many for a sort. */
+  /**
+   * Returns nothing if there is nothing to sum, or if the groups are too many for a sort. A unit
+   * that is not counted has only zeros, so its key does not matter.
+   */
   private Optional<Sums> buildSortedSums(Map<Integer, List<Addend>> addendsByTotal) {
     int groupCount = tabulation.getGroupCount();
     if (groupCount > KeySums.MAX_KEY_COUNT) {

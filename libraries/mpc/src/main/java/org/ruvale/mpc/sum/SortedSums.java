@@ -1,5 +1,7 @@
 package org.ruvale.mpc.sum;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +25,11 @@ public record SortedSums(int keyWidth, int keyCount, List<Integer> columnWidths)
   private static final int LIMB_WIDTH = ProductSums.MAX_COLUMN_WIDTH;
   private static final long SORT_MEMORY_BITS = 512;
   private static final long MEMORY_BITS_PER_COLUMN = 6L * Long.SIZE;
+
+  public SortedSums {
+    checkArgument(
+        keyCount <= 1L << keyWidth, "keyCount %s needs more than keyWidth %s", keyCount, keyWidth);
+  }
 
   @Override
   public long estimateSentBitsPerLane() {

@@ -24,7 +24,9 @@ public final class JitCompiler {
   private static String describeQueue() {
     try {
       var commands = new ObjectName("com.sun.management:type=DiagnosticCommand");
-      return (String) ManagementFactory.getPlatformMBeanServer().invoke(commands, "compilerQueue", new Object[0], new String[0]);
+      return (String)
+          ManagementFactory.getPlatformMBeanServer()
+              .invoke(commands, "compilerQueue", new Object[0], new String[0]);
     } catch (JMException e) {
       throw new IllegalStateException("The JVM lacks the command Compiler.queue", e);
     }
