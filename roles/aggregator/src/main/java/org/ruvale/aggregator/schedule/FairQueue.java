@@ -11,10 +11,10 @@ import java.util.function.LongSupplier;
  * duration after the finish time of its project's unfinished queries. Serving the earliest first
  * puts cheap plans ahead of expensive ones and light projects ahead of heavy ones, and starves
  * none, because gateways send only a few of a project's queries at a time. Background queries come
- * after all others.
+ * after those that arrive up to 15 s later.
  */
 public final class FairQueue {
-  private static final long BACKGROUND_DELAY_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final long BACKGROUND_DELAY_NANOS = Duration.ofSeconds(15).toNanos();
 
   private final int maxQueryCount;
   private final LongSupplier nanoClock;

@@ -5,7 +5,10 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +17,8 @@ import java.util.function.IntSupplier;
 /**
  * A gateway's unfinished queries. Only a few run at a time, so that those finish under any
  * overload. The others wait here, bound to no triple, in self-clocked fair queueing among projects.
- * Prices come from plans alone.
+ * Later queries pass an admitted one only while it can still meet its timeout. Prices come from
+ * plans alone.
  */
 final class QueryQueue {
   private static final int MAX_QUERY_COUNT = 4096;
@@ -28,10 +32,15 @@ final class QueryQueue {
   private static final double USABLE_TIMEOUT_SHARE = 0.8;
 
   private static final double MIN_SPARE_CAPACITY_SHARE = 0.05;
+
+  /** Sweeps leave the rest to projects that have sent nothing recently. */
+  private static final double MAX_SPARE_CAPACITY_SHARE = 0.8;
+
   private static final long MAX_RETRY_SECONDS = 60;
 
   private final IntSupplier groupCount;
   private final CapacityMeter meter;
+  private final Ticker ticker;
 
   /** In the order of arrival. */
   private final Set<Entry> entries = new LinkedHashSet<>();
@@ -53,11 +62,16 @@ final class QueryQueue {
     private final String project;
     private final double price;
     private final double finishTag;
+
+    /** The time by which the query should finish. */
+    private final long targetNanos;
+
     private State state = State.RESERVED;
     private CompletableFuture<Void> slot = new CompletableFuture<>();
     private boolean background;
 
-    private Entry(String project, double price) {
+    private Entry(String project, double price, Duration timeout) {
+      targetNanos = ticker.read() + (long) (USABLE_TIMEOUT_SHARE * (double) timeout.toNanos());
       this.project = project;
       this.price = price;
       finishTag =
@@ -93,7 +107,10 @@ final class QueryQueue {
       }
     }
 
-    /** Returns whether the query had to wait for others of its own project, as in a sweep. */
+    /**
+     * Returns whether the query had to wait for others of its own project, as in a sweep, and has
+     * left a slot free. On saturated workers a background query would starve.
+     */
     boolean isBackground() {
       synchronized (QueryQueue.this) {
         return background;
@@ -108,6 +125,10 @@ final class QueryQueue {
       }
     }
 
+    private double getRemainingSeconds(long nowNanos) {
+      return (targetNanos - nowNanos) / 1e9;
+    }
+
     private boolean isQueued() {
       return state == State.RESERVED || state == State.WAITING;
     }
@@ -116,6 +137,7 @@ final class QueryQueue {
   /** Creates a queue for as many triples, or groups of shards, as {@code groupCount} returns. */
   QueryQueue(IntSupplier groupCount, Ticker ticker) {
     this.groupCount = groupCount;
+    this.ticker = ticker;
     meter = new CapacityMeter(ticker);
   }
 
@@ -129,11 +151,14 @@ final class QueryQueue {
               .formatted(MAX_QUERY_COUNT, MAX_PROJECT_QUERY_COUNT),
           Duration.ofSeconds(5));
     }
-    Entry entry = new Entry(project, price);
+    Entry entry = new Entry(project, price, timeout);
     if (entry.finishTag <= virtualTime + price) {
       meter.recordArrival(project, price);
     }
-    double seconds = canStartAtOnce(entry) ? 0 : estimateSeconds(entry);
+    double seconds =
+        canStartAtOnce(entry)
+            ? 0
+            : Math.max(estimateFairSeconds(entry), estimateCommittedSeconds(entry));
     double excessSeconds = seconds - USABLE_TIMEOUT_SHARE * timeout.toMillis() / 1e3;
     if (excessSeconds > 0) {
       throw new OverloadedException(
@@ -146,8 +171,8 @@ final class QueryQueue {
   }
 
   /** Adds a query that the ledger has admitted. */
-  synchronized Entry addEntry(String project, double price) {
-    Entry entry = new Entry(project, price);
+  synchronized Entry addEntry(String project, double price, Duration timeout) {
+    Entry entry = new Entry(project, price, timeout);
     entries.add(entry);
     return entry;
   }
@@ -179,10 +204,11 @@ final class QueryQueue {
   }
 
   /**
-   * Returns the time until {@code entry} would finish. Projects that have nothing queued will pass
-   * all but a project's first query, so its later ones get only the capacity that those leave.
+   * Returns the time until {@code entry} would finish in the fair order. Projects that have nothing
+   * queued will pass all but a project's first query, so its later ones get only the capacity that
+   * those leave.
    */
-  private double estimateSeconds(Entry entry) {
+  private double estimateFairSeconds(Entry entry) {
     double firstRoundPrice = entry.price;
     double laterPrice = 0;
     for (Entry other : entries) {
@@ -198,28 +224,80 @@ final class QueryQueue {
     }
     double capacity = meter.getCapacity();
     double spareCapacity =
-        Math.max(
+        Math.clamp(
             capacity - meter.getArrivalRate(entry.project, entry.price),
-            MIN_SPARE_CAPACITY_SHARE * capacity);
+            MIN_SPARE_CAPACITY_SHARE * capacity,
+            MAX_SPARE_CAPACITY_SHARE * capacity);
     boolean isFirstRound = entry.finishTag <= virtualTime + entry.price;
     return firstRoundPrice / capacity + laterPrice / (isFirstRound ? capacity : spareCapacity);
+  }
+
+  /**
+   * Returns the time until {@code entry} would finish after all queries with an earlier target
+   * time. A project delays it by at most its share of the slots.
+   */
+  private double estimateCommittedSeconds(Entry entry) {
+    double capacity = meter.getCapacity();
+    Map<String, Double> secondsByProject = new HashMap<>();
+    for (Entry other : entries) {
+      if (other.state == State.RUNNING
+          || (other.isQueued() && other.targetNanos <= entry.targetNanos)) {
+        secondsByProject.merge(other.project, other.price / capacity, Double::sum);
+      }
+    }
+    double maxProjectSeconds =
+        entry.getRemainingSeconds(ticker.read()) * PROJECT_SLOTS_PER_GROUP / SLOTS_PER_GROUP;
+    return entry.price / capacity
+        + secondsByProject.values().stream()
+            .mapToDouble(seconds -> Math.min(seconds, maxProjectSeconds))
+            .sum();
+  }
+
+  /** Returns the earliest target time that a waiting query would miss if another one passed it. */
+  private long findCriticalTargetNanos(List<Entry> waitingEntries) {
+    double capacity = meter.getCapacity();
+    long nowNanos = ticker.read();
+    double totalPrice =
+        entries.stream()
+            .filter(entry -> entry.state == State.RUNNING)
+            .mapToDouble(entry -> entry.price)
+            .sum();
+    for (Entry entry : waitingEntries) {
+      totalPrice += entry.price;
+      if (totalPrice / capacity >= entry.getRemainingSeconds(nowNanos)) {
+        return entry.targetNanos;
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /** Returns the first query in the fair order, if possible of those up to the critical one. */
+  private Optional<Entry> findNextEntry(int projectSlotCount) {
+    List<Entry> waitingEntries =
+        entries.stream()
+            .filter(entry -> entry.state == State.WAITING)
+            .sorted(Comparator.comparingLong(entry -> entry.targetNanos))
+            .toList();
+    long criticalNanos = findCriticalTargetNanos(waitingEntries);
+    return waitingEntries.stream()
+        .filter(entry -> runningProjects.count(entry.project) < projectSlotCount)
+        .min(
+            Comparator.comparing((Entry entry) -> entry.targetNanos > criticalNanos)
+                .thenComparingDouble(entry -> entry.finishTag));
   }
 
   private void grantSlots() {
     int slotCount = countSlots();
     int projectSlotCount = countProjectSlots();
     while (runningProjects.size() < slotCount) {
-      Optional<Entry> next =
-          entries.stream()
-              .filter(entry -> entry.state == State.WAITING)
-              .filter(entry -> runningProjects.count(entry.project) < projectSlotCount)
-              .min(Comparator.comparingDouble(entry -> entry.finishTag));
+      Optional<Entry> next = findNextEntry(projectSlotCount);
       if (next.isEmpty()) {
         break;
       }
       Entry entry = next.get();
       entry.state = State.RUNNING;
       runningProjects.add(entry.project);
+      entry.background &= runningProjects.size() < slotCount;
       virtualTime = Math.max(virtualTime, entry.finishTag - entry.price / 2);
       entry.slot.complete(null);
     }

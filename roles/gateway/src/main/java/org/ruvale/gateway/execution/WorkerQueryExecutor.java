@@ -107,7 +107,9 @@ public final class WorkerQueryExecutor implements QueryExecutor {
     RetryingExecution(ExecutionRequest request, boolean alreadyDebited) {
       this.request = request;
       this.alreadyDebited = alreadyDebited;
-      entry = queue.addEntry(request.project(), computeRelativePrice(request.weight()));
+      entry =
+          queue.addEntry(
+              request.project(), computeRelativePrice(request.weight()), getRemainingTime());
     }
 
     @Override

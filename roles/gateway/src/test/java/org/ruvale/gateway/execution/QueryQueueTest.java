@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.ruvale.gateway.execution.QueueSimulation.Outcome.ANSWERED;
 import static org.ruvale.gateway.execution.QueueSimulation.Outcome.EXPIRED;
+import static org.ruvale.gateway.execution.QueueSimulation.Outcome.REFUSED;
 import static org.ruvale.gateway.execution.QueueSimulation.QUERIES_PER_SECOND;
 
 import java.time.Duration;
@@ -29,8 +30,7 @@ class QueryQueueTest {
     int answeredCount =
         simulation.listQueries(query -> query.outcome == ANSWERED && query.endedAt > 60).size();
     assertThat(answeredCount / 180.0).isGreaterThan(0.9 * QUERIES_PER_SECOND);
-    assertThat(simulation.listQueries(query -> query.outcome == EXPIRED))
-        .hasSizeLessThan(simulation.listQueries(_ -> true).size() / 50);
+    assertThat(simulation.listQueries(query -> query.outcome == EXPIRED)).isEmpty();
 
     simulation.runLoad(120, 1, sampleProjects(simulation));
     assertThat(simulation.listQueries(query -> query.submittedAt > 310 && query.submittedAt < 350))
@@ -73,6 +73,35 @@ class QueryQueueTest {
 
     assertThat(simulation.listQueries(query -> query.submittedAt < 290))
         .allMatch(query -> query.outcome == ANSWERED);
+  }
+
+  /** One of two gateways on links of 1 Gbit/s, where prices predict the costs poorly. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void under1PercentOfTheRefusalsAreLateOnSlowLinks(long seed) {
+    QueueSimulation simulation = new QueueSimulation(seed, 0.8, 0.8);
+    simulation.runLoad(120, 0.5, sampleProjects(simulation));
+    simulation.runLoad(120, 8, sampleProjects(simulation));
+    simulation.runLoad(90, 0, sampleProjects(simulation));
+
+    assertThat(simulation.listQueries(query -> query.outcome == EXPIRED))
+        .hasSizeLessThan(simulation.listQueries(query -> query.outcome == REFUSED).size() / 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void sweepsThatTakeAllSlotsRefuseNoOtherProject(long seed) {
+    QueueSimulation simulation = new QueueSimulation(seed);
+    simulation.runLoad(60, 1, sampleProjects(simulation));
+    for (int index = 0; index < 40; index++) {
+      simulation.runLoad(4, 20, () -> "sweep-" + simulation.random.nextInt(5));
+      simulation.submitQuery("other");
+    }
+    simulation.runLoad(90, 0, sampleProjects(simulation));
+
+    List<Query> others = simulation.listQueries(query -> query.project.equals("other"));
+    assertThat(others).allMatch(query -> query.outcome == ANSWERED);
+    assertThat(computeMeanWait(others)).isLessThan(5);
   }
 
   @Test
@@ -131,10 +160,10 @@ class QueryQueueTest {
 
   @Test
   void queryBeyondItsProjectsSlotsWaitsAndRunsInTheBackground() {
-    QueryQueue.Entry first = queue.addEntry("a", 1);
+    QueryQueue.Entry first = queue.addEntry("a", 1, TIMEOUT);
     assertThat(first.requestSlot()).isDone();
-    assertThat(queue.addEntry("a", 1).requestSlot()).isDone();
-    QueryQueue.Entry third = queue.addEntry("a", 1);
+    assertThat(queue.addEntry("a", 1, TIMEOUT).requestSlot()).isDone();
+    QueryQueue.Entry third = queue.addEntry("a", 1, TIMEOUT);
     var slot = third.requestSlot();
 
     assertThat(slot).isNotDone();

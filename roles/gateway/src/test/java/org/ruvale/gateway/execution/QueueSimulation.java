@@ -44,10 +44,19 @@ final class QueueSimulation extends Ticker {
   private final QueryQueue queue;
   private final List<Query> queries = new ArrayList<>();
   private final List<Query> openQueries = new ArrayList<>();
+  private final double queriesPerSecond;
+  private final double costSigma;
   private int tripleCount = 2;
   private double now;
 
   QueueSimulation(long seed) {
+    this(seed, QUERIES_PER_SECOND, 0.5);
+  }
+
+  /** {@code costSigma} is the standard deviation of the logarithm of the random cost factor. */
+  QueueSimulation(long seed, double queriesPerSecond, double costSigma) {
+    this.queriesPerSecond = queriesPerSecond;
+    this.costSigma = costSigma;
     random = new SplittableRandom(seed);
     queue = new QueryQueue(() -> tripleCount, this);
   }
@@ -96,7 +105,10 @@ final class QueueSimulation extends Ticker {
     queries.add(query);
     double price = 1 + random.nextExponential() * (MEAN_PRICE - 1);
     query.remainingWork =
-        price / MEAN_PRICE / QUERIES_PER_SECOND * Math.exp(random.nextGaussian(-0.125, 0.5));
+        price
+            / MEAN_PRICE
+            / queriesPerSecond
+            * Math.exp(random.nextGaussian(-costSigma * costSigma / 2, costSigma));
     try {
       query.entry = queue.reserveEntry(project, price, TIMEOUT);
       query.slot = query.entry.requestSlot();
