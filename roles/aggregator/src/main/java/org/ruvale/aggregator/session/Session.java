@@ -21,6 +21,7 @@ import org.ruvale.aggregator.link.PeerStream;
 import org.ruvale.aggregator.link.SessionLinks;
 import org.ruvale.aggregator.schedule.FairQueue;
 import org.ruvale.aggregator.schedule.PrioritySemaphore;
+import org.ruvale.aggregator.schedule.ShardOrder;
 import org.ruvale.aggregator.session.CohortPlanner.Selected;
 import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.QueryCircuit.BatchResult;
@@ -148,7 +149,11 @@ final class Session {
     links.addEndListener(_ -> ticket.close());
 
     PrioritySemaphore.Permit memory =
-        worker.scheduler().awaitMemory(ticket.getPriority(), estimate.missingBytes(), links);
+        ShardOrder.connectLeaders(links, assignment.listOperatorWorkers(), assignment.shardIndex())
+            .admitShard(() ->
+                worker
+                    .scheduler()
+                    .awaitMemory(ticket.getPriority(), estimate.missingBytes(), links));
     ShareInventory inventory = createInventory();
     AggregatorHello choices =
         AggregatorHello.newBuilder()

@@ -3,6 +3,10 @@ package org.ruvale.aggregator.schedule;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -73,6 +77,35 @@ class SchedulingTest {
     assertThat(late.awaitGrant()).isFalse();
   }
 
+  /** Each shard has memory for one query, and the shards disagree on the priorities. */
+  @Test
+  void shardsThatWaitForEachOthersInputsDoNotDeadlock() {
+    List<PrioritySemaphore> memories =
+        List.of(new PrioritySemaphore(1), new PrioritySemaphore(1), new PrioritySemaphore(1));
+    List<CompletableFuture<Void>> sessions = new ArrayList<>();
+    for (int queryIndex = 0; queryIndex < 100; queryIndex++) {
+      Phaser debit = new Phaser(memories.size());
+      CompletableFuture<Boolean> previousAdmitted = CompletableFuture.completedFuture(true);
+      for (PrioritySemaphore memory : memories) {
+        long priority = memories.indexOf(memory) == 1 ? -queryIndex : queryIndex;
+        CompletableFuture<Boolean> admitted = new CompletableFuture<>();
+        ShardOrder order = new ShardOrder(previousAdmitted::join, () -> admitted.complete(true));
+        sessions.add(
+            CompletableFuture.runAsync(
+                () -> {
+                  try (var _ = order.admitShard(() -> acquirePermit(memory, priority))) {
+                    debit.arriveAndAwaitAdvance();
+                  }
+                },
+                Thread::startVirtualThread));
+        previousAdmitted = admitted;
+      }
+    }
+
+    assertThat(CompletableFuture.allOf(sessions.toArray(CompletableFuture[]::new)))
+        .succeedsWithin(Duration.ofSeconds(9));
+  }
+
   @Test
   void semaphoreReturnsAReducedWeightOnce() {
     PrioritySemaphore semaphore = new PrioritySemaphore(10);
@@ -88,5 +121,12 @@ class SchedulingTest {
     PrioritySemaphore.Permit excess = semaphore.request(3, 1);
     excess.close();
     assertThat(excess.awaitGrant()).isFalse();
+  }
+
+  private static PrioritySemaphore.Permit acquirePermit(
+      PrioritySemaphore semaphore, long priority) {
+    PrioritySemaphore.Permit permit = semaphore.request(priority, 1);
+    assertThat(permit.awaitGrant()).isTrue();
+    return permit;
   }
 }
