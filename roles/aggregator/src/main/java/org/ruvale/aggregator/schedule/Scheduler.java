@@ -1,6 +1,8 @@
 package org.ruvale.aggregator.schedule;
 
+import com.google.common.hash.HashCode;
 import java.time.Duration;
+import java.util.Set;
 import org.ruvale.aggregator.AggregatorSettings;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.link.SessionLinks;
@@ -31,6 +33,7 @@ public final class Scheduler {
   private final long memoryBytes;
   private final PrioritySemaphore backgroundSemaphore;
   private final ThroughputMeter meter;
+  private final ColumnClaims columnClaims = new ColumnClaims();
 
   public Scheduler(AggregatorSettings settings, ThroughputMeter meter) {
     this.meter = meter;
@@ -53,6 +56,14 @@ public final class Scheduler {
             FIXED_DURATION.plusNanos((long) (sentBytes * 1e9 / sentBytesPerSecond)),
             background)
         .orElseThrow(() -> new SessionFailure(Kind.OVERLOADED, "The aggregators' queue is full"));
+  }
+
+  /** Waits for the queries that replicate any of {@code columnDigests}, and claims the others. */
+  public ColumnClaims.Claim awaitColumns(Set<HashCode> columnDigests, SessionLinks links) {
+    ColumnClaims.Claim claim = columnClaims.claimColumns(columnDigests);
+    links.addEndListener(_ -> claim.close());
+    var _ = links.awaitResult(claim.joinEarlierClaims());
+    return claim;
   }
 
   /** Waits until a query that replicates {@code bytes} of shares may run, or its session fails. */

@@ -34,11 +34,11 @@ public record ShardOrder(Runnable awaitPreviousShard, Runnable signalNextShard) 
         });
   }
 
-  /** Calls {@code awaitMemory} once all earlier shards have their memory. */
-  public PrioritySemaphore.Permit admitShard(Supplier<PrioritySemaphore.Permit> awaitMemory) {
+  /** Calls {@code awaitResources} once all earlier shards have theirs. */
+  public <T> T admitShard(Supplier<T> awaitResources) {
     awaitPreviousShard.run();
-    PrioritySemaphore.Permit permit = awaitMemory.get();
+    T resources = awaitResources.get();
     signalNextShard.run();
-    return permit;
+    return resources;
   }
 }

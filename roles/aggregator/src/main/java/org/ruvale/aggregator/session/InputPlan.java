@@ -2,18 +2,23 @@ package org.ruvale.aggregator.session;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.hash.HashCode;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.layout.Chunk;
 import org.ruvale.aggregator.layout.Slice;
 import org.ruvale.circuit.Chunk.Shape;
 import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.record.Derivation;
 import org.ruvale.mpc.party.SharedPlane;
+import org.ruvale.protocol.sharing.ColumnSharing;
 
 /**
  * Which inputs each chunk needs, and which of them are not cached. It is a function of the
@@ -34,6 +39,9 @@ record InputPlan(
   /** Permuting a slot takes as long as sending this many bytes. */
   private static final double PERMUTATION_BYTES_PER_SLOT = 0.75;
 
+  /** Replicating fewer words of a plane again is faster than waiting for another query. */
+  private static final long MIN_CLAIMED_WORD_COUNT = 1 << 16;
+
   /**
    * What a chunk needs.
    *
@@ -50,8 +58,9 @@ record InputPlan(
    * What a query is queued by. It references no share, so a waiting query holds no evicted one.
    *
    * @param sentBytes about how much one worker sends; it does not depend on record values
+   * @param claimedColumns the digests of the large columns that the query will add to the cache
    */
-  record Estimate(long sentBytes, long missingBytes) {}
+  record Estimate(long sentBytes, long missingBytes, Set<HashCode> claimedColumns) {}
 
   /** Compiles the chunks' circuits in parallel, unless they are cached. */
   static InputPlan create(Task task, QueryCircuit circuit, ShareInventory inventory) {
@@ -100,11 +109,20 @@ record InputPlan(
     return new InputPlan(inputsByChunk, missingSlices, missingBytes, (long) evaluationBytes);
   }
 
-  Estimate getEstimate() {
+  Estimate getEstimate(Task task) {
+    Set<HashCode> claimedColumns = new HashSet<>();
+    missingSlicesByColumn.forEach((index, slices) -> {
+      Column column = task.columns().get(index);
+      if (column.getPlaneCount() > ColumnSharing.MAX_NARROW_PLANE_COUNT
+          && slices.stream().mapToLong(Slice::getPlaneWordCount).sum() >= MIN_CLAIMED_WORD_COUNT) {
+        claimedColumns.add(column.digest());
+      }
+    });
     return new Estimate(
         evaluationBytes
             + inputsByChunk.values().stream().mapToLong(ChunkInputs::selectionBytes).sum(),
-        missingBytes);
+        missingBytes,
+        claimedColumns);
   }
 
   long estimateSelectionBytes(Chunk chunk) {

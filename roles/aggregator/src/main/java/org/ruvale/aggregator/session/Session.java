@@ -19,8 +19,10 @@ import org.ruvale.aggregator.column.SiteContribution;
 import org.ruvale.aggregator.layout.Chunk;
 import org.ruvale.aggregator.link.PeerStream;
 import org.ruvale.aggregator.link.SessionLinks;
+import org.ruvale.aggregator.schedule.ColumnClaims;
 import org.ruvale.aggregator.schedule.FairQueue;
 import org.ruvale.aggregator.schedule.PrioritySemaphore;
+import org.ruvale.aggregator.schedule.Scheduler;
 import org.ruvale.aggregator.schedule.ShardOrder;
 import org.ruvale.aggregator.session.CohortPlanner.Selected;
 import org.ruvale.circuit.QueryCircuit;
@@ -58,8 +60,9 @@ final class Session {
     void sendOutput(Optional<SharedPlane> output, Duration evaluationDuration);
   }
 
-  /** The leader's queue ticket and memory permit; null on the other workers. */
-  private record Admission(FairQueue.Ticket ticket, PrioritySemaphore.Permit memory) {}
+  /** The leader's queue ticket, column claim and memory permit; null on the other workers. */
+  private record Admission(
+      FairQueue.Ticket ticket, ColumnClaims.Claim columns, PrioritySemaphore.Permit memory) {}
 
   /** What the three workers have agreed on. */
   private record Agreement(
@@ -86,7 +89,7 @@ final class Session {
     CompletableFuture<?> forwarding = rowExchange.startForwarding();
     // This also compiles the circuit, which the three workers thus do at the same time.
     InputPlan.Estimate estimate =
-        runner.compute(() -> InputPlan.create(task, circuit, createInventory()).getEstimate());
+        runner.compute(() -> InputPlan.create(task, circuit, createInventory()).getEstimate(task));
     timer.endPhase("load");
     Agreement agreement = assignment.isLeader() ? leadHandshake(estimate) : followHandshake();
     timer.endPhase("queue");
@@ -111,6 +114,9 @@ final class Session {
             .thenRunAsync(
                 () -> worker.debitVerifier().verifyDebit(task), Thread::startVirtualThread);
     List<Selected> selected = selectPersons(agreement, plan, contributions);
+    if (agreement.admission() != null) {
+      agreement.admission().columns().close();
+    }
     timer.endPhase("select");
     channel.awaitResult(debit);
     timer.endPhase("debit");
@@ -148,12 +154,14 @@ final class Session {
                 task.request().getProject(), estimate.sentBytes(), task.request().getBackground());
     links.addEndListener(_ -> ticket.close());
 
-    PrioritySemaphore.Permit memory =
+    Scheduler scheduler = worker.scheduler();
+    Admission admission =
         ShardOrder.connectLeaders(links, assignment.listOperatorWorkers(), assignment.shardIndex())
             .admitShard(() ->
-                worker
-                    .scheduler()
-                    .awaitMemory(ticket.getPriority(), estimate.missingBytes(), links));
+                new Admission(
+                    ticket,
+                    scheduler.awaitColumns(estimate.claimedColumns(), links),
+                    scheduler.awaitMemory(ticket.getPriority(), estimate.missingBytes(), links)));
     ShareInventory inventory = createInventory();
     AggregatorHello choices =
         AggregatorHello.newBuilder()
@@ -161,7 +169,7 @@ final class Session {
             .addAllAdmittedColumns(worker.cachePolicy().admitColumns(task))
             .build();
     new Handshake(task, channel).exchangeHellos(inventory, choices, Map.of());
-    return new Agreement(inventory, choices, new Admission(ticket, memory));
+    return new Agreement(inventory, choices, admission);
   }
 
   private Agreement followHandshake() {

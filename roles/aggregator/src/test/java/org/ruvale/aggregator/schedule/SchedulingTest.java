@@ -2,9 +2,11 @@ package org.ruvale.aggregator.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.HashCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicLong;
@@ -104,6 +106,28 @@ class SchedulingTest {
 
     assertThat(CompletableFuture.allOf(sessions.toArray(CompletableFuture[]::new)))
         .succeedsWithin(Duration.ofSeconds(9));
+  }
+
+  @Test
+  void queryWaitsOnlyForTheFirstClaimOnEachOfItsColumns() {
+    HashCode date = HashCode.fromInt(1);
+    HashCode cost = HashCode.fromInt(2);
+    ColumnClaims claims = new ColumnClaims();
+    ColumnClaims.Claim first = claims.claimColumns(Set.of(date));
+    ColumnClaims.Claim second = claims.claimColumns(Set.of(date, cost));
+    var dateWait = claims.claimColumns(Set.of(date)).joinEarlierClaims();
+    var costWait = claims.claimColumns(Set.of(cost)).joinEarlierClaims();
+    assertThat(first.joinEarlierClaims()).isDone();
+    assertThat(dateWait).isNotDone();
+
+    first.close();
+    assertThat(second.joinEarlierClaims()).isDone();
+    assertThat(dateWait).isDone();
+    assertThat(costWait).isNotDone();
+
+    second.close();
+    assertThat(costWait).isDone();
+    assertThat(claims.claimColumns(Set.of(date, cost)).joinEarlierClaims()).isDone();
   }
 
   @Test
