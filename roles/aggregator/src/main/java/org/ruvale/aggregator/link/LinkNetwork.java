@@ -11,6 +11,7 @@ import java.net.StandardSocketOptions;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,7 +41,6 @@ public final class LinkNetwork implements AutoCloseable {
   private static final Duration MAILBOX_RETENTION = Duration.ofSeconds(60);
   private static final int MAX_TIMEOUT_FACTOR = 4;
   private static final int MAX_SIGNAL_BYTES = 1 << 20;
-  private static final AggregatorSignal PING = AggregatorSignal.newBuilder().setPing(true).build();
 
   private final TlsIdentity tls;
   private final Duration minPeerTimeout;
@@ -79,6 +79,17 @@ public final class LinkNetwork implements AutoCloseable {
       throw new SessionFailure(AggregatorFailure.Kind.TRANSIENT, "the session id was used before");
     }
     return new SessionLinks(sessionId, mailbox, links, sentBytes);
+  }
+
+  /**
+   * Returns the longest queueing delay on a link to a worker that {@code ownOperator} does not run.
+   */
+  public Duration getQueueingDelay(String ownOperator) {
+    return linksByPeer.values().stream()
+        .filter(links -> !links.getPeer().organization().equals(ownOperator))
+        .map(links -> links.getRoundTrips().getQueueingDelay())
+        .max(Comparator.naturalOrder())
+        .orElse(Duration.ZERO);
   }
 
   public long countSentBytes() {
@@ -173,7 +184,9 @@ public final class LinkNetwork implements AutoCloseable {
     if (links != null) {
       links.recordActivity();
       if (signal.getPing()) {
-        links.sendSignal(AggregatorSignal.getDefaultInstance());
+        links.sendSignal(signal.toBuilder().clearPing().build());
+      } else if (signal.hasPingNanos()) {
+        links.getRoundTrips().recordAnswer(signal.getPingNanos());
       }
     }
   }
@@ -191,7 +204,9 @@ public final class LinkNetwork implements AutoCloseable {
       peers.stream().map(linksByPeer::get).filter(Objects::nonNull).forEach(activeLinks::add);
     });
     activeLinks.removeIf(this::failIfTimedOut);
-    activeLinks.forEach(links -> links.sendSignal(PING));
+    activeLinks.forEach(links ->
+        links.sendSignal(
+            AggregatorSignal.newBuilder().setPing(true).setPingNanos(System.nanoTime()).build()));
     watchedLinks = activeLinks;
   }
 

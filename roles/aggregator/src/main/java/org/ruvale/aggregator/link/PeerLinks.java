@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.link;
 
+import com.google.common.base.Ticker;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import java.io.IOException;
@@ -25,6 +26,7 @@ final class PeerLinks {
   private final ReentrantLock signalLock = new ReentrantLock();
   private volatile @Nullable TlsChannel signalChannel;
   private final FailureDetector detector;
+  private final RoundTripMeter roundTrips = new RoundTripMeter(Ticker.systemTicker());
   private volatile boolean hasActivity;
 
   PeerLinks(NodeDescriptor peer, TlsIdentity tls, FailureDetector detector) {
@@ -35,6 +37,10 @@ final class PeerLinks {
 
   NodeDescriptor getPeer() {
     return peer;
+  }
+
+  RoundTripMeter getRoundTrips() {
+    return roundTrips;
   }
 
   ConnectionPool getPool() {

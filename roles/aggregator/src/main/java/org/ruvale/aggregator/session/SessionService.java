@@ -135,6 +135,8 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
             SLOT_COUNT_STEP
                 * Math.ceilDiv(worker.taskLoader().layouts().countLatestSlots(), SLOT_COUNT_STEP))
         .setCold(isCold())
+        .setQueueingDelayMillis(
+            worker.network().getQueueingDelay(context.self().organization()).toMillis())
         .setSentBytes(worker.network().countSentBytes())
         .build();
   }

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.ruvale.protocol.config.NodeDescriptor;
@@ -48,11 +47,17 @@ final class Attempt {
     }
   }
 
+  /** Is polled while an attempt waits, and ends it by throwing. */
+  @FunctionalInterface
+  interface Checkpoint {
+    void checkAttempt(Attempt attempt) throws FailedException;
+  }
+
   private final RpcChannels channels;
   private final TripleSelector selector;
   private final List<Triple> triples;
   private final int timeoutCount;
-  private final Consumer<Attempt> checkActive;
+  private final Checkpoint checkActive;
   private final long sessionId = RANDOM.nextLong();
   private final List<WorkerCall> calls = new ArrayList<>();
   private final List<AggregatorShard> shards = new ArrayList<>();
@@ -71,7 +76,7 @@ final class Attempt {
       List<Triple> triples,
       List<Integer> halvingCounts,
       int timeoutCount,
-      Consumer<Attempt> checkActive) {
+      Checkpoint checkActive) {
     this.timeoutCount = timeoutCount;
     this.channels = channels;
     this.selector = selector;
@@ -124,12 +129,18 @@ final class Attempt {
     }
   }
 
+  List<Triple> listUnfinishedTriples() {
+    return IntStream.range(0, triples.size())
+        .filter(shard -> !calls.get(shard * calls.size() / triples.size()).output.isDone())
+        .mapToObj(triples::get)
+        .toList();
+  }
+
   /** Returns the triples for which the attempt waits. The first shard waits for all others. */
   List<Triple> listAwaitedTriples() {
     List<Triple> unfinished =
-        IntStream.range(1, triples.size())
-            .filter(shard -> !calls.get(shard * calls.size() / triples.size()).output.isDone())
-            .mapToObj(triples::get)
+        listUnfinishedTriples().stream()
+            .filter(triple -> !triple.equals(triples.getFirst()))
             .toList();
     return unfinished.isEmpty() ? List.of(triples.getFirst()) : unfinished;
   }
@@ -175,7 +186,7 @@ final class Attempt {
       if (complete) {
         return;
       }
-      checkActive.accept(this);
+      checkActive.checkAttempt(this);
       var replaceable = selector.findReplaceableWorker(triples, timeoutCount);
       if (replaceable.isPresent()) {
         throw new FailedException(replaceable.get(), "does not answer");

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.ruvale.protocol.node.NodeContext;
+import org.ruvale.protocol.wire.AggregatorFailure;
 
 /** Runs an attempt on acquired triples, and repeats it on others if those are late and stalled. */
 final class AttemptDispatcher {
@@ -96,6 +97,20 @@ final class AttemptDispatcher {
             }));
   }
 
+  /** Fails an attempt that would take longer on its slow link than a rerun takes without it. */
+  private void checkLinks(Attempt attempt) throws Attempt.FailedException {
+    Optional<Triple> congested = selector.excludeCongestedTriple(attempt.listUnfinishedTriples());
+    if (congested.isPresent()) {
+      context.metrics().counter("ruvale.gateway.congested.attempts").increment();
+      throw new Attempt.FailedException(
+          AggregatorFailure.newBuilder()
+              .setMessage(
+                  "The triple of %s has a congested link"
+                      .formatted(congested.get().workers().getFirst().name()))
+              .build());
+    }
+  }
+
   private void excludeTriple(Triple triple) {
     if (selector.excludeTriple(triple)) {
       balancer.resetTriple(triple);
@@ -115,6 +130,7 @@ final class AttemptDispatcher {
               job.timeoutCount(),
               running -> {
                 job.checkActive().run();
+                checkLinks(running);
                 checkpoint.accept(running);
               });
       long[] output = attempt.run(job.request(), job.background(), job.awaitDebit());

@@ -20,21 +20,23 @@ final class TripleSelector {
   /** A rerun of shards starts with cold caches, so it waits this many times longer for a worker. */
   private static final int SHARDED_TIMEOUT_FACTOR = 3;
 
-  /** A triple is stalled while it sends at less than this part of another one's peak rate. */
-  private static final double STALLED_RATE_SHARE = 0.25;
-
-  /** It has recovered once it reaches this part in a replay, which is a single query. */
+  /** A triple has recovered if it reaches this part of the others' peak rate in a replay. */
   private static final double RECOVERED_RATE_SHARE = 0.2;
 
   private final WorkerStates monitor;
+  private final TripleLinks links;
 
   /** These get no query while the others suffice, until a replay shows their recovery. */
   private final Set<Triple> excludedTriples = ConcurrentHashMap.newKeySet();
+
+  /** Those of the excluded triples that have a slow link. Their running attempts move too. */
+  private final Set<Triple> congestedTriples = ConcurrentHashMap.newKeySet();
 
   private int rotation;
 
   TripleSelector(WorkerStates monitor) {
     this.monitor = monitor;
+    links = new TripleLinks(monitor);
   }
 
   /**
@@ -91,22 +93,48 @@ final class TripleSelector {
   /** Returns an excluded triple that is idle and healthy. */
   Optional<Triple> findExcludedTriple() {
     excludedTriples.retainAll(Triple.formTriples(monitor.listWorkersByOperator(), _ -> true));
+    congestedTriples.retainAll(excludedTriples);
     return excludedTriples.stream()
         .filter(triple -> getWeight(triple) == 0)
         .filter(triple -> triple.workers().stream().allMatch(x -> isAtLeast(x, Health.HEALTHY)))
         .findAny();
   }
 
-  /** Ends the exclusion of {@code triple} if it now sends fast enough. */
-  synchronized void readmitIfRecovered(Triple triple) {
-    double peakRate = formBestTriples().stream().mapToDouble(this::getPeakRate).max().orElse(0);
-    if (getCurrentRate(triple) >= RECOVERED_RATE_SHARE * peakRate) {
-      readmitTriple(triple);
+  /**
+   * Returns one of {@code running} that has a slow link and that the others can replace, and
+   * excludes it.
+   */
+  synchronized Optional<Triple> excludeCongestedTriple(List<Triple> running) {
+    List<Triple> serving = formBestTriples();
+    for (Triple triple : running) {
+      if (!hasSharedHosts(serving) && links.isCongested(triple, serving) && excludeTriple(triple)) {
+        congestedTriples.add(triple);
+        serving = formBestTriples();
+      }
+      if (congestedTriples.contains(triple) && !serving.contains(triple)) {
+        return Optional.of(triple);
+      }
     }
+    return Optional.empty();
   }
 
-  void readmitTriple(Triple triple) {
+  synchronized boolean isCongested(Triple triple) {
+    return links.isCongested(triple, formBestTriples());
+  }
+
+  boolean isExcludedForCongestion(Triple triple) {
+    return congestedTriples.contains(triple);
+  }
+
+  /** Returns whether {@code triple} now sends as fast as a recovered one does in a replay. */
+  synchronized boolean hasRecoveredRate(Triple triple) {
+    double peakRate = formBestTriples().stream().mapToDouble(links::getPeakRate).max().orElse(0);
+    return links.getCurrentRate(triple) >= RECOVERED_RATE_SHARE * peakRate;
+  }
+
+  synchronized void readmitTriple(Triple triple) {
     excludedTriples.remove(triple);
+    congestedTriples.remove(triple);
   }
 
   /**
@@ -129,13 +157,15 @@ final class TripleSelector {
             .filter(excludedTriples::contains)
             .findFirst()
             .orElseGet(
-                () -> Collections.max(awaited, Comparator.comparingDouble(this::getCurrentRate)));
-    double rate = excludedTriples.contains(straggler) ? 0 : getCurrentRate(straggler);
+                () -> Collections.max(awaited, Comparator.comparingDouble(links::getCurrentRate)));
+    double rate = excludedTriples.contains(straggler) ? 0 : links.getCurrentRate(straggler);
     List<Triple> selected =
         formGroups(serving, straggler::equals).stream()
             .filter(group -> !group.contains(straggler))
             .filter(group ->
-                group.stream().allMatch(triple -> rate < STALLED_RATE_SHARE * getPeakRate(triple)))
+                group.stream()
+                    .allMatch(triple ->
+                        rate < TripleLinks.STALLED_RATE_SHARE * links.getPeakRate(triple)))
             .min(Comparator.comparingLong(this::getGroupWeight))
             .orElse(List.of());
     addWeight(selected, weight);
@@ -315,18 +345,6 @@ final class TripleSelector {
 
   private long getGroupWeight(List<Triple> group) {
     return group.stream().mapToLong(this::getWeight).max().orElseThrow();
-  }
-
-  private double getCurrentRate(Triple triple) {
-    return triple.workers().stream()
-        .mapToDouble(worker -> monitor.getSendRate(worker).getCurrentRate())
-        .sum();
-  }
-
-  private double getPeakRate(Triple triple) {
-    return triple.workers().stream()
-        .mapToDouble(worker -> monitor.getSendRate(worker).getPeakRate())
-        .sum();
   }
 
   private boolean isAtLeast(NodeDescriptor worker, Health level) {

@@ -37,6 +37,7 @@ final class WorkerMonitor implements WorkerStates, AutoCloseable {
     final AtomicLong localWeight = new AtomicLong();
     volatile long otherWeight;
     volatile long slotCount;
+    volatile long queueingDelayMillis;
     volatile boolean connected = true;
     volatile boolean ready;
     volatile boolean cold;
@@ -100,6 +101,11 @@ final class WorkerMonitor implements WorkerStates, AutoCloseable {
   }
 
   @Override
+  public long getQueueingDelayMillis(NodeDescriptor worker) {
+    return getState(worker).queueingDelayMillis;
+  }
+
+  @Override
   public long getWeight(NodeDescriptor worker) {
     WorkerState state = getState(worker);
     return state.localWeight.get() + state.otherWeight;
@@ -159,6 +165,7 @@ final class WorkerMonitor implements WorkerStates, AutoCloseable {
       state.ready = load.getReady();
       state.cold = load.getCold();
       state.slotCount = load.getSlotCount();
+      state.queueingDelayMillis = load.getQueueingDelayMillis();
       state.sendRate.recordTotal(load.getSentBytes());
       state.detector.recordHeartbeat();
       state.connected = true;

@@ -31,6 +31,9 @@ interface WorkerStates {
 
   SendRate getSendRate(NodeDescriptor worker);
 
+  /** Returns the longest queueing delay on the worker's links to other operators. */
+  long getQueueingDelayMillis(NodeDescriptor worker);
+
   /**
    * Returns the weight of the worker's sessions: this gateway's exactly, and the others' as last
    * reported.

@@ -7,9 +7,11 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.ruvale.protocol.rpc.RpcChannels;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,8 +26,10 @@ final class WorkerWarmer implements AutoCloseable {
   private static final int MAX_QUERY_COUNT = 16;
   private static final long REPLAY_INTERVAL_MILLIS = 300;
 
-  /** An excluded triple gets a replay once in this many intervals. */
-  private static final int INTERVALS_PER_PROBE = 10;
+  /** The range of the intervals between an excluded triple's replays. Congestion doubles them. */
+  private static final int MIN_INTERVALS_PER_PROBE = 10;
+
+  private static final int MAX_INTERVALS_PER_PROBE = 80;
 
   /** A replay this short shows a recovery, although it sends too little to show a rate. */
   private static final Duration MAX_FAST_REPLAY_DURATION = Duration.ofSeconds(1);
@@ -40,6 +44,7 @@ final class WorkerWarmer implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
 
   private int intervalCount;
+  private int intervalsPerProbe = MIN_INTERVALS_PER_PROBE;
 
   WorkerWarmer(RpcChannels channels, TripleSelector selector) {
     this.channels = channels;
@@ -66,9 +71,8 @@ final class WorkerWarmer implements AutoCloseable {
   }
 
   private Optional<Triple> findExcludedTriple() {
-    return ++intervalCount % INTERVALS_PER_PROBE == 0
-        ? selector.findExcludedTriple()
-        : Optional.empty();
+    intervalCount = (intervalCount + 1) % intervalsPerProbe;
+    return intervalCount == 0 ? selector.findExcludedTriple() : Optional.empty();
   }
 
   private synchronized Optional<ExecutionRequest> takeQuery() {
@@ -83,17 +87,29 @@ final class WorkerWarmer implements AutoCloseable {
     try {
       List<Triple> group = selector.formReplayGroup(triple);
       Stopwatch duration = Stopwatch.createStarted();
+      AtomicBoolean hasRecovered = new AtomicBoolean();
       new Attempt(
               channels,
               selector,
               group,
               Collections.nCopies(group.size(), 0),
               1,
-              _ -> selector.readmitIfRecovered(triple))
+              _ -> {
+                if (selector.isExcludedForCongestion(triple) && selector.isCongested(triple)) {
+                  throw new CancellationException("the link is still congested");
+                }
+                hasRecovered.compareAndSet(false, selector.hasRecoveredRate(triple));
+              })
           .run(query.get(), true, () -> {});
-      if (duration.elapsed().compareTo(MAX_FAST_REPLAY_DURATION) <= 0) {
+      if (hasRecovered.get()
+          || (duration.elapsed().compareTo(MAX_FAST_REPLAY_DURATION) <= 0
+              && !selector.isExcludedForCongestion(triple))) {
+        intervalsPerProbe = MIN_INTERVALS_PER_PROBE;
         selector.readmitTriple(triple);
       }
+      recordQuery(query.get());
+    } catch (CancellationException e) {
+      intervalsPerProbe = Math.min(MAX_INTERVALS_PER_PROBE, 2 * intervalsPerProbe);
       recordQuery(query.get());
     } catch (Attempt.FailedException e) {
       LOGGER.debug("a warm-up query failed: {}", e.getMessage());

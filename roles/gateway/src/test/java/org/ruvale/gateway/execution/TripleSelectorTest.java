@@ -86,11 +86,12 @@ class TripleSelectorTest {
     assertThat(selector.findExcludedTriple()).hasValue(slow);
 
     workers.sendFor(Duration.ofSeconds(5), name -> name.endsWith("2") ? 10 : 100);
-    selector.readmitIfRecovered(slow);
+    assertThat(selector.hasRecoveredRate(slow)).isFalse();
     assertThat(formatTriples(acquireTriples())).isEqualTo("0 1 3 4 5");
 
     workers.sendFor(Duration.ofSeconds(1), _ -> 50);
-    selector.readmitIfRecovered(slow);
+    assertThat(selector.hasRecoveredRate(slow)).isTrue();
+    selector.readmitTriple(slow);
     assertThat(acquireTriples()).isEqualTo(running);
   }
 
@@ -107,6 +108,46 @@ class TripleSelectorTest {
     assertThat(formatTriples(acquireTriples())).isEqualTo("1 2 3");
   }
 
+  @Test
+  void stalledTripleWithAStandingQueueLosesItsRunningAttempts() {
+    List<Triple> running = acquireTriples();
+    workers.sendFor(Duration.ofSeconds(5), name -> name.endsWith("2") ? 10 : 100);
+    assertThat(selector.excludeCongestedTriple(running)).isEmpty();
+
+    workers.delayMillis = name -> name.equals("b2") ? 60 : 5;
+    assertThat(selector.excludeCongestedTriple(running)).hasValue(running.get(2));
+    assertThat(formatTriples(acquireTriples())).isEqualTo("0 1 3 4 5");
+
+    workers.delayMillis = _ -> 0;
+    assertThat(selector.excludeCongestedTriple(running)).hasValue(running.get(2));
+    selector.readmitTriple(running.get(2));
+    assertThat(selector.excludeCongestedTriple(running)).isEmpty();
+  }
+
+  @Test
+  void queueOnAFastOrSharedLinkExcludesNoTriple() {
+    List<Triple> running = acquireTriples();
+    workers.sendFor(Duration.ofSeconds(5), name -> name.endsWith("2") ? 10 : 100);
+
+    workers.delayMillis = name -> name.equals("b3") ? 60 : 0;
+    assertThat(selector.excludeCongestedTriple(running)).isEmpty();
+    workers.delayMillis = name -> name.equals("b2") ? 90 : 40;
+    assertThat(selector.excludeCongestedTriple(running)).isEmpty();
+  }
+
+  @Test
+  void congestedTripleKeepsItsAttemptsWhileTheOthersAreTooFew() {
+    workers.tripleCount = 4;
+    List<Triple> all = acquireTriples();
+    workers.sendFor(Duration.ofSeconds(5), name -> name.endsWith("2") ? 10 : 100);
+    workers.delayMillis = name -> name.equals("b2") ? 60 : 0;
+    assertThat(selector.excludeCongestedTriple(all)).hasValue(all.get(2));
+
+    workers.healths.put("a0", Health.DOWN);
+    assertThat(formatTriples(acquireTriples())).isEqualTo("1 2 3");
+    assertThat(selector.excludeCongestedTriple(acquireTriples())).isEmpty();
+  }
+
   private List<Triple> acquireTriples() {
     return selector.acquireTriples(Set.of(), 1);
   }
@@ -119,6 +160,7 @@ class TripleSelectorTest {
 
   private static final class FakeWorkers extends Ticker implements WorkerStates {
     final Map<String, Health> healths = new HashMap<>();
+    ToLongFunction<String> delayMillis = _ -> 0;
     int tripleCount = 6;
     private final Map<NodeDescriptor, Long> weights = new HashMap<>();
     private final Map<NodeDescriptor, Long> sentBytes = new HashMap<>();
@@ -169,6 +211,11 @@ class TripleSelectorTest {
     @Override
     public SendRate getSendRate(NodeDescriptor worker) {
       return sendRates.computeIfAbsent(worker, _ -> new SendRate(this));
+    }
+
+    @Override
+    public long getQueueingDelayMillis(NodeDescriptor worker) {
+      return delayMillis.applyAsLong(worker.name());
     }
 
     @Override
