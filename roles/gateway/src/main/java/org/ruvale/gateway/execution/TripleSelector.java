@@ -107,7 +107,10 @@ final class TripleSelector {
   synchronized Optional<Triple> excludeCongestedTriple(List<Triple> running) {
     List<Triple> serving = formBestTriples();
     for (Triple triple : running) {
-      if (!hasSharedHosts(serving) && links.isCongested(triple, serving) && excludeTriple(triple)) {
+      if (!hasSharedHosts(serving)
+          && !isCold(triple)
+          && links.isCongested(triple, serving)
+          && excludeTriple(triple)) {
         congestedTriples.add(triple);
         serving = formBestTriples();
       }
@@ -172,7 +175,10 @@ final class TripleSelector {
     return selected;
   }
 
-  /** Returns the shards of a replay on {@code triple}, in which it has the slices of its group. */
+  /**
+   * Returns the shards of a replay on {@code triple}, in which it has the slices of its group. An
+   * excluded triple that can hold the layout runs alone, and spares the busy others.
+   */
   synchronized List<Triple> formReplayGroup(Triple triple) {
     List<Triple> triples =
         Stream.concat(Stream.of(triple), formBestTriples().stream())
@@ -184,6 +190,7 @@ final class TripleSelector {
                     monitor.listWorkersByOperator().getFirst().indexOf(other.workers().getFirst())))
             .toList();
     return hasSharedHosts(triples)
+            || (excludedTriples.contains(triple) && createPlanner(triples).countNeededShards() == 1)
         ? List.of(triple)
         : createPlanner(triples).formGroups(triples).stream()
             .filter(group -> group.contains(triple))
@@ -345,6 +352,11 @@ final class TripleSelector {
 
   private long getGroupWeight(List<Triple> group) {
     return group.stream().mapToLong(this::getWeight).max().orElseThrow();
+  }
+
+  /** Such a triple sends little, because the sites' wide columns fill its links. */
+  private boolean isCold(Triple triple) {
+    return triple.workers().stream().anyMatch(worker -> monitor.getHealth(worker) == Health.COLD);
   }
 
   private boolean isAtLeast(NodeDescriptor worker, Health level) {

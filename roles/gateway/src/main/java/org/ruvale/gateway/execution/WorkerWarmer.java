@@ -29,7 +29,7 @@ final class WorkerWarmer implements AutoCloseable {
   /** The range of the intervals between an excluded triple's replays. Congestion doubles them. */
   private static final int MIN_INTERVALS_PER_PROBE = 10;
 
-  private static final int MAX_INTERVALS_PER_PROBE = 80;
+  private static final int MAX_INTERVALS_PER_PROBE = 40;
 
   /** A replay this short shows a recovery, although it sends too little to show a rate. */
   private static final Duration MAX_FAST_REPLAY_DURATION = Duration.ofSeconds(1);

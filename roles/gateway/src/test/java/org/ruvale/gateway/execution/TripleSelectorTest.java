@@ -125,7 +125,7 @@ class TripleSelectorTest {
   }
 
   @Test
-  void queueOnAFastOrSharedLinkExcludesNoTriple() {
+  void queueOnAFastOrSharedLinkOrOfAColdWorkerExcludesNoTriple() {
     List<Triple> running = acquireTriples();
     workers.sendFor(Duration.ofSeconds(5), name -> name.endsWith("2") ? 10 : 100);
 
@@ -133,6 +133,19 @@ class TripleSelectorTest {
     assertThat(selector.excludeCongestedTriple(running)).isEmpty();
     workers.delayMillis = name -> name.equals("b2") ? 90 : 40;
     assertThat(selector.excludeCongestedTriple(running)).isEmpty();
+    workers.delayMillis = name -> name.equals("b2") ? 90 : 0;
+    workers.healths.put("a2", Health.COLD);
+    assertThat(selector.excludeCongestedTriple(running)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"48000000, 1", "150000000, 0 1 2 3 4 5"})
+  void excludedTripleIsProbedAloneIfItCanHoldTheLayout(long slotCount, String expectedTriples) {
+    workers.slotCount = slotCount;
+    Triple slow = Triple.formTriples(workers.listWorkersByOperator(), _ -> true).get(1);
+    assertThat(selector.excludeTriple(slow)).isTrue();
+
+    assertThat(formatTriples(selector.formReplayGroup(slow))).isEqualTo(expectedTriples);
   }
 
   @Test
@@ -161,6 +174,7 @@ class TripleSelectorTest {
   private static final class FakeWorkers extends Ticker implements WorkerStates {
     final Map<String, Health> healths = new HashMap<>();
     ToLongFunction<String> delayMillis = _ -> 0;
+    long slotCount = THREE_SHARD_SLOT_COUNT;
     int tripleCount = 6;
     private final Map<NodeDescriptor, Long> weights = new HashMap<>();
     private final Map<NodeDescriptor, Long> sentBytes = new HashMap<>();
@@ -230,7 +244,7 @@ class TripleSelectorTest {
 
     @Override
     public long getSlotCount(NodeDescriptor worker) {
-      return THREE_SHARD_SLOT_COUNT;
+      return slotCount;
     }
   }
 }
