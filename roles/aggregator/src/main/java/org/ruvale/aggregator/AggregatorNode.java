@@ -101,7 +101,8 @@ public final class AggregatorNode implements RoleServer {
         new Worker(
             network,
             new TaskLoader(context, control, layouts),
-            new Scheduler(settings, throughputMeter),
+            new Scheduler(
+                settings, throughputMeter, () -> network.getDelays(context.self().organization())),
             throughputMeter,
             new ContributionSource(
                 new LiveContributions(rowShares),

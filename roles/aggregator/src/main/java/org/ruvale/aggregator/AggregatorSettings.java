@@ -10,7 +10,7 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param rowCachePercent the sites' shares in row order
  * @param queryMemoryPercent the shares that running queries hold outside the caches
  * @param maxConcurrentBatches full batches of one query in flight on the triple that this worker
- *     leads; more hide a longer round trip, and take more memory
+ *     leads; a large heap allows up to three times as many, to hide long round trips
  * @param maxQueuedQueries beyond this many unfinished queries, a new one is refused as overloaded
  * @param peerTimeoutMillis the least time without a worker's heartbeat after which their sessions
  *     fail

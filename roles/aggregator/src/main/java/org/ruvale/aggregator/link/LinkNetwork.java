@@ -11,7 +11,6 @@ import java.net.StandardSocketOptions;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -81,15 +80,12 @@ public final class LinkNetwork implements AutoCloseable {
     return new SessionLinks(sessionId, mailbox, links, sentBytes);
   }
 
-  /**
-   * Returns the longest queueing delay on a link to a worker that {@code ownOperator} does not run.
-   */
-  public Duration getQueueingDelay(String ownOperator) {
+  /** Returns the longest delays of the links to workers that {@code ownOperator} does not run. */
+  public LinkDelays getDelays(String ownOperator) {
     return linksByPeer.values().stream()
         .filter(links -> !links.getPeer().organization().equals(ownOperator))
-        .map(links -> links.getRoundTrips().getQueueingDelay())
-        .max(Comparator.naturalOrder())
-        .orElse(Duration.ZERO);
+        .map(links -> links.getRoundTrips().getDelays())
+        .reduce(LinkDelays.UNKNOWN, LinkDelays::computeMaximum);
   }
 
   public long countSentBytes() {

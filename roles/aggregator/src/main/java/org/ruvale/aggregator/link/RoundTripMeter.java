@@ -42,13 +42,13 @@ final class RoundTripMeter {
     sampledAtNanos = nowNanos;
   }
 
-  /** Returns the round trip of the idle link, or zero before the first answer. */
-  synchronized Duration getPathDelay() {
-    return recentNanos.isEmpty() ? Duration.ZERO : Duration.ofNanos((long) pathNanos);
+  synchronized LinkDelays getDelays() {
+    return recentNanos.isEmpty()
+        ? LinkDelays.UNKNOWN
+        : new LinkDelays(Duration.ofNanos((long) pathNanos), getQueueingDelay());
   }
 
-  /** Returns the delay that all recent pings had beyond the path's. */
-  synchronized Duration getQueueingDelay() {
+  private Duration getQueueingDelay() {
     return recentNanos.size() < SAMPLE_COUNT || ticker.read() - sampledAtNanos > EXPIRY_NANOS
         ? Duration.ZERO
         : Duration.ofNanos(Math.max(0, Collections.min(recentNanos) - (long) pathNanos));

@@ -3,7 +3,9 @@ package org.ruvale.aggregator.schedule;
 import com.google.common.hash.HashCode;
 import java.time.Duration;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.ruvale.aggregator.AggregatorSettings;
+import org.ruvale.aggregator.link.LinkDelays;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.link.SessionLinks;
 import org.ruvale.protocol.wire.AggregatorFailure.Kind;
@@ -27,6 +29,15 @@ public final class Scheduler {
   /** Beside another project's query, background batches take this many times less of the links. */
   private static final int BACKGROUND_WEIGHT_FACTOR = 3;
 
+  /** A round of a batch computes and transmits for about this long. */
+  private static final Duration ROUND_DURATION = Duration.ofMillis(10);
+
+  private static final double MAX_WINDOW_FACTOR = 3;
+
+  /** The batches of the default window hold 18% of a heap of this size. */
+  private static final double HEAP_BYTES_PER_WINDOW = 6.7e9;
+
+  private final Supplier<LinkDelays> linkDelays;
   private final FairQueue queue;
   private final PrioritySemaphore memorySemaphore;
   private final PrioritySemaphore batchSemaphore;
@@ -35,7 +46,9 @@ public final class Scheduler {
   private final ThroughputMeter meter;
   private final ColumnClaims columnClaims = new ColumnClaims();
 
-  public Scheduler(AggregatorSettings settings, ThroughputMeter meter) {
+  public Scheduler(
+      AggregatorSettings settings, ThroughputMeter meter, Supplier<LinkDelays> linkDelays) {
+    this.linkDelays = linkDelays;
     this.meter = meter;
     memoryBytes = AggregatorSettings.computeHeapBytes(settings.queryMemoryPercent());
     queue = new FairQueue(settings.maxQueuedQueries(), System::nanoTime);
@@ -92,14 +105,32 @@ public final class Scheduler {
   public PrioritySemaphore.Permit awaitBatch(
       FairQueue.Ticket ticket, long sentBytes, SessionLinks links) {
     long weight = Math.clamp(sentBytes, MIN_BATCH_BYTES, FULL_BATCH_BYTES);
+    long windowWeight =
+        (long)
+            ((double) weight
+                / computeWindowFactor(linkDelays.get(), Runtime.getRuntime().maxMemory()));
     long priority = ticket.getPriority();
     if (!ticket.isBackground()) {
-      return awaitPermit(batchSemaphore.request(priority, weight), links);
+      return awaitPermit(batchSemaphore.request(priority, windowWeight), links);
     }
     int factor = queue.hasOtherForegroundQuery(ticket.getProject()) ? BACKGROUND_WEIGHT_FACTOR : 1;
     PrioritySemaphore.Permit outer =
         awaitPermit(backgroundSemaphore.request(priority, factor * weight), links);
-    return awaitPermit(batchSemaphore.request(priority, weight), links).attachPermit(outer);
+    return awaitPermit(batchSemaphore.request(priority, windowWeight), links).attachPermit(outer);
+  }
+
+  /**
+   * Returns how many times {@code max_concurrent_batches} may be in flight. More batches fill the
+   * time in which others wait for the path, but on a full link they only lengthen every round.
+   */
+  static double computeWindowFactor(LinkDelays delays, long heapBytes) {
+    Duration idleDuration = delays.path().multipliedBy(2).minus(delays.queueing());
+    return Math.clamp(
+        Math.min(
+            1 + (double) idleDuration.toNanos() / (double) ROUND_DURATION.toNanos(),
+            (double) heapBytes / HEAP_BYTES_PER_WINDOW),
+        1,
+        MAX_WINDOW_FACTOR);
   }
 
   private static PrioritySemaphore.Permit awaitPermit(

@@ -136,7 +136,7 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
                 * Math.ceilDiv(worker.taskLoader().layouts().countLatestSlots(), SLOT_COUNT_STEP))
         .setCold(isCold())
         .setQueueingDelayMillis(
-            worker.network().getQueueingDelay(context.self().organization()).toMillis())
+            worker.network().getDelays(context.self().organization()).queueing().toMillis())
         .setSentBytes(worker.network().countSentBytes())
         .build();
   }

@@ -22,16 +22,16 @@ class RoundTripMeterTest {
   @Test
   void queueingDelayIsCommonToThreeRoundTripsAndExpires() {
     recordRoundTrips(10, 300, 70);
-    assertThat(meter.getQueueingDelay()).isZero();
+    assertThat(meter.getDelays().queueing()).isZero();
 
     recordRoundTrips(90);
-    assertThat(meter.getQueueingDelay().toMillis()).isBetween(59L, 60L);
-    assertThat(meter.getPathDelay().toMillis()).isEqualTo(10);
+    assertThat(meter.getDelays().queueing().toMillis()).isBetween(59L, 60L);
+    assertThat(meter.getDelays().path().toMillis()).isEqualTo(10);
 
     nowNanos += Duration.ofSeconds(3).toNanos();
-    assertThat(meter.getQueueingDelay()).isZero();
+    assertThat(meter.getDelays().queueing()).isZero();
     recordRoundTrips(90);
-    assertThat(meter.getQueueingDelay()).isZero();
+    assertThat(meter.getDelays().queueing()).isZero();
   }
 
   @Test
@@ -43,7 +43,7 @@ class RoundTripMeterTest {
       meter.recordAnswer(pausedAtNanos + index * PING_INTERVAL_NANOS);
     }
 
-    assertThat(meter.getQueueingDelay()).isZero();
+    assertThat(meter.getDelays().queueing()).isZero();
   }
 
   @Test
@@ -53,8 +53,8 @@ class RoundTripMeterTest {
       recordRoundTrips(60);
     }
 
-    assertThat(meter.getQueueingDelay()).isZero();
-    assertThat(meter.getPathDelay()).hasMillis(60);
+    assertThat(meter.getDelays().queueing()).isZero();
+    assertThat(meter.getDelays().path()).hasMillis(60);
   }
 
   private void recordRoundTrips(long... roundTripsMillis) {

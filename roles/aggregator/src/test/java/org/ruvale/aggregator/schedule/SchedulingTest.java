@@ -12,6 +12,9 @@ import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.ruvale.aggregator.link.LinkDelays;
 
 @Timeout(value = 10, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SchedulingTest {
@@ -128,6 +131,23 @@ class SchedulingTest {
     second.close();
     assertThat(costWait).isDone();
     assertThat(claims.claimColumns(Set.of(date, cost)).joinEarlierClaims()).isDone();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "0, 0, 32, 1",
+    "10, 0, 32, 3",
+    "10, 10, 32, 2",
+    "10, 50, 32, 1",
+    "80, 0, 32, 3",
+    "80, 0, 4, 1"
+  })
+  void windowGrowsOnlyOnALongPathWithoutAQueueAndWithEnoughHeap(
+      long pathMillis, long queueingMillis, long heapGibibytes, double expectedFactor) {
+    var delays = new LinkDelays(Duration.ofMillis(pathMillis), Duration.ofMillis(queueingMillis));
+
+    assertThat(Scheduler.computeWindowFactor(delays, heapGibibytes << 30))
+        .isEqualTo(expectedFactor);
   }
 
   @Test
