@@ -1,5 +1,6 @@
 package org.ruvale.gateway.execution;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,9 +35,9 @@ final class TripleSelector {
 
   private int rotation;
 
-  TripleSelector(WorkerStates monitor) {
+  TripleSelector(WorkerStates monitor, Ticker ticker) {
     this.monitor = monitor;
-    links = new TripleLinks(monitor);
+    links = new TripleLinks(monitor, ticker);
   }
 
   /**
@@ -109,7 +110,7 @@ final class TripleSelector {
     for (Triple triple : running) {
       if (!hasSharedHosts(serving)
           && !isCold(triple)
-          && links.isCongested(triple, serving)
+          && links.pollCongestion(triple, serving)
           && excludeTriple(triple)) {
         congestedTriples.add(triple);
         serving = formBestTriples();
@@ -121,8 +122,8 @@ final class TripleSelector {
     return Optional.empty();
   }
 
-  synchronized boolean isCongested(Triple triple) {
-    return links.isCongested(triple, formBestTriples());
+  synchronized boolean hasSlowQueue(Triple triple) {
+    return links.hasSlowQueue(triple, formBestTriples());
   }
 
   boolean isExcludedForCongestion(Triple triple) {

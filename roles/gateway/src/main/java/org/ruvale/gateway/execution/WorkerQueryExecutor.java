@@ -54,7 +54,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
     this.context = context;
     Ticker ticker = Ticker.systemTicker();
     monitor = new WorkerMonitor(context, ticker);
-    selector = new TripleSelector(monitor);
+    selector = new TripleSelector(monitor, ticker);
     warmer = new WorkerWarmer(context.channels(), selector);
     queue = new QueryQueue(selector::countGroups, ticker);
     dispatcher = new AttemptDispatcher(context, selector, queue, ticker);

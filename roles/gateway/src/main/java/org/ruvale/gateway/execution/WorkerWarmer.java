@@ -95,7 +95,7 @@ final class WorkerWarmer implements AutoCloseable {
               Collections.nCopies(group.size(), 0),
               1,
               _ -> {
-                if (selector.isExcludedForCongestion(triple) && selector.isCongested(triple)) {
+                if (selector.isExcludedForCongestion(triple) && selector.hasSlowQueue(triple)) {
                   throw new CancellationException("the link is still congested");
                 }
                 hasRecovered.compareAndSet(false, selector.hasRecoveredRate(triple));

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -25,7 +26,7 @@ class TripleSelectorTest {
   private static final long THREE_SHARD_SLOT_COUNT = 150_000_000;
 
   private final FakeWorkers workers = new FakeWorkers();
-  private final TripleSelector selector = new TripleSelector(workers);
+  private final TripleSelector selector = new TripleSelector(workers, workers);
 
   @ParameterizedTest
   @CsvSource({"DOWN, 0 2 3 4 5", "SUSPECTED, 0 2 3 4 5", "COLD, 0 2 3 4 5", "LATE, 0 1 2 3 4 5"})
@@ -112,16 +113,19 @@ class TripleSelectorTest {
   void stalledTripleWithAStandingQueueLosesItsRunningAttempts() {
     List<Triple> running = acquireTriples();
     workers.sendFor(Duration.ofSeconds(5), name -> name.endsWith("2") ? 10 : 100);
-    assertThat(selector.excludeCongestedTriple(running)).isEmpty();
+    assertThat(pollCongestion(25, running)).isEmpty();
 
     workers.delayMillis = name -> name.equals("b2") ? 60 : 5;
-    assertThat(selector.excludeCongestedTriple(running)).hasValue(running.get(2));
+    assertThat(pollCongestion(15, running)).isEmpty();
+    workers.sendFor(Duration.ofSeconds(1), name -> name.endsWith("2") ? 10 : 100);
+    assertThat(pollCongestion(15, running)).isEmpty();
+    assertThat(pollCongestion(25, running)).hasValue(running.get(2));
     assertThat(formatTriples(acquireTriples())).isEqualTo("0 1 3 4 5");
 
     workers.delayMillis = _ -> 0;
-    assertThat(selector.excludeCongestedTriple(running)).hasValue(running.get(2));
+    assertThat(pollCongestion(25, running)).hasValue(running.get(2));
     selector.readmitTriple(running.get(2));
-    assertThat(selector.excludeCongestedTriple(running)).isEmpty();
+    assertThat(pollCongestion(25, running)).isEmpty();
   }
 
   @Test
@@ -130,12 +134,12 @@ class TripleSelectorTest {
     workers.sendFor(Duration.ofSeconds(5), name -> name.endsWith("2") ? 10 : 100);
 
     workers.delayMillis = name -> name.equals("b3") ? 60 : 0;
-    assertThat(selector.excludeCongestedTriple(running)).isEmpty();
+    assertThat(pollCongestion(25, running)).isEmpty();
     workers.delayMillis = name -> name.equals("b2") ? 90 : 40;
-    assertThat(selector.excludeCongestedTriple(running)).isEmpty();
+    assertThat(pollCongestion(25, running)).isEmpty();
     workers.delayMillis = name -> name.equals("b2") ? 90 : 0;
     workers.healths.put("a2", Health.COLD);
-    assertThat(selector.excludeCongestedTriple(running)).isEmpty();
+    assertThat(pollCongestion(25, running)).isEmpty();
   }
 
   @ParameterizedTest
@@ -154,11 +158,21 @@ class TripleSelectorTest {
     List<Triple> all = acquireTriples();
     workers.sendFor(Duration.ofSeconds(5), name -> name.endsWith("2") ? 10 : 100);
     workers.delayMillis = name -> name.equals("b2") ? 60 : 0;
-    assertThat(selector.excludeCongestedTriple(all)).hasValue(all.get(2));
+    assertThat(pollCongestion(25, all)).hasValue(all.get(2));
 
     workers.healths.put("a0", Health.DOWN);
     assertThat(formatTriples(acquireTriples())).isEqualTo("1 2 3");
-    assertThat(selector.excludeCongestedTriple(acquireTriples())).isEmpty();
+    assertThat(pollCongestion(25, acquireTriples())).isEmpty();
+  }
+
+  /** Polls at intervals of 0.1 s while triple 2 sends slowly, and returns the last result. */
+  private Optional<Triple> pollCongestion(int pollCount, List<Triple> running) {
+    Optional<Triple> congested = Optional.empty();
+    for (int index = 0; index < pollCount; index++) {
+      workers.sendFor(Duration.ofMillis(100), name -> name.endsWith("2") ? 10 : 100);
+      congested = selector.excludeCongestedTriple(running);
+    }
+    return congested;
   }
 
   private List<Triple> acquireTriples() {
