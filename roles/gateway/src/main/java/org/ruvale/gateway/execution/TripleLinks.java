@@ -10,7 +10,7 @@ import java.util.Map;
 /** Compares the links of triples by their workers' load reports. It is not thread-safe. */
 final class TripleLinks {
   /** A triple is stalled while it sends at less than this part of another one's peak rate. */
-  static final double STALLED_RATE_SHARE = 0.25;
+  private static final double STALLED_RATE_SHARE = 0.25;
 
   private static final long MIN_CONGESTED_DELAY_MILLIS = 25;
   private static final int CONGESTED_DELAY_FACTOR = 4;

@@ -21,6 +21,9 @@ final class TripleSelector {
   /** A rerun of shards starts with cold caches, so it waits this many times longer for a worker. */
   private static final int SHARDED_TIMEOUT_FACTOR = 3;
 
+  /** Above this part of another triple's peak rate, an attempt beats its hedge. */
+  private static final double HEDGED_RATE_SHARE = 0.125;
+
   /** A triple has recovered if it reaches this part of the others' peak rate in a replay. */
   private static final double RECOVERED_RATE_SHARE = 0.2;
 
@@ -168,8 +171,7 @@ final class TripleSelector {
             .filter(group -> !group.contains(straggler))
             .filter(group ->
                 group.stream()
-                    .allMatch(triple ->
-                        rate < TripleLinks.STALLED_RATE_SHARE * links.getPeakRate(triple)))
+                    .allMatch(triple -> rate < HEDGED_RATE_SHARE * links.getPeakRate(triple)))
             .min(Comparator.comparingLong(this::getGroupWeight))
             .orElse(List.of());
     addWeight(selected, weight);

@@ -101,10 +101,10 @@ final class WorkerWarmer implements AutoCloseable {
                 hasRecovered.compareAndSet(false, selector.hasRecoveredRate(triple));
               })
           .run(query.get(), true, () -> {});
+      intervalsPerProbe = MIN_INTERVALS_PER_PROBE;
       if (hasRecovered.get()
           || (duration.elapsed().compareTo(MAX_FAST_REPLAY_DURATION) <= 0
               && !selector.isExcludedForCongestion(triple))) {
-        intervalsPerProbe = MIN_INTERVALS_PER_PROBE;
         selector.readmitTriple(triple);
       }
       recordQuery(query.get());
