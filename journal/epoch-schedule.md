@@ -20,7 +20,7 @@ An epoch must not need the site of an acknowledged batch, so shufflers store its
 | who writes the acknowledgement | The thread that builds epochs. Transfers run beside it, but none is recorded during an epoch, so "the next epoch" needs no lock. |
 | a finished relink | It was published at once, which would skip acknowledged batches. It now waits until none is left, or takes them. |
 
-## The rule
+## The first rule
 
 `MixSimulation` at 250,000 rows a day, seeds 1 to 3, with the shares and block sizes of 100,000 persons. Precision is
 that of the top guesses, as a multiple of the registry's share.
@@ -48,6 +48,53 @@ of 1.5 is the last step that does not relink every other week.
 Batches of a few hundred rows never have the usual composition. Without the exemption for 2,000 records, a small
 network would relink at almost every epoch, and each new salt changes a few links.
 
+## Meeting 1.5
+
+The attack exploits three things, and each alone exceeds the target. These two tables are from a NumPy copy of the
+simulation and the attack: means of seeds 1 to 20, for the cancer, death and diabetes registries.
+
+| one mix a day, no rule | precision |
+|---|---|
+| only volumes that vary by half | 1.90, 1.66, 1.90 |
+| only weekends | 1.66, 1.15, 1.77 |
+| only outages and their backlogs | 2.39, 2.30, 2.16 |
+| all three | 3.35, 2.74, 3.14 |
+
+An epoch has all acknowledged rows, and linkers see which rows an epoch adds. So a shuffler can choose only when to
+cut. I expected an adaptive rule to need far less waiting than a weekly interval. None does.
+
+| limit; intervals until a relink | precision | years over 1.5 | epochs; relinks | mean wait beyond the first midnight, days |
+|---|---|---|---|---|
+| 1.5; 3, the first rule | 1.88, 1.64, 1.96 | 20 | 166; 16 | 1.1 |
+| the same, and no live site under half its share | 1.82, 1.64, 1.86 | 20 | 139; 17 | 1.2 |
+| the first rule every 3 days | 1.67, 1.50, 1.70 | 20 | 85; 7 | 2.4 |
+| the first rule weekly | 1.40, 1.36, 1.41 | 5 | 48; 3 | 3.6 |
+| 1.2 for registries, 1.5 for hospitals; 6 | 1.46, 1.33, 1.49 | 10 | 90; 14 | 2.4 |
+| 1.2, and 1.5 after six postponements; 6 | 1.46, 1.36, 1.47 | 10 | 56; 8 | 2.9 |
+| 1.3; 10 | 1.44, 1.34, 1.50 | 10 | 69; 8 | 3.1 |
+| 1.25; 10 | 1.36, 1.30, 1.43 | 3 | 55; 9 | 3.6 |
+| 1.2; 3 | 1.46, 1.45, 1.44 | 10 | 76; 58 | 2.3 |
+| **1.2; 10** | 1.32, 1.25, 1.35 | 1 | 44; 11 | 4.2 |
+
+The default interval is a day and the target is for the default, so the limit became 1.2. That makes records, and
+withdrawals, wait four times as long. A weekly interval keeps 1.5: at 1.2 it had 22 epochs instead of 46 on seed 3,
+for 1.24 instead of 1.32. `MixSimulation` itself, on seeds 21 to 40, which were not used for tuning:
+
+| rule | batches during relinks | precision: mean (worst) | years over 1.5 | epochs; relinks | days postponed: mean, maximum | backfill's days: mean |
+|---|---|---|---|---|---|---|
+| first | no | 1.84 (2.22), 1.64 (2.03), 1.92 (2.16) | 20 | 168; 17 | 1.1, 12 | 2.5 |
+| first | yes | 1.85 (2.20), 1.60 (2.00), 1.87 (2.07) | 20 | 146; 37 | 2.0, 50 | 6.0 |
+| current | no | 1.32 (1.46), 1.26 (1.56), 1.27 (1.37) | 1 | 41; 13 | 4.6, 23 | 2.5 |
+| current | yes | 1.35 (1.67), 1.29 (1.49), 1.34 (1.47) | 3 | 37; 29 | 5.6, 41 | 3.5 |
+
+| detail | finding |
+|---|---|
+| a relink's last mix | The simulation had assumed that no batch arrives during a relink. If one does, the last mix has one day's rows. At a limit of 1.25 the backfill never got in, in five years of seven. It keeps 1.5; 2 for all relinks put 11 years of 20 over the target instead of 2. Only a bulk batch's relink gets 2, which by itself cut its mean wait from 5.3 to 2.3 days |
+| a third of a relink's new rows are recognized | This assumption hardly matters. If all are, the means are 1.32, 1.29 and 1.33, with three years over 1.5 |
+| the usual share over 4 epochs instead of 16 | No gain in precision: 1.30, 1.23, 1.32 against 1.32, 1.23, 1.32. It keeps the window at about five weeks |
+| refits | A refit did not start during a postponement, and its result was dropped at one. With most cuts postponed it would hardly ever end, so now only a due relink preempts it |
+| the attack's sample | At 250,000 records a ratio had a standard error of over 0.1, and one came out at 0.97. It is now always 2M, as it was for 1M persons |
+
 ## Backfills: relink or spreading
 
 I expected a relink under new tokens to hide a backfill almost fully. It does not: a cluster's record counts and
@@ -61,6 +108,18 @@ Spreading is the more private from about two weeks on. It was simulated and not 
 - rows that linkers have but no layout has, which change the links of published records.
 
 In both, the site's later withdrawals wait behind the backfill. A site can spread a backfill itself.
+
+Nothing simple repairs the relink. With a NumPy copy of the attack, at 1M persons on seed 1:
+
+| a late first load's relink | precision | percent almost certain |
+|---|---|---|
+| as built | 17.8, 15.2, 9.6 | 16, 11, 21 |
+| with one day of the other sites' new rows | 15.4, 12.9, 8.7 | 15, 11, 19 |
+| with 7 days of them | 8.4, 6.9, 5.5 | 11, 8, 14 |
+| with 30 days of them | 2.3, 1.7, 2.1 | 5, 4, 6 |
+| if encodings had no traits, and only the sizes of blocks showed | 3.8, 3.4, 3.1 | 1, 0, 2 |
+
+The other sites would wait for those days. The attack does not expect their rows either, so those figures are too low.
 
 Relinks used to replay the earlier mixes. A cluster's list of mix indexes would then be a far better fingerprint, so
 all relinks now shuffle uniformly, through bucket files. That also removed the code that recovered mix boundaries.
@@ -81,5 +140,6 @@ An earlier run of the acknowledgement benchmark, at a load of over 100, had a p9
 
 - Spreading without incomplete data, and the relink's leak at 18M persons.
 - A site's backlog after an outage is acknowledged, and postpones the epoch. If another site is down then, no
-  relink can end that; these are the waits of 8 days.
+  relink can end that; these are the longest waits.
+- A network whose sites send under 2,000 rows an interval stays at about 3 times guessing.
 - If a relink's last mix fails the rule every time, a bulk batch waits. Each attempt costs a relink.

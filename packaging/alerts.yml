@@ -57,10 +57,10 @@ groups:
         annotations:
           summary: "The linkage is implausible; see /health of {{ $labels.instance }}"
       - alert: RuvaleEpochPostponed
-        expr: ruvale_site_overdue_seconds > 4 * 86400
+        expr: ruvale_site_overdue_seconds > 14 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "A batch of {{ $labels.instance }} is four days overdue; see postponement in /v1/status"
+          summary: "A batch of {{ $labels.instance }} is 14 days overdue; see postponement in /v1/status"
       - alert: RuvaleBatchOverdue
         expr: >-
           ruvale_site_overdue_seconds > 900

@@ -25,11 +25,13 @@ import org.ruvale.client.GatewayClient;
 import org.ruvale.client.IngestOptions;
 import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
+import org.ruvale.protocol.config.ConfigFiles;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.verification.evaluation.LinkReader;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The policy of a real network, with a short interval. Each test leaves no batch unpublished. */
 class EpochScheduleTest {
@@ -224,6 +226,47 @@ class EpochScheduleTest {
     commitRows("hospital", "r0,true,,,,,\n" + createRows(100));
     liveRecordCount--;
     commitBatch("clinic", 100);
+  }
+
+  @Test
+  void refitRunsOnceDuringAPostponementAndFollowsItsEpoch() throws Exception {
+    long epoch = researcher.fetchLatestEpoch();
+    ingestBatch("hospital", 100);
+    waitForPostponement("mix_singles_out_site");
+    setNetworkField("/settings/shuffler", "model_revision", 1);
+    String holder = findLeaseHolder();
+    waitUntil("the refit", TIMEOUT, () -> fetchDetail(holder, "relinking").asInt(0) == 1);
+    Thread.sleep(INTERVAL.multipliedBy(2));
+    assertThat(waitForEpoch("clinic", ingestBatch("clinic", 100))).isEqualTo(epoch + 1);
+    waitUntil("the refit's epoch", TIMEOUT, () -> researcher.fetchLatestEpoch() == epoch + 2);
+    assertThat(Files.readString(cluster.local.getNode(holder).getLogFile()))
+        .containsOnlyOnce("Refitting the model");
+  }
+
+  /** Release 0.1.0 leaves this state too: a recorded plan whose ciphertexts are not stored. */
+  @Test
+  void planAndBatchesFromBeforeTheScheduleArePublished() throws Exception {
+    long epoch = researcher.fetchLatestEpoch();
+    killNodes("shuffler-1", "shuffler-2");
+    setNetworkField("/privacy", "epoch_interval_seconds", 0);
+    JsonNode plannedBatch = commitBatch("registry", 100);
+    NodeProcess shuffler = cluster.local.getNode("shuffler-1");
+    shuffler.start(List.of(), List.of("-D" + Failpoints.PROPERTY + "=shuffler.mixes-sent"));
+    waitUntil("the failpoint", TIMEOUT, () -> shuffler.findProcess().isEmpty());
+    JsonNode waitingBatch = commitBatch("hospital", 100);
+    commitBatch("clinic", 100);
+    setNetworkField("/privacy", "epoch_interval_seconds", INTERVAL.toSeconds());
+    cluster.startNodes("shuffler-1", "shuffler-2");
+    assertThat(waitForEpoch("registry", plannedBatch)).isEqualTo(epoch + 1);
+    assertThat(waitForEpoch("hospital", waitingBatch)).isEqualTo(epoch + 2);
+  }
+
+  private static void setNetworkField(String parentPointer, String name, long value)
+      throws IOException {
+    Path file = cluster.local.getDirectory().resolve("network.yaml");
+    var network = (ObjectNode) ConfigFiles.parseTree(Files.readString(file));
+    network.withObject(parentPointer).put(name, value);
+    ConfigFiles.write(file, network.put("version", network.path("version").asLong() + 1));
   }
 
   private static JsonNode waitForPostponement(String cause) throws Exception {

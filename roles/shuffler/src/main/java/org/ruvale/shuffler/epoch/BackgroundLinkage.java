@@ -14,6 +14,7 @@ import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.ShufflerPostponement;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
+import org.ruvale.shuffler.epoch.MixPolicy.MixType;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.mix.Mixer;
 import org.ruvale.shuffler.mix.RowRange;
@@ -88,16 +89,16 @@ final class BackgroundLinkage implements AutoCloseable {
   /**
    * Without new rows, a result waits until a scheduled epoch has taken the acknowledged batches.
    */
-  private Optional<Result> takeOtherResult(Draft draft, EpochPlanner planner, boolean usable) {
+  private Optional<Result> takeOtherResult(Draft draft, EpochPlanner planner, boolean usable)
+      throws IOException {
     Backlog backlog = planner.backlog();
     List<ControlWatermark> watermarks = backlog.listWatermarks(backlog::getPublished);
     if (backlog.hasAllAcknowledged(watermarks) && canCatchUp(draft, planner, watermarks)) {
       endTask();
       return Optional.of(new Result(draft, watermarks));
     }
-    // No scheduled epoch will publish the other acknowledged batches, so the next task links them.
     if (!backlog.hasAllAcknowledged(watermarks)
-        && (!usable || backlog.schedule().findStoredPostponement().isPresent())) {
+        && (!usable || isPostponedWithDueRelink(planner.base(), backlog))) {
       endTask();
     }
     return Optional.empty();
@@ -127,8 +128,9 @@ final class BackgroundLinkage implements AutoCloseable {
       return Optional.empty();
     }
     endTask();
+    MixType type = backlog.hasAnyBulkBatch() ? MixType.AFTER_BULK_RELINK : MixType.AFTER_RELINK;
     List<String> singledOutSites =
-        planner.listSingledOutSites(new RowRange(draft.generation(), watermarks), sites);
+        planner.listSingledOutSites(type, new RowRange(draft.generation(), watermarks), sites);
     if (!singledOutSites.isEmpty()) {
       LOGGER.info(
           "Repeating the relink, because the rows since its start single out {}", singledOutSites);
@@ -158,18 +160,24 @@ final class BackgroundLinkage implements AutoCloseable {
     }
     Generation generation = published.generation();
     int modelRevision = context.getSettings().modelRevision();
-
-    boolean isPostponed = backlog.schedule().findStoredPostponement().isPresent();
     Optional<String> reason =
         usable ? findRelinkReason(generation, backlog) : Optional.of("the linkage state is lost");
     reason.ifPresent(text -> startRelink(published, backlog, usable, text));
     if (task != null || !usable) {
       return;
     }
-    if (modelRevision > generation.state().getModelRevision() && !isPostponed) {
+    if (modelRevision > generation.state().getModelRevision()
+        && !isPostponedWithDueRelink(generation, backlog)) {
       LOGGER.info("Refitting the model for model_revision {}", modelRevision);
       startLinkage(builder.prepareRefit(generation, modelRevision));
     }
+  }
+
+  /** Returns whether a relink is to take the acknowledged batches. It preempts any other task. */
+  private boolean isPostponedWithDueRelink(Generation generation, Backlog backlog)
+      throws IOException {
+    return backlog.schedule().findStoredPostponement().isPresent()
+        && findRelinkReason(generation, backlog).isPresent();
   }
 
   private Optional<String> findRelinkReason(Generation generation, Backlog backlog)

@@ -74,6 +74,10 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
     return end;
   }
 
+  boolean hasAnyBulkBatch() {
+    return listSites().stream().anyMatch(this::hasBulkBatch);
+  }
+
   boolean hasBulkBatch(String site) {
     return isScheduled()
         && getUsualEnd(getAcknowledged(site)).getBatchCount() < getHead(site).getBatchCount();

@@ -10,6 +10,7 @@ import org.ruvale.protocol.control.EpochSchedule;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.ShufflerPlan;
 import org.ruvale.protocol.wire.ShufflerPostponement;
+import org.ruvale.shuffler.epoch.MixPolicy.MixType;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.mix.EncodingSource;
 import org.ruvale.shuffler.mix.Mixer;
@@ -95,14 +96,16 @@ record EpochPlanner(
   }
 
   /** Returns the sites that a mix of {@code range} would single out against their policy. */
-  List<String> listSingledOutSites(RowRange range, EncodingSource source)
+  List<String> listSingledOutSites(MixType type, RowRange range, EncodingSource source)
       throws IOException, InterruptedException {
     RowRange.Composition composition = range.countRecords(source);
     List<String> names = backlog.listSites();
     MixPolicy policy = backlog.getPolicy();
     return Stream.of(composition.addedCounts(), composition.changedCounts())
         .flatMap(counts ->
-            policy.listSingledOutSites(counts, index -> sites.isLive(names.get(index))).stream())
+            policy
+                .listSingledOutSites(type, counts, index -> sites.isLive(names.get(index)))
+                .stream())
         .distinct()
         .sorted()
         .map(names::get)
@@ -112,10 +115,11 @@ record EpochPlanner(
 
   private Decision planScheduledEpoch() throws IOException, InterruptedException {
     List<ControlWatermark> watermarks = backlog.listWatermarks(backlog::getAcknowledged);
+    MixType type = MixType.selectScheduledType(backlog.schedule().network().getEpochInterval());
     try {
       // This also stores any lost ciphertexts again, so that a recorded plan needs no site.
       List<String> singledOutSites =
-          listSingledOutSites(new RowRange(base, watermarks), acknowledgedRows);
+          listSingledOutSites(type, new RowRange(base, watermarks), acknowledgedRows);
       return singledOutSites.isEmpty()
           ? new Cut(createPlan(watermarks), acknowledgedRows)
           : new Postpone(ShufflerPostponement.Cause.MIX_SINGLES_OUT_SITE, singledOutSites);

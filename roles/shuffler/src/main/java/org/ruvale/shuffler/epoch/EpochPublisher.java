@@ -169,8 +169,7 @@ public final class EpochPublisher {
   private void startBackgroundTask(PublishedState current, Backlog backlog, boolean usable)
       throws IOException {
     boolean hasRecords =
-        current.generation().getPosition().getMixCount() > 0
-            || backlog.listSites().stream().anyMatch(backlog::hasBulkBatch);
+        current.generation().getPosition().getMixCount() > 0 || backlog.hasAnyBulkBatch();
     if (!usable || (shardsAvailable && hasRecords)) {
       background.startDueTask(current, backlog, usable);
     }

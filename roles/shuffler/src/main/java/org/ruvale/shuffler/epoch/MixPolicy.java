@@ -1,6 +1,7 @@
 package org.ruvale.shuffler.epoch;
 
 import com.google.common.primitives.Doubles;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -16,10 +17,32 @@ import org.ruvale.shuffler.ledger.Generation;
  * @param recentRowCounts each site's rows in the recent mixes; see {@link #addMix}
  */
 public record MixPolicy(List<Integer> publishedRowCounts, List<Double> recentRowCounts) {
-  /** The limit of a site's share of a mix, as a multiple of its usual share. */
-  private static final double MAX_SHARE_RATIO = 1.5;
+  /** Selects the limit of a site's share of a mix, as a multiple of its usual share. */
+  public enum MixType {
+    /** The acknowledged rows at a scheduled time. A rejected mix grows until it is accepted. */
+    SCHEDULED(1.2),
+    /**
+     * The same at an interval of a week, whose volumes vary less and whose postponement is long.
+     */
+    WEEKLY(1.5),
+    /** The rows since the start of a relink: at most one interval's. A rejection repeats it. */
+    AFTER_RELINK(1.5),
+    /** The same while a bulk batch waits, which is rare and is due within two intervals. */
+    AFTER_BULK_RELINK(2);
 
-  /** Volumes up to this vary too much for that limit, and are never a bulk batch. */
+    private final double maxShareRatio;
+
+    MixType(double maxShareRatio) {
+      this.maxShareRatio = maxShareRatio;
+    }
+
+    /** Returns the type of the scheduled mixes at {@code epochInterval}. */
+    public static MixType selectScheduledType(Duration epochInterval) {
+      return epochInterval.toDays() < 7 ? SCHEDULED : WEEKLY;
+    }
+  }
+
+  /** Volumes up to this vary too much for {@code maxShareRatio}, and are never a bulk batch. */
   private static final int SMALL_ROW_COUNT = 2000;
 
   /** The usual share that the sites of a mix must have together, for any relaxed limit. */
@@ -30,15 +53,15 @@ public record MixPolicy(List<Integer> publishedRowCounts, List<Double> recentRow
    */
   private static final double MIN_FIRST_SHARE = 0.015;
 
-  private static final double DECAY_PER_EPOCH = 15.0 / 16;
+  private static final double DECAY_PER_EPOCH = 3.0 / 4;
 
   /** The fraction of the first epoch's rows that counts as recent. */
   private static final double INITIAL_RECENT_FRACTION = 1.0 / 16;
 
   /** A postponed mix is hidden in a relink after so many intervals, or once it has so many rows. */
-  private static final int MAX_POSTPONED_INTERVAL_COUNT = 3;
+  private static final int MAX_POSTPONED_INTERVAL_COUNT = 10;
 
-  private static final double MAX_POSTPONED_ROW_FRACTION = 0.025;
+  private static final double MAX_POSTPONED_ROW_FRACTION = 0.07;
 
   /** Returns whether a batch is too large for a scheduled mix: a backfill or a late first load. */
   public static boolean isBulkBatch(long rowCount, long earlierRowCount) {
@@ -46,14 +69,15 @@ public record MixPolicy(List<Integer> publishedRowCounts, List<Double> recentRow
   }
 
   /**
-   * Returns the indexes of the sites that have more than 1.5 times their usual share of a mix, or
+   * Returns the indexes of the sites that have a larger share of a mix than {@code type} allows, or
    * leave the others less than a third of theirs. A small volume is subject to the second limit
    * only.
    *
    * @param recordCounts each site's records in the mix
    * @param isLive selects the sites that could have sent rows; the others have no usual share
    */
-  public List<Integer> listSingledOutSites(List<Long> recordCounts, IntPredicate isLive) {
+  public List<Integer> listSingledOutSites(
+      MixType type, List<Long> recordCounts, IntPredicate isLive) {
     double mixSize = recordCounts.stream().mapToLong(Long::longValue).sum();
     IntPredicate isPresent = site -> recordCounts.get(site) > 0;
     double[] shares = computeUsualShares(recordCounts, mixSize);
@@ -68,7 +92,7 @@ public record MixPolicy(List<Integer> publishedRowCounts, List<Double> recentRow
           return count > 0
               && (count == mixSize
                   || mixSize - count < mixSize * (1 - usualShare) / 3
-                  || (!isExempt && count > mixSize * usualShare * MAX_SHARE_RATIO));
+                  || (!isExempt && count > mixSize * usualShare * type.maxShareRatio));
         })
         .boxed()
         .toList();

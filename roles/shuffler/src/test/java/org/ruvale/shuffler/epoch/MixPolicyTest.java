@@ -3,11 +3,13 @@ package org.ruvale.shuffler.epoch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ruvale.shuffler.epoch.MixPolicy.MixType;
 
 class MixPolicyTest {
   @ParameterizedTest
@@ -16,7 +18,8 @@ class MixPolicyTest {
       textBlock =
           """
           # published rows      | records in the mix   | dead site | singled out
-          600000 380000 20000   | 60000 38000 2900     | -1 |
+          600000 380000 20000   | 60000 38000 2400     | -1 |
+          600000 380000 20000   | 60000 38000 2900     | -1 | 2
           600000 380000 20000   | 60000 38000 4000     | -1 | 2
           600000 380000 20000   | 0 0 1                | -1 | 2
           600000 380000 20000   | 5000 0 0             | -1 | 0
@@ -42,8 +45,31 @@ class MixPolicyTest {
       String published, String mix, int deadSite, @Nullable String expected) {
     MixPolicy policy = new MixPolicy(parseNumbers(published), List.of());
     List<Long> recordCounts = parseNumbers(mix).stream().map(Long::valueOf).toList();
-    assertThat(policy.listSingledOutSites(recordCounts, site -> site != deadSite))
+    assertThat(
+            policy.listSingledOutSites(MixType.SCHEDULED, recordCounts, site -> site != deadSite))
         .isEqualTo(expected == null ? List.of() : parseNumbers(expected));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SCHEDULED, 12000",
+    "WEEKLY, 15000",
+    "AFTER_RELINK, 15000",
+    "AFTER_BULK_RELINK, 20000"
+  })
+  void mixTypeSelectsTheLimitOfASitesShare(MixType type, long maxCount) {
+    MixPolicy policy = new MixPolicy(List.of(9_000_000, 1_000_000), List.of());
+    long otherCount = 100_000 - maxCount;
+    assertThat(policy.listSingledOutSites(type, List.of(otherCount, maxCount - 1), _ -> true))
+        .isEmpty();
+    assertThat(policy.listSingledOutSites(type, List.of(otherCount, maxCount + 1), _ -> true))
+        .containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PT5S, SCHEDULED", "P1D, SCHEDULED", "P7D, WEEKLY"})
+  void epochIntervalSelectsTheMixType(Duration interval, MixType expected) {
+    assertThat(MixType.selectScheduledType(interval)).isEqualTo(expected);
   }
 
   @Test
@@ -51,25 +77,29 @@ class MixPolicyTest {
     List<Integer> published = List.of(9_000_000, 1_000_000);
     List<Long> mix = List.of(30_000L, 20_000L);
     MixPolicy policy = new MixPolicy(published, List.of());
-    assertThat(policy.listSingledOutSites(mix, _ -> true)).containsExactly(1);
+    assertThat(policy.listSingledOutSites(MixType.SCHEDULED, mix, _ -> true)).containsExactly(1);
     for (int epoch = 0; epoch < 14; epoch++) {
       policy = new MixPolicy(published, policy.addMix(mix));
     }
-    assertThat(policy.listSingledOutSites(mix, _ -> true)).isEmpty();
+    assertThat(policy.listSingledOutSites(MixType.SCHEDULED, mix, _ -> true)).isEmpty();
   }
 
   @Test
   void lateSiteHasItsShareOfAllRowsAtOnce() {
     MixPolicy policy = new MixPolicy(List.of(4_000_000, 4_000_000, 2_000_000), List.of(9e5, 9e5));
-    assertThat(policy.listSingledOutSites(List.of(40_000L, 40_000L, 25_000L), _ -> true)).isEmpty();
+    assertThat(
+            policy.listSingledOutSites(
+                MixType.SCHEDULED, List.of(40_000L, 40_000L, 25_000L), _ -> true))
+        .isEmpty();
   }
 
   @Test
-  void postponedMixOfSeveralSitesGetsARelinkInThreeIntervals() {
+  void postponedMixOfSeveralSitesGetsARelinkInTenIntervals() {
     MixPolicy policy = new MixPolicy(List.of(9_000_000, 1_000_000), List.of());
-    assertThat(policy.isRelinkDue(List.of(1L, 9000L), 2)).isFalse();
-    assertThat(policy.isRelinkDue(List.of(1L, 9000L), 3)).isTrue();
-    assertThat(policy.isRelinkDue(List.of(200_000L, 90_000L), 0)).isTrue();
+    assertThat(policy.isRelinkDue(List.of(1L, 9000L), 9)).isFalse();
+    assertThat(policy.isRelinkDue(List.of(1L, 9000L), 10)).isTrue();
+    assertThat(policy.isRelinkDue(List.of(400_000L, 290_000L), 0)).isFalse();
+    assertThat(policy.isRelinkDue(List.of(400_000L, 310_000L), 0)).isTrue();
     assertThat(policy.isRelinkDue(List.of(0L, 9000L), 100)).isFalse();
   }
 

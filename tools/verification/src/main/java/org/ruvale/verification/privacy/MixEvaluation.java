@@ -11,12 +11,17 @@ import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.ruvale.verification.privacy.MixSimulation.Scenario;
 
 /** What the schedule of epochs discloses about the sites of a population's records. */
 final class MixEvaluation {
   /** The standard network, with daily and weekly epochs, and one of a hundredth of its size. */
   private static final List<Scenario> SCENARIOS =
-      List.of(new Scenario(250_000, 1), new Scenario(250_000, 7), new Scenario(2_500, 1));
+      List.of(
+          new Scenario(250_000, 1, false),
+          new Scenario(250_000, 1, true),
+          new Scenario(250_000, 7, false),
+          new Scenario(2_500, 1, false));
 
   private static final List<Integer> SPREAD_DAY_COUNTS = List.of(7, 30, 365);
 
@@ -27,8 +32,6 @@ final class MixEvaluation {
   private final double[] shares;
   private final List<Integer> registries;
   private final MixInference inference;
-
-  record Scenario(long dailyRowCount, int intervalDays) {}
 
   /**
    * The attacks on the mixes.
@@ -102,9 +105,7 @@ final class MixEvaluation {
   }
 
   YearReport evaluateYear(Scenario scenario, long seed) {
-    MixSimulation.Year year =
-        MixSimulation.simulateYear(
-            sites, shares, scenario.dailyRowCount(), scenario.intervalDays(), seed);
+    MixSimulation.Year year = MixSimulation.simulateYear(sites, shares, scenario, seed);
 
     IntSummaryStatistics waitDays =
         Arrays.stream(year.postponements())

@@ -16,14 +16,13 @@ import java.util.stream.IntStream;
  * the block sizes of the attacked one, so that only the mixes tell them apart.
  */
 final class MixInference {
-  private static final int MIN_SAMPLED_RECORD_COUNT = 250_000;
-  private static final int MAX_SAMPLED_RECORD_COUNT = 2_000_000;
+  /** The ratio of a site with a share of 2% then has a standard error of about 0.04. */
+  private static final int SAMPLED_RECORD_COUNT = 2_000_000;
 
   /** The population's records span three years, and the mixes one. */
   private static final double YEAR_FRACTION = 1.0 / 3;
 
   private final int siteCount;
-  private final int sampledRecordCount;
 
   /** For each site, the sizes of its {@code patient_id} blocks. */
   private final List<IntArrayList> blockSizes;
@@ -55,11 +54,6 @@ final class MixInference {
   MixInference(List<IntArrayList> blockSizes) {
     this.blockSizes = blockSizes;
     siteCount = blockSizes.size();
-    sampledRecordCount =
-        Math.clamp(
-            blockSizes.stream().flatMapToInt(IntArrayList::intStream).sum(),
-            MIN_SAMPLED_RECORD_COUNT,
-            MAX_SAMPLED_RECORD_COUNT);
   }
 
   /** Ranks records by {@code probabilities}, and guesses as many as {@code isPositive} selects. */
@@ -94,7 +88,7 @@ final class MixInference {
     DoubleArrayList scores = new DoubleArrayList();
     BitSet targetRecords = new BitSet();
     for (int site = 0; site < siteCount; site++) {
-      int[] mixesByRecord = sampleMixes(mixes, site, sampledRecordCount / rowCount);
+      int[] mixesByRecord = sampleMixes(mixes, site, SAMPLED_RECORD_COUNT / rowCount);
       int endRecord = scores.size() + mixesByRecord.length;
       while (scores.size() < endRecord) {
         int blockSize =

@@ -1,7 +1,9 @@
 package org.ruvale.verification.privacy;
 
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Longs;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -11,7 +13,9 @@ import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.shuffler.epoch.MixPolicy;
+import org.ruvale.shuffler.epoch.MixPolicy.MixType;
 
 /**
  * A year of epochs under the shufflers' {@link MixPolicy}. Each batch has 0.5 to 1.5 times its
@@ -33,6 +37,7 @@ final class MixSimulation {
 
   private final List<String> sites;
   private final double[] shares;
+  private final Scenario scenario;
   private final RandomGenerator random;
   private final List<long[]> mixes = new ArrayList<>();
   private final IntArrayList postponements = new IntArrayList();
@@ -44,6 +49,10 @@ final class MixSimulation {
   private final long[] published;
   private final long[] unrecognized;
   private List<Double> recentRowCounts = List.of();
+
+  /** Each site's unpublished rows in the running relink, if there is one. */
+  private @Nullable Relink relink;
+
   private int postponedCount;
   private int epochCount;
   private int relinkCount;
@@ -55,6 +64,7 @@ final class MixSimulation {
    * @param mixes each site's rows in each mix. Of a postponed mix in a relink, those that a linker
    *     recognizes; the rest of all such mixes is one more. The backfill is left out
    * @param postponements for each scheduled time, the number of intervals until an epoch
+   * @param relinkCount includes the relinks that were repeated
    */
   record Year(
       List<long[]> mixes,
@@ -63,7 +73,18 @@ final class MixSimulation {
       int relinkCount,
       int backfillWaitDays) {}
 
-  private MixSimulation(List<String> sites, double[] shares, long seed) {
+  /**
+   * The traffic and the schedule.
+   *
+   * @param hasBatchesDuringRelinks if true, each relink waits for the next scheduled time, and the
+   *     rows of that interval form one more mix. If false, it ends before the next batch
+   */
+  record Scenario(long dailyRowCount, int intervalDays, boolean hasBatchesDuringRelinks) {}
+
+  private record Relink(long[] acknowledged, long[] deferred) {}
+
+  private MixSimulation(List<String> sites, double[] shares, Scenario scenario, long seed) {
+    this.scenario = scenario;
     this.sites = sites;
     this.shares = shares;
     random = new SplittableRandom(seed);
@@ -74,17 +95,17 @@ final class MixSimulation {
     unrecognized = new long[sites.size()];
   }
 
-  /** Simulates sites with these {@code shares} of {@code dailyRowCount} rows a day. */
-  static Year simulateYear(
-      List<String> sites, double[] shares, long dailyRowCount, int intervalDays, long seed) {
-    return new MixSimulation(sites, shares, seed).runDays(dailyRowCount, intervalDays);
+  /** Simulates sites with these {@code shares} of the scenario's rows. */
+  static Year simulateYear(List<String> sites, double[] shares, Scenario scenario, long seed) {
+    return new MixSimulation(sites, shares, scenario, seed).runDays();
   }
 
   static boolean isRegistry(String site) {
     return site.startsWith("registry-");
   }
 
-  private Year runDays(long dailyRowCount, int intervalDays) {
+  private Year runDays() {
+    long dailyRowCount = scenario.dailyRowCount();
     Arrays.setAll(published, site -> Math.round(shares[site] * dailyRowCount * INITIAL_DAY_COUNT));
     List<BitSet> outageDays = Stream.generate(this::drawOutageDays).limit(sites.size()).toList();
     int backfillSite = Math.max(0, Iterables.indexOf(sites, MixSimulation::isRegistry));
@@ -100,7 +121,7 @@ final class MixSimulation {
           sendBatch(site);
         }
       }
-      if ((day + 1) % intervalDays == 0) {
+      if ((day + 1) % scenario.intervalDays() == 0) {
         cutEpoch(isLive);
       }
       backfillWaitDays += deferred[backfillSite] > 0 ? 1 : 0;
@@ -131,37 +152,79 @@ final class MixSimulation {
     unsent[site] = 0;
   }
 
-  /** A relink is taken to end before the next batch. It needs all sites. */
   private void cutEpoch(IntPredicate isLive) {
-    MixPolicy policy =
-        new MixPolicy(
-            Arrays.stream(published).mapToObj(Math::toIntExact).toList(), recentRowCounts);
-    List<Long> rowCounts = Arrays.stream(acknowledged).boxed().toList();
-    boolean isMixed = policy.listSingledOutSites(rowCounts, isLive).isEmpty();
-    boolean isRelinked =
-        IntStream.range(0, sites.size()).allMatch(isLive)
-            && (Arrays.stream(deferred).sum() > 0
-                || (!isMixed && policy.isRelinkDue(rowCounts, postponedCount)));
+    if (finishRelink(isLive)) {
+      return;
+    }
+    MixType type = MixType.selectScheduledType(Duration.ofDays(scenario.intervalDays()));
+    boolean isMixed = isAccepted(type, acknowledged, isLive);
     if (isMixed) {
       mixes.add(acknowledged.clone());
-    } else if (isRelinked) {
-      mixes.add(Arrays.stream(acknowledged).map(count -> count / RELINK_DILUTION).toArray());
-      Arrays.setAll(
-          unrecognized, site -> unrecognized[site] + acknowledged[site] - mixes.getLast()[site]);
+      publishEpoch();
     }
-    if (isRelinked) {
+    if (IntStream.range(0, sites.size()).allMatch(isLive)
+        && (hasBulkBatch()
+            || createPolicy().isRelinkDue(Longs.asList(acknowledged), postponedCount))) {
       relinkCount++;
-      publishRows(deferred);
+      relink = new Relink(acknowledged.clone(), deferred.clone());
     }
-    if (isMixed || isRelinked) {
-      epochCount++;
-      recentRowCounts = policy.addMix(rowCounts);
-      publishRows(acknowledged);
-      IntStream.rangeClosed(0, postponedCount).forEach(postponements::add);
-      postponedCount = 0;
-    } else {
+    boolean isRelinked = !scenario.hasBatchesDuringRelinks() && finishRelink(isLive);
+    if (!isMixed && !isRelinked) {
       postponedCount++;
     }
+  }
+
+  /**
+   * Ends the running relink, and returns whether it was published with the rows since its start.
+   */
+  private boolean finishRelink(IntPredicate isLive) {
+    Relink finished = relink;
+    relink = null;
+    if (finished == null) {
+      return false;
+    }
+    long[] lastMix = new long[sites.size()];
+    Arrays.setAll(
+        lastMix,
+        site ->
+            acknowledged[site]
+                - finished.acknowledged()[site]
+                + deferred[site]
+                - finished.deferred()[site]);
+    MixType type = hasBulkBatch() ? MixType.AFTER_BULK_RELINK : MixType.AFTER_RELINK;
+    if (!isAccepted(type, lastMix, isLive)) {
+      return false;
+    }
+    long[] recognized =
+        Arrays.stream(finished.acknowledged()).map(count -> count / RELINK_DILUTION).toArray();
+    Arrays.setAll(
+        unrecognized,
+        site -> unrecognized[site] + finished.acknowledged()[site] - recognized[site]);
+    mixes.addAll(List.of(recognized, lastMix));
+    publishEpoch();
+    publishRows(deferred);
+    return true;
+  }
+
+  private boolean hasBulkBatch() {
+    return Arrays.stream(deferred).sum() > 0;
+  }
+
+  private boolean isAccepted(MixType type, long[] rowCounts, IntPredicate isLive) {
+    return createPolicy().listSingledOutSites(type, Longs.asList(rowCounts), isLive).isEmpty();
+  }
+
+  private MixPolicy createPolicy() {
+    return new MixPolicy(
+        Arrays.stream(published).mapToObj(Math::toIntExact).toList(), recentRowCounts);
+  }
+
+  private void publishEpoch() {
+    epochCount++;
+    recentRowCounts = createPolicy().addMix(Longs.asList(acknowledged));
+    publishRows(acknowledged);
+    IntStream.rangeClosed(0, postponedCount).forEach(postponements::add);
+    postponedCount = 0;
   }
 
   private void publishRows(long[] rowCounts) {

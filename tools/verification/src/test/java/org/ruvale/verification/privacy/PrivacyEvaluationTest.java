@@ -79,14 +79,20 @@ class PrivacyEvaluationTest {
     assertThat(result.precision()).isLessThan(15);
   }
 
-  @Test
-  void yearOfMixesAttributesNoRecordOfARegistryAlmostCertainly() {
-    MixEvaluation.YearReport daily = report.mixes().years().getFirst();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void yearOfMixesStaysWithinOneAndAHalfTimesGuessing(boolean hasBatchesDuringRelinks) {
+    var scenario = new MixSimulation.Scenario(250_000, 1, hasBatchesDuringRelinks);
+    MixEvaluation.YearReport daily =
+        report.mixes().years().stream()
+            .filter(year -> year.scenario().equals(scenario))
+            .findFirst()
+            .orElseThrow();
     assertThat(daily.backfillWaitDays()).isLessThan(14);
     assertThat(daily.registries())
         .hasSize(3)
         .allSatisfy((_, result) -> {
-          assertThat(result.ratio()).isBetween(1.0, 2.5);
+          assertThat(result.ratio()).isBetween(1.0, 1.5);
           assertThat(result.meanRatio()).isBetween(1.0, 1.5);
           assertThat(result.nearlyCertain()).isZero();
         });
