@@ -81,6 +81,7 @@ collection adds a tenth. The extraction and the permutation are bound by memory,
 | odd batches reshare towards the previous party | a worker had sent 86% of its bytes to one peer; now both directions of each link carry them. No CPU change |
 | counting a batch's members without padding each chunk to the largest | up to 3 MB a query, by calculation |
 | a compacted chunk credits a matrix only with what is left after moving it | meant to remove most of the 5% above; not measured alone |
+| selecting bundles of three or six persons in very sparse chunks. They replaced the schedules of five and six passes | at 0.2% of the records, a count sends 57 MB instead of 67, and a rate 86 instead of 95. At 3%, 1 to 2% more |
 | extracting eight rows for each tile of the selectors, to keep those in the second-level cache | none: 0.94-1.07 against 0.86-1.00 core-s in `CircuitBenchmark`. Reverted |
 | extracting two rows in one loop, for half the reads of the selectors | none: 22-24% of the profile against 24%. Reverted |
 | no unrolling of the extraction's short vector loops (`-XX:LoopMaxUnroll=1`) | 2.0-2.2 against 3.3-4.2 ns a vector in a microbenchmark, or about 2% of a worker. The option applies to all loops. Not adopted |

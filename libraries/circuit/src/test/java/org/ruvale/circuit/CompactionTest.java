@@ -27,7 +27,7 @@ import org.ruvale.query.plan.Plan;
 
 /** Every route gives the totals of the plaintext reference, which knows no selection. */
 class CompactionTest {
-  private static final GroupSchedule TOO_SHORT_SCHEDULE = new GroupSchedule(List.of(1));
+  private static final GroupSchedule TOO_SHORT_SCHEDULE = new GroupSchedule(1, List.of(1));
 
   private record Outcome(long[] totals, int overflowCount, List<ChunkJob> jobs) {}
 

@@ -93,7 +93,7 @@ class MaskingTest {
                 chunks,
                 (x, capacity) -> new ChunkJob(x, Route.DENSE, capacity, 0)));
     ChunkJob large = jobs.getFirst();
-    GroupSchedule schedule = GroupSchedule.listSchedules(large.capacity().value(), 1e-11).getLast();
+    GroupSchedule schedule = GroupSchedule.listSchedules(large.capacity().value(), 1e-11).get(1);
     for (ShuffleStage stage : ShuffleStage.values()) {
       for (int role = 0; role < Party.COUNT; role++) {
         Route route = new Route(role == 0 ? schedule : null, stage);

@@ -1,5 +1,6 @@
 package org.ruvale.mpc.compact;
 
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -8,8 +9,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.Execution;
 import org.ruvale.mpc.circuit.PlanePool;
+import org.ruvale.mpc.circuit.Rows;
+import org.ruvale.mpc.circuit.SharedCircuit;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.ShareChecksum;
@@ -19,6 +23,9 @@ import org.ruvale.mpc.party.SharedPlane;
  * Compacts a sparse table in rounds. Each round splits the lanes into groups and selects one
  * remaining member of each, for two bits a lane. A field of the selected lane is then an XOR of
  * ANDs, which sends one bit for each group, however many lanes the group has.
+ *
+ * <p>A very sparse table is first cut into equal parts. The lanes at one position of all parts form
+ * a bundle, which is selected like one lane if it has any member.
  *
  * <p>The members must be at uniformly random lanes, or else the schedule's overflow probability
  * does not hold. The result is exact in any case, since an overflow is detected.
@@ -34,35 +41,41 @@ public final class FirstMemberCompaction {
 
   private final PlaneTable table;
   private final PlanePool pool;
+  private final GroupSchedule schedule;
+  private final int partWordCount;
   private final int outputWordCount;
   private final List<Grouping> groupings = new ArrayList<>();
   private final List<Selector> selectors = new ArrayList<>();
   private final SharedPlane remaining;
-  private final SharedPlane outputMembers;
+
+  /** The members, and then the table's fields. */
   private final List<PlaneTable.Field> outputFields = new ArrayList<>();
-  private int filledWordCount;
 
   private FirstMemberCompaction(Input input, PlanePool pool) {
     this.table = input.table();
     this.pool = pool;
+    schedule = input.schedule();
+    partWordCount = Math.ceilDiv(table.wordCount(), schedule.bundleSize());
     SplittableRandom random = new SplittableRandom(input.groupSeed());
-    for (int groupWordCount : input.schedule().wordCounts()) {
-      groupings.add(new Grouping(table.wordCount(), groupWordCount, random));
+    for (int groupWordCount : schedule.wordCounts()) {
+      groupings.add(new Grouping(partWordCount, groupWordCount, random));
     }
-    outputWordCount = input.schedule().countOutputWords();
-    outputMembers = SharedPlane.allocate(outputWordCount);
-    remaining = pool.allocatePlane(table.wordCount());
-    table.members().copyTo(0, remaining, 0, table.wordCount());
+    outputWordCount = schedule.countOutputWords();
+    remaining = pool.allocatePlane(partWordCount);
   }
 
   /** Returns about how many bits a party sends. */
   public static long estimateSentBits(long laneCount, long bitsPerLane, GroupSchedule schedule) {
-    return 2 * laneCount * schedule.wordCounts().size()
-        + bitsPerLane * schedule.countOutputWords() * Long.SIZE;
+    long bundleCount = laneCount / schedule.bundleSize();
+    return laneCount
+        - bundleCount
+        + 2 * bundleCount * schedule.wordCounts().size()
+        + (bitsPerLane + 1) * schedule.countOutputWords() * Long.SIZE;
   }
 
   /**
-   * Compacts the tables in common rounds. A lane of a result that is no member is all zeros.
+   * Compacts the tables in common rounds. A lane of a result that is no member is all zeros, or
+   * another lane of its table.
    *
    * @param checksum receives the shares of all fields, while they are in the processor's cache
    * @return nothing for a table of which a member remains after the last round
@@ -72,6 +85,7 @@ public final class FirstMemberCompaction {
     try (PlanePool pool = PlanePool.acquire()) {
       List<FirstMemberCompaction> runs =
           inputs.stream().map(input -> new FirstMemberCompaction(input, pool)).toList();
+      bundleMembers(party, runs);
       List<FirstMemberCompaction> selecting = new ArrayList<>(runs);
       while (!selecting.isEmpty()) {
         selectMembers(party, selecting);
@@ -81,6 +95,26 @@ public final class FirstMemberCompaction {
       party.flush();
       return runs.stream().map(run -> run.receiveFields(party)).toList();
     }
+  }
+
+  private static void bundleMembers(Party party, List<FirstMemberCompaction> runs) {
+    List<Execution> executions = runs.stream().map(run -> run.prepareBundling(party)).toList();
+    Execution.runAll(party, executions);
+    for (int index = 0; index < runs.size(); index++) {
+      executions.get(index).copyOutput(0, runs.get(index).remaining, 0);
+      executions.get(index).releaseOutputs();
+    }
+  }
+
+  private Execution prepareBundling(Party party) {
+    SharedPlane parts = SharedPlane.allocate(schedule.bundleSize() * partWordCount);
+    table.members().copyTo(0, parts, 0, table.wordCount());
+    Bit members = Bit.input(schedule.bundleSize());
+    return new SharedCircuit(
+            party.getIndex(),
+            List.of(members),
+            List.of(Rows.reduceOr(members, schedule.bundleSize())))
+        .prepareExecution(List.of(parts), partWordCount, pool);
   }
 
   private static void selectMembers(Party party, List<FirstMemberCompaction> runs) {
@@ -96,7 +130,7 @@ public final class FirstMemberCompaction {
     }
     Execution.runAll(party, executions);
     for (int index = 0; index < runs.size(); index++) {
-      runs.get(index).addSelector(executions.get(index).viewOutputs());
+      runs.get(index).addSelector(executions.get(index).viewOutputs().getFirst());
       executions.get(index).releaseOutputs();
       runs.get(index).pool.release(inputs.get(index));
     }
@@ -106,28 +140,26 @@ public final class FirstMemberCompaction {
     Grouping grouping = groupings.get(selectors.size());
     int length = grouping.rowCount * grouping.groupWordCount;
     SharedPlane grouped = pool.allocatePlane(length);
-    grouped.clear(table.wordCount(), length);
+    grouped.clear(partWordCount, length);
     grouping.rotateRows(remaining.own(), grouped.own(), 1);
     grouping.rotateRows(remaining.previous(), grouped.previous(), 1);
     return grouped;
   }
 
-  private void addSelector(List<SharedPlane> selection) {
+  private void addSelector(SharedPlane selection) {
     Grouping grouping = groupings.get(selectors.size());
-    long[] own = pool.allocate(table.wordCount());
-    long[] sum = pool.allocate(table.wordCount());
-    grouping.rotateRows(selection.getFirst().own(), own, -1);
-    grouping.rotateRows(selection.getFirst().previous(), sum, -1);
+    long[] own = pool.allocate(partWordCount);
+    long[] sum = pool.allocate(partWordCount);
+    grouping.rotateRows(selection.own(), own, -1);
+    grouping.rotateRows(selection.previous(), sum, -1);
     long[] remainingOwn = remaining.own();
     long[] remainingPrevious = remaining.previous();
-    for (int word = 0; word < table.wordCount(); word++) {
+    for (int word = 0; word < partWordCount; word++) {
       remainingOwn[word] ^= own[word];
       remainingPrevious[word] ^= sum[word];
       sum[word] ^= own[word];
     }
     selectors.add(new Selector(grouping, own, sum));
-    selection.getLast().copyTo(0, outputMembers, filledWordCount, grouping.groupWordCount);
-    filledWordCount += grouping.groupWordCount;
   }
 
   /**
@@ -137,12 +169,15 @@ public final class FirstMemberCompaction {
   private void sendFields(Party party, ShareChecksum checksum) {
     long[] stripes =
         pool.allocate(groupings.stream().mapToInt(grouping -> grouping.stripeWordCount).sum());
-    for (PlaneTable.Field field : table.fields()) {
+    for (PlaneTable.Field field :
+        Iterables.concat(List.of(new PlaneTable.Field(table.members(), 1)), table.fields())) {
       int length = field.rowCount() * outputWordCount;
       SharedPlane output = SharedPlane.allocate(length);
       long[] share = output.getCommonShare(party.getReshareTarget());
       for (int row = 0; row < field.rowCount(); row++) {
-        extractRow(field.plane(), row, checksum, stripes, share);
+        for (int part = 0; part < schedule.bundleSize(); part++) {
+          extractPart(field.plane(), row, part, checksum, stripes, share);
+        }
       }
       party.sendRerandomized(share, share, length);
       outputFields.add(new PlaneTable.Field(output, field.rowCount()));
@@ -153,19 +188,20 @@ public final class FirstMemberCompaction {
       pool.release(selector.sum());
     }
     long[] sum = remaining.previous();
-    for (int word = 0; word < table.wordCount(); word++) {
+    for (int word = 0; word < partWordCount; word++) {
       sum[word] ^= remaining.own()[word];
     }
     party.send(Peer.NEXT, MemorySegment.ofArray(digestWords(sum)));
   }
 
-  private void extractRow(
-      SharedPlane plane, int row, ShareChecksum checksum, long[] stripes, long[] output) {
+  private void extractPart(
+      SharedPlane plane, int row, int part, ShareChecksum checksum, long[] stripes, long[] output) {
     Arrays.fill(stripes, 0);
-    int rowOffset = row * table.wordCount();
-    for (int from = 0; from < table.wordCount(); from += TILE_WORDS) {
-      int to = Math.min(table.wordCount(), from + TILE_WORDS);
-      checksum.addWords(plane, rowOffset + from, rowOffset + to);
+    int partOffset = row * table.wordCount() + part * partWordCount;
+    int wordCount = Math.min(partWordCount, table.wordCount() - part * partWordCount);
+    for (int from = 0; from < wordCount; from += TILE_WORDS) {
+      int to = Math.min(wordCount, from + TILE_WORDS);
+      checksum.addWords(plane, partOffset + from, partOffset + to);
       int stripeOffset = 0;
       for (Selector selector : selectors) {
         selector
@@ -173,7 +209,7 @@ public final class FirstMemberCompaction {
             .addProducts(
                 plane.own(),
                 plane.previous(),
-                rowOffset,
+                partOffset,
                 selector.own(),
                 selector.sum(),
                 from,
@@ -184,7 +220,7 @@ public final class FirstMemberCompaction {
       }
     }
     int stripeOffset = 0;
-    int outputOffset = row * outputWordCount;
+    int outputOffset = row * outputWordCount + part * schedule.countGroupWords();
     for (Grouping grouping : groupings) {
       grouping.foldStripe(stripes, stripeOffset, output, outputOffset);
       stripeOffset += grouping.stripeWordCount;
@@ -202,12 +238,16 @@ public final class FirstMemberCompaction {
     party.receive(Peer.PREVIOUS, MemorySegment.ofArray(received));
     pool.release(remaining);
     return Arrays.equals(expected, received)
-        ? Optional.of(new PlaneTable(outputWordCount, outputMembers, outputFields))
+        ? Optional.of(
+            new PlaneTable(
+                outputWordCount,
+                outputFields.getFirst().plane(),
+                outputFields.subList(1, outputFields.size())))
         : Optional.empty();
   }
 
   private byte[] digestWords(long[] words) {
-    MemorySegment bytes = MemorySegment.ofArray(words).asSlice(0, 8L * table.wordCount());
+    MemorySegment bytes = MemorySegment.ofArray(words).asSlice(0, 8L * partWordCount);
     return Hashing.sha256().hashBytes(bytes.toArray(ValueLayout.JAVA_BYTE)).asBytes();
   }
 }

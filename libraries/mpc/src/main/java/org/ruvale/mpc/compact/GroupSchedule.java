@@ -7,19 +7,19 @@ import java.util.List;
 /**
  * The number of groups in each round of a {@link FirstMemberCompaction}, in words of 64 groups.
  *
- * <p>Lane word w belongs to group word {@code w % wordCount}. The word counts are distinct primes,
- * so sharing a group word in one round says nothing about another round.
+ * <p>Word w of the bundles belongs to group word {@code w % wordCount}. The word counts are
+ * distinct primes, so sharing a group word in one round says nothing about another round.
+ *
+ * @param bundleSize the lanes that are selected together. More make the rounds cheaper by that
+ *     factor, and the result longer
  */
-public record GroupSchedule(List<Integer> wordCounts) {
+public record GroupSchedule(int bundleSize, List<Integer> wordCounts) {
   /**
-   * Groups for each unit of capacity. Fewer rounds need more groups. {@code GroupScheduleTest}
-   * computes each one's overflow probability.
+   * Groups for each unit of capacity. {@code GroupScheduleTest} bounds the overflow probability.
    */
-  private static final double[][] GROUP_RATIOS = {
-    {2.8, 1.6, 0.95, 0.6, 0.33},
-    {1.42, 0.86, 0.52, 0.33, 0.22, 0.11},
-    {0.96, 0.61, 0.38, 0.24, 0.17, 0.12, 0.06}
-  };
+  private static final double[] GROUP_RATIOS = {0.96, 0.61, 0.38, 0.24, 0.17, 0.12, 0.06};
+
+  private static final List<Integer> BUNDLE_SIZES = List.of(6, 3, 1);
 
   private static final double BASE_OVERFLOW_PROBABILITY = 1e-11;
   private static final double OVERFLOW_FACTOR_PER_EXTRA_ROUND = 1e-3;
@@ -30,23 +30,25 @@ public record GroupSchedule(List<Integer> wordCounts) {
    * overflowProbability} bounds the probability that any of them leaves a member.
    */
   public static List<GroupSchedule> listSchedules(int capacity, double overflowProbability) {
-    List<GroupSchedule> schedules = new ArrayList<>();
-    for (double[] ratios : GROUP_RATIOS) {
-      List<Integer> wordCounts = new ArrayList<>();
-      for (double ratio : ratios) {
-        addRound(wordCounts, ratio, capacity);
-      }
-      for (double bound = GROUP_RATIOS.length * BASE_OVERFLOW_PROBABILITY;
-          bound > overflowProbability;
-          bound *= OVERFLOW_FACTOR_PER_EXTRA_ROUND) {
-        addRound(wordCounts, ratios[ratios.length - 1], capacity);
-      }
-      schedules.add(new GroupSchedule(List.copyOf(wordCounts)));
+    List<Integer> wordCounts = new ArrayList<>();
+    for (double ratio : GROUP_RATIOS) {
+      addRound(wordCounts, ratio, capacity);
     }
-    return schedules;
+    for (double bound = BUNDLE_SIZES.size() * BASE_OVERFLOW_PROBABILITY;
+        bound > overflowProbability;
+        bound *= OVERFLOW_FACTOR_PER_EXTRA_ROUND) {
+      addRound(wordCounts, GROUP_RATIOS[GROUP_RATIOS.length - 1], capacity);
+    }
+    return BUNDLE_SIZES.stream()
+        .map(size -> new GroupSchedule(size, List.copyOf(wordCounts)))
+        .toList();
   }
 
   public int countOutputWords() {
+    return bundleSize * countGroupWords();
+  }
+
+  int countGroupWords() {
     return wordCounts.stream().mapToInt(Integer::intValue).sum();
   }
 

@@ -10,8 +10,7 @@ import org.ruvale.mpc.circuit.Rows;
 import org.ruvale.mpc.circuit.SharedCircuit;
 
 /**
- * The circuit that keeps one of the set rows of its input. Its outputs are that one-hot wire, and
- * whether any row is set.
+ * The circuit that keeps one of the set rows of its input.
  *
  * <p>Halving the rows takes the fewest gates, but two rounds. So only the levels with most of the
  * rows halve them, and the rest is a parallel prefix (Sklansky's) with one round for each level.
@@ -36,26 +35,26 @@ final class MemberSelection {
   private static SharedCircuit compileCircuit(Key key) {
     Bit candidates = Bit.input(key.rowCount());
     return new SharedCircuit(
-        key.partyIndex(), List.of(candidates), selectByHalving(candidates, HALVING_LEVEL_COUNT));
+        key.partyIndex(),
+        List.of(candidates),
+        List.of(selectByHalving(candidates, HALVING_LEVEL_COUNT)));
   }
 
-  private static List<Bit> selectByHalving(Bit candidates, int levelCount) {
+  private static Bit selectByHalving(Bit candidates, int levelCount) {
     int rowCount = candidates.getRowCount();
     if (levelCount == 0 || rowCount <= 8) {
       return selectByPrefix(candidates);
     }
     int half = (rowCount + 1) / 2;
     Bit lower = candidates.sliceRows(0, half);
-    List<Bit> pairs =
+    Bit pairs =
         selectByHalving(
             lower.or(Rows.sliceWithZeros(candidates, half, rowCount - half, half)), levelCount - 1);
-    Bit selectsLower = pairs.getFirst().and(lower);
+    Bit selectsLower = pairs.and(lower);
     RowTerms toUpperRows =
         new RowTerms.Builder(rowCount).addRun(half, 0, 0, rowCount - half).build();
-    return List.of(
-        Rows.sliceWithZeros(selectsLower, 0, half, rowCount)
-            .xor(pairs.getFirst().xor(selectsLower).sumRows(toUpperRows)),
-        pairs.getLast());
+    return Rows.sliceWithZeros(selectsLower, 0, half, rowCount)
+        .xor(pairs.xor(selectsLower).sumRows(toUpperRows));
   }
 
   /**
@@ -63,7 +62,7 @@ final class MemberSelection {
    * the stride, so a class's OR is its XOR. The step clears the upper class of each pair whose
    * lower class has a set row.
    */
-  private static List<Bit> selectByPrefix(Bit candidates) {
+  private static Bit selectByPrefix(Bit candidates) {
     int rowCount = candidates.getRowCount();
     Bit selected = candidates;
     for (int stride = Integer.highestOneBit(rowCount - 1); stride > 0; stride /= 2) {
@@ -83,6 +82,6 @@ final class MemberSelection {
       Bit cleared = selected.sumProducts(selected.sumRows(lowerClasses.build()), products.build());
       selected = selected.xor(cleared.sumRows(scatter.build()));
     }
-    return List.of(selected, selected.sumRows(Rows.createReduction(rowCount)));
+    return selected;
   }
 }

@@ -36,16 +36,16 @@ class GroupScheduleTest {
     assertThat(boundOverflowProbability(3, List.of(1))).isBetween(exact, 1.02 * exact);
   }
 
-  /** The first rounds of a schedule leave members often enough to count how often. */
+  /** Short schedules leave members often enough to count how often. */
   @ParameterizedTest
-  @CsvSource({"500, 256, 1, 4", "2000, 300, 1, 4", "2000, 4000, 1, 4", "2000, 1000, 0, 3"})
-  void realGroupsOverflowNoMoreOftenThanTheBound(
-      int memberCount, int wordCount, int scheduleIndex, int roundCount) {
-    List<Integer> wordCounts =
-        GroupSchedule.listSchedules(memberCount, 1e-11)
-            .get(scheduleIndex)
-            .wordCounts()
-            .subList(0, roundCount);
+  @CsvSource({
+    "500, 256, 13 7 5 3",
+    "2000, 300, 47 29 17 11",
+    "2000, 4000, 47 29 17 11",
+    "2000, 1000, 89 53 31"
+  })
+  void realGroupsOverflowNoMoreOftenThanTheBound(int memberCount, int wordCount, String rounds) {
+    List<Integer> wordCounts = Arrays.stream(rounds.split(" ", -1)).map(Integer::valueOf).toList();
     SplittableRandom random = new SplittableRandom(memberCount + wordCount);
     int trialCount = 4_000;
     int overflowCount = 0;

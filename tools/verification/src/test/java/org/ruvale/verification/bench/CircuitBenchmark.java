@@ -182,7 +182,7 @@ public final class CircuitBenchmark {
 
   private static ChunkJob createJob(
       QueryCircuit circuit, Chunk chunk, Capacity capacity, String route) {
-    GroupSchedule schedule = GroupSchedule.listSchedules(capacity.value(), 4e-11).get(1);
+    GroupSchedule schedule = GroupSchedule.listSchedules(capacity.value(), 4e-11).getLast();
     return new ChunkJob(
         chunk,
         switch (route) {
