@@ -77,7 +77,7 @@ final class FitSummary {
    * Returns the output that {@link ModelFit} describes, in the terms' own units.
    *
    * @param intercept with {@code slopes}, the point at which the score was measured
-   * @param dispersion the variance of the residuals relative to the model's
+   * @param dispersion the variance of the residuals and of the rounding, relative to the model's
    */
   double[] summarizeFit(
       double intercept,

@@ -16,37 +16,34 @@ import java.util.stream.LongStream;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Interval;
 
-/** The inverse link functions as integer expressions, with a relative error below 0.2%. */
-final class FixedPoint {
-  /** Represents 1 in a probability or an expected number of events. */
-  static final long ONE = 1 << 16;
+/**
+ * The inverse link functions as integer expressions. {@link Precision} chooses the parameters, which
+ * are powers of two.
+ *
+ * @param one represents 1 in a probability or an expected number of events
+ * @param predictorOne represents 1 in a linear predictor
+ * @param segmentsPerOne the segments of linear interpolation between two integer predictors
+ */
+record FixedPoint(long one, long predictorOne, long segmentsPerOne) {
+  private static final long MAX_LOG_HAZARD = 12;
 
-  /** Represents 1 in a linear predictor. */
-  static final long PREDICTOR_ONE = 1 << 12;
-
-  private static final long SEGMENT_LENGTH = PREDICTOR_ONE / 8;
-  private static final Interval PREDICTOR_RANGE =
-      new Interval(-12 * PREDICTOR_ONE, 12 * PREDICTOR_ONE - 1);
-
-  private FixedPoint() {}
-
-  static Expression applyExponential(Expression predictor) {
-    return interpolateFunction(predictor, StrictMath::exp);
+  Expression applyExponential(Expression predictor) {
+    return interpolateFunction(min(clampPredictor(predictor), constant(MAX_LOG_HAZARD * predictorOne - 1)), StrictMath::exp);
   }
 
-  static Expression applyLogistic(Expression predictor) {
-    return min(interpolateFunction(predictor, FixedPoint::computeLogistic), constant(ONE));
+  Expression applyLogistic(Expression predictor) {
+    return min(interpolateFunction(clampPredictor(predictor), FixedPoint::computeLogistic), constant(one));
   }
 
   /**
    * Returns p(1 - p) at the middle of the predictor's segment, times {@code denominator} and at
    * most {@code max}.
    */
-  static Expression applyLogisticVariance(Expression predictor, long denominator, long max) {
+  Expression applyLogisticVariance(Expression predictor, long denominator, long max) {
     return tabulateFunction(
-        divide(clamp(predictor, PREDICTOR_RANGE), SEGMENT_LENGTH),
+        divide(clampPredictor(predictor), getSegmentLength()),
         segment -> {
-          double probability = computeLogistic((segment + 0.5) * SEGMENT_LENGTH / PREDICTOR_ONE);
+          double probability = computeLogistic((segment + 0.5) / segmentsPerOne);
           return Math.min(max, Math.round(denominator * probability * (1 - probability)));
         });
   }
@@ -66,9 +63,9 @@ final class FixedPoint {
   }
 
   /** Interpolates an increasing function, with knots that make a segment's mean error zero. */
-  private static Expression interpolateFunction(
+  private Expression interpolateFunction(
       Expression predictor, DoubleUnaryOperator function) {
-    double length = (double) SEGMENT_LENGTH / PREDICTOR_ONE;
+    double length = 1.0 / segmentsPerOne;
     LongUnaryOperator getKnot =
         index -> {
           double value = function.applyAsDouble(index * length);
@@ -76,15 +73,24 @@ final class FixedPoint {
               function.applyAsDouble((index - 1) * length)
                   + function.applyAsDouble((index + 1) * length)
                   - 2 * value;
-          return Math.round(ONE * (value - curvature / 12));
+          return Math.round(one * (value - curvature / 12));
         };
-    Expression clamped = clamp(predictor, PREDICTOR_RANGE);
-    Expression segment = divide(clamped, SEGMENT_LENGTH);
+    Expression segment = divide(predictor, getSegmentLength());
     Expression rise =
         tabulateFunction(segment, x -> getKnot.applyAsLong(x + 1) - getKnot.applyAsLong(x));
     return add(
         tabulateFunction(segment, getKnot),
-        divideRounded(multiply(rise, remainder(clamped, SEGMENT_LENGTH)), SEGMENT_LENGTH));
+        divideRounded(multiply(rise, remainder(predictor, getSegmentLength())), getSegmentLength()));
+  }
+
+  /** Beyond the bounds, a probability rounds to 0 or 1. */
+  private Expression clampPredictor(Expression predictor) {
+    long bound = predictorOne * (long) Math.ceil(StrictMath.log(2.0 * one));
+    return clamp(predictor, new Interval(-bound, bound - 1));
+  }
+
+  private long getSegmentLength() {
+    return predictorOne / segmentsPerOne;
   }
 
   private static double computeLogistic(double predictor) {

@@ -30,6 +30,12 @@ final class NewtonFit {
   /** The multiple of {@link Information#computeRowNoise} that damps each step. */
   private static final double ROW_NOISE_RIDGE = 0.8;
 
+  /** The {@link Precision#tolerance} of the last step. */
+  private static final double ROUNDING_TOLERANCE = 0.02;
+
+  /** A step corrects the errors of the one before it, whose tolerance is larger by this factor. */
+  private static final double TOLERANCE_RATIO = 8;
+
   private final ModelFit fit;
   private final ModelFit.Design design;
   private final List<Column> columns;
@@ -37,6 +43,7 @@ final class NewtonFit {
   private final Information information;
   private final LevelEvidence evidence;
   private final HazardCap hazardCap;
+  private final Precision precision;
   private final double unitEpsilon;
   private final double[] slopes;
   private double intercept;
@@ -59,8 +66,10 @@ final class NewtonFit {
     double eventCount = (double) Math.max(1, counts[1]);
     double eventShare = eventCount / (eventCount + nonEventCount);
     boolean isLogistic = design.isLogistic();
-    double signal = unitEpsilon * (isLogistic ? Math.min(eventCount, nonEventCount) : eventCount);
-    schedule = FitSchedule.create(isLogistic, signal, eventShare, columns.size());
+    double rarerCount = isLogistic ? Math.min(eventCount, nonEventCount) : eventCount;
+    schedule = FitSchedule.create(isLogistic, unitEpsilon * rarerCount, eventShare, columns.size());
+    long maxRange = columns.stream().mapToLong(Column::range).max().orElseThrow();
+    precision = new Precision(eventCount + nonEventCount, rarerCount, maxRange, ROUNDING_TOLERANCE);
     intercept =
         StrictMath.log(
             eventCount / (isLogistic ? nonEventCount : Math.max(1, Math.abs((double) counts[2]))));
@@ -88,8 +97,9 @@ final class NewtonFit {
       NoisySum censored = sums.hasNext() ? sums.next() : NoisySum.ZERO;
       if (isLast) {
         double dispersion = sums.hasNext() ? sums.next().value() / information.getTotalWeight() : 1;
+        double roundingVariance = precision.computeRoundingVariance(precision.chooseFixedPoint(hazardCap.getValue()));
         return new FitSummary(fit, columns, information, score, selectLevels(testExactly))
-            .summarizeFit(intercept, slopes, Math.max(1, dispersion), censored, schedule.method());
+            .summarizeFit(intercept, slopes, Math.max(1, dispersion) + roundingVariance, censored, schedule.method());
       }
       hazardCap.growIfBinding(censored);
       takeDampedStep(score, StrictMath.pow(PRIOR_VARIANCE_DECAY, index));
@@ -105,7 +115,8 @@ final class NewtonFit {
   }
 
   private PassBuilder planPass(FitSchedule.Step step, int index, boolean isLast) {
-    var model = new UnitModel(design, columns, intercept, slopes, hazardCap.getValue());
+    Precision stepPrecision = precision.scaleTolerance(StrictMath.pow(TOLERANCE_RATIO, schedule.steps().size() - 1 - index));
+    var model = new UnitModel(design, columns, intercept, slopes, hazardCap.getValue(), stepPrecision);
     Weight eventWeight = UnitModel.weighEvents(design, design.event());
     Weight weight = weighsByEvents(index) ? eventWeight : model.weighInformation();
     var builder = new PassBuilder();

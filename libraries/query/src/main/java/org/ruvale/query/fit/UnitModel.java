@@ -12,8 +12,6 @@ import static org.ruvale.query.expression.Expressions.min;
 import static org.ruvale.query.expression.Expressions.multiply;
 import static org.ruvale.query.expression.Expressions.select;
 import static org.ruvale.query.expression.Expressions.subtract;
-import static org.ruvale.query.fit.FixedPoint.ONE;
-import static org.ruvale.query.fit.FixedPoint.PREDICTOR_ONE;
 import static org.ruvale.query.fit.FixedPoint.divideRounded;
 import static org.ruvale.query.fit.FixedPoint.tabulateFunction;
 
@@ -39,13 +37,16 @@ import org.ruvale.query.plan.Tabulation.ProductSum;
  */
 final class UnitModel {
   private static final long NUMBER_PRECISION = ModelFit.MAX_NUMBER_RANGE + 1;
-  private static final long MAX_INFORMATION_WEIGHT = 1 << 13;
-  private static final long MAX_LOGISTIC_WEIGHT = 1 << 10;
+  private static final long MIN_HAZARD_WEIGHT_RANGE = 1 << 13;
+  private static final long MIN_LOGISTIC_WEIGHT_RANGE = 1 << 10;
 
   /** Represents 1 in the sums that only adjust standard errors. */
   private static final long COARSE_ONE = 1 << 7;
 
   private final ModelFit.Design design;
+  private final Precision precision;
+  private final FixedPoint fixedPoint;
+  private final long one;
   private final Expression predictor;
   private final Expression uncapped;
   private final long cap;
@@ -64,27 +65,31 @@ final class UnitModel {
       List<Column> columns,
       double intercept,
       double[] slopes,
-      double hazardCap) {
+      double hazardCap, Precision precision) {
     this.design = design;
-    cap = Math.round(hazardCap * ONE);
+    this.precision = precision;
+    fixedPoint = precision.chooseFixedPoint(hazardCap);
+    one = fixedPoint.one();
+    cap = Math.round(hazardCap * one);
     var cumulative = new ArrayList<Expression>();
     if (design.isLogistic()) {
       predictor = buildPredictor(columns, intercept, slopes);
-      uncapped = FixedPoint.applyLogistic(predictor);
+      uncapped = fixedPoint.applyLogistic(predictor);
     } else {
       double[] baseline = accumulateBaseline(design, slopes);
       double total = baseline[baseline.length - 1];
       predictor = buildPredictor(columns, intercept + StrictMath.log(total), slopes);
-      Expression fullHazard = FixedPoint.applyExponential(predictor);
-      uncapped = divideRounded(multiply(fullHazard, buildElapsedFraction(design, baseline)), ONE);
+      Expression fullHazard = fixedPoint.applyExponential(predictor);
+      long fractionOne = chooseFractionOne(fullHazard);
+      uncapped = divideRounded(multiply(fullHazard, buildElapsedFraction(baseline, fractionOne)), fractionOne);
       for (int edge = 1; edge < design.widths().size(); edge++) {
-        Expression fraction = constant(Math.round(ONE * baseline[edge] / total));
+        Expression fraction = constant(Math.round(fractionOne * baseline[edge] / total));
         cumulative.add(
-            min(min(uncapped, constant(cap)), divideRounded(multiply(fullHazard, fraction), ONE)));
+            min(min(uncapped, constant(cap)), divideRounded(multiply(fullHazard, fraction), fractionOne)));
       }
     }
     cumulative.add(min(uncapped, constant(cap)));
-    expected = new Weight(cumulative, ONE);
+    expected = new Weight(cumulative, one);
     observed = weighEvents(design, and(design.event(), lessOrEqual(uncapped, constant(cap))));
   }
 
@@ -101,16 +106,18 @@ final class UnitModel {
   /** Returns the unit's weight in the Fisher information. */
   Weight weighInformation() {
     if (design.isLogistic()) {
-      long denominator = MAX_LOGISTIC_WEIGHT * ONE / Math.min(cap, ONE / 4);
+      double maxWeight = Math.min((double) cap / one, 0.25);
+      long range = precision.chooseWeightRange(maxWeight, MIN_LOGISTIC_WEIGHT_RANGE);
+      long denominator = (long) (range / maxWeight);
       Expression variance =
-          FixedPoint.applyLogisticVariance(predictor, denominator, MAX_LOGISTIC_WEIGHT);
+          fixedPoint.applyLogisticVariance(predictor, denominator, range);
       return new Weight(List.of(variance), denominator);
     }
-    long divisor =
-        LongMath.ceilingPowerOfTwo(
-            1 + expected.getTotal().getRange().max() / MAX_INFORMATION_WEIGHT);
+    long maxExpected = expected.getTotal().getRange().max();
+    long range = precision.chooseWeightRange((double) maxExpected / one, MIN_HAZARD_WEIGHT_RANGE);
+    long divisor = LongMath.ceilingPowerOfTwo(1 + maxExpected / range);
     return new Weight(
-        expected.cumulative().stream().map(x -> divideRounded(x, divisor)).toList(), ONE / divisor);
+        expected.cumulative().stream().map(x -> divideRounded(x, divisor)).toList(), one / divisor);
   }
 
   /** Returns the sum of observed minus expected events, times the column's contrast. */
@@ -118,13 +125,13 @@ final class UnitModel {
     BoundedSum gain = observed.sumContrasts(column, Column.INTERCEPT);
     BoundedSum loss = expected.sumContrasts(column, Column.INTERCEPT);
     var coefficients = new LinkedHashMap<ProductSum, Long>();
-    gain.coefficients().forEach((total, value) -> coefficients.put(total, ONE * value));
+    gain.coefficients().forEach((total, value) -> coefficients.put(total, one * value));
     loss.coefficients().forEach((total, value) -> coefficients.merge(total, -value, Long::sum));
     // The two parts have the same sign, unless the contrast changes during follow-up.
     long bound =
         column.interval() > 0
-            ? ONE * gain.bound() + loss.bound()
-            : Math.max(ONE * gain.bound(), loss.bound());
+            ? one * gain.bound() + loss.bound()
+            : Math.max(one * gain.bound(), loss.bound());
     return new BoundedSum(coefficients, bound, loss.denominator());
   }
 
@@ -140,11 +147,11 @@ final class UnitModel {
   BoundedSum sumCensoredHazard() {
     Expression excess = clamp(subtract(uncapped, constant(cap)), new Interval(0, cap));
     long divisor = Long.highestOneBit(Math.max(1, cap / COARSE_ONE));
-    return sumValue(divideRounded(excess, divisor), ONE / divisor);
+    return sumValue(divideRounded(excess, divisor), one / divisor);
   }
 
   BoundedSum sumSquaredResiduals() {
-    Expression mean = divideRounded(expected.getTotal(), ONE / COARSE_ONE);
+    Expression mean = divideRounded(expected.getTotal(), one / COARSE_ONE);
     var coefficients = new LinkedHashMap<ProductSum, Long>();
     coefficients.put(new ProductSum(observed.getTotal(), TRUE), COARSE_ONE * COARSE_ONE);
     coefficients.merge(new ProductSum(observed.getTotal(), mean), -2 * COARSE_ONE, Long::sum);
@@ -159,12 +166,12 @@ final class UnitModel {
         Map.of(new ProductSum(value, TRUE), 1L), value.getRange().max(), (double) denominator);
   }
 
-  private static Expression buildPredictor(
+  private Expression buildPredictor(
       List<Column> columns, double intercept, double[] slopes) {
     var addends = new ArrayDeque<Expression>();
     for (int index = 0; index < columns.size() && columns.get(index).interval() == 0; index++) {
       Column column = columns.get(index);
-      double slope = slopes[index] * PREDICTOR_ONE / column.range();
+      double slope = slopes[index] * fixedPoint.predictorOne() / column.range();
       addends.add(
           column.isNumber()
               ? divideRounded(
@@ -175,7 +182,7 @@ final class UnitModel {
     while (addends.size() > 1) {
       addends.add(add(addends.remove(), addends.remove()));
     }
-    return add(addends.remove(), constant(Math.round(intercept * PREDICTOR_ONE)));
+    return add(addends.remove(), constant(Math.round(intercept * fixedPoint.predictorOne())));
   }
 
   /** Returns the cumulative hazard at each edge, in multiples of the first time step's. */
@@ -189,10 +196,19 @@ final class UnitModel {
     return baseline;
   }
 
+  /** Returns the integer that represents the whole baseline hazard; its products fit in 60 bits. */
+  private long chooseFractionOne(Expression fullHazard) {
+    long maxWidth = LongMath.ceilingPowerOfTwo(Collections.max(design.widths()));
+    long maxFactor =
+        Math.max(fullHazard.getRange().max(), maxWidth * maxWidth / Collections.min(design.widths()));
+    return Math.min(
+        16 * fixedPoint.predictorOne(), Long.highestOneBit(Interval.MAX_MAGNITUDE / 2 / maxFactor));
+  }
+
   /** Returns the part of the whole baseline hazard that has accrued when follow-up ends. */
-  private static Expression buildElapsedFraction(ModelFit.Design design, double[] baseline) {
-    double scale = ONE / baseline[baseline.length - 1];
-    long precision = LongMath.ceilingPowerOfTwo(Collections.max(design.widths()));
+  private Expression buildElapsedFraction(double[] baseline, long fractionOne) {
+    double scale = fractionOne / baseline[baseline.length - 1];
+    long slopeOne = LongMath.ceilingPowerOfTwo(Collections.max(design.widths()));
     Expression start =
         tabulateFunction(design.interval(), x -> Math.round(scale * baseline[(int) x]));
     Expression slope =
@@ -200,11 +216,11 @@ final class UnitModel {
             design.interval(),
             x ->
                 Math.round(
-                    precision
+                    slopeOne
                         * scale
                         * (baseline[(int) x + 1] - baseline[(int) x])
                         / design.widths().get((int) x)));
     return min(
-        add(start, divideRounded(multiply(slope, design.offset()), precision)), constant(ONE - 1));
+        add(start, divideRounded(multiply(slope, design.offset()), slopeOne)), constant(fractionOne - 1));
   }
 }
