@@ -1,6 +1,7 @@
 package org.ruvale.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.ruvale.query.TestQueries.EXACT_EPSILON;
 import static org.ruvale.query.TestQueries.compileMeasure;
 
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -68,7 +70,7 @@ class CoverageTest {
 
     List<List<Outcome>> outcomes =
         COHORT_SIZES.parallelStream()
-            .map(size -> simulateCohorts(measure, query, population, size))
+            .map(size -> simulateCohorts(measure, query, population, size, getRunCount(query)))
             .toList();
 
     System.out.println(
@@ -109,6 +111,48 @@ class CoverageTest {
     }
   }
 
+  /** The population is repeated to 2M and 180M persons, so its rounding errors add up. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "logistic regression, rare patterns",
+        "logistic regression, 10 covariates",
+        "logistic regression, rare events and strong effects",
+        "Poisson regression, 10 covariates"
+      })
+  void newtonFitOfALargeCohortEqualsR(String measure) {
+    CompiledQuery query = compileMeasure(measure, EXACT_EPSILON);
+    var population = new TestPopulation(query.plan());
+    JsonNode expected = populationValues.get(measure);
+
+    for (int weight : List.of(100, 9_000)) {
+      JsonNode cell = population.releaseCell(query, _ -> weight, new SplittableRandom(1));
+
+      for (int index = 0; index < expected.get("values").size(); index++) {
+        double error = expected.get("standard_errors").get(index).asDouble() / Math.sqrt(weight);
+        assertThat(getEstimate(cell, index).asDouble())
+            .as("%s of %s", index, cell)
+            .isCloseTo(expected.get("values").get(index).asDouble(), within(0.02 * error));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"logistic", "Poisson", "Cox"})
+  void tenCovariatesOn50000PersonsAreReleasedWithNarrowIntervals(String model) {
+    String measure = model + " regression, 10 covariates";
+    CompiledQuery query = compileMeasure(measure, 1);
+
+    List<Outcome> outcomes =
+        simulateCohorts(measure, query, new TestPopulation(query.plan()), 50_000, RUN_COUNT);
+
+    System.out.println(measure + ": " + formatOutcomes(outcomes, RUN_COUNT));
+    assertThat(outcomes)
+        .allMatch(outcome -> outcome.releasedCount == RUN_COUNT)
+        .allMatch(outcome -> outcome.missCount <= computeMissLimit(RUN_COUNT))
+        .allMatch(outcome -> outcome.meanWidth <= 1.5);
+  }
+
   /** A Newton fit reads the whole cohort in each step, so it gets fewer runs. */
   private static int getRunCount(CompiledQuery query) {
     return query.mechanism().fits().isEmpty() ? RUN_COUNT : RUN_COUNT / 10;
@@ -120,10 +164,14 @@ class CoverageTest {
   }
 
   private static List<Outcome> simulateCohorts(
-      String measure, CompiledQuery query, TestPopulation population, int cohortSize) {
+      String measure,
+      CompiledQuery query,
+      TestPopulation population,
+      int cohortSize,
+      int runCount) {
     var random = new SplittableRandom(cohortSize);
     List<JsonNode> cells =
-        IntStream.range(0, getRunCount(query))
+        IntStream.range(0, runCount)
             .mapToObj(_ ->
                 population.releaseCell(
                     query, TestPopulation.sampleWeights(cohortSize, random), random))

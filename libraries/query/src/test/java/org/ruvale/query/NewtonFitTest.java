@@ -45,14 +45,22 @@ class NewtonFitTest {
         "Poisson regression, 10 covariates | 1000",
         "Cox regression, 10 covariates | 1",
         "Cox regression, 10 covariates | 1000",
+        "{type: cox_regression, time: days, event: died, bins: [0, 90, 730], covariates: {age: {value: age, min: 20, max: 89}, old: age >= 65}} | 1",
         "logistic regression, rare events | 5",
         "Cox regression, rare events | 5",
         "logistic regression, rare patterns | 1"
       })
   void oneUnitCostsAtMostTheEpsilonOfTheFit(String measure, double epsilon) {
     Plan plan = compileMeasure(measure, epsilon).plan();
-    var random = new SplittableRandom(1);
-    List<FitPass> passes = recordFit(plan, random).passes;
+    var population = new TestPopulation(plan);
+    // The cohort's size selects the schedule and the precision.
+    for (long weight : List.of(1L, 5L, 9_000L)) {
+      var random = new SplittableRandom(1);
+      checkPrivacyLoss(plan, recordFit(plan, population, _ -> weight, random).passes, random);
+    }
+  }
+
+  private static void checkPrivacyLoss(Plan plan, List<FitPass> passes, RandomGenerator random) {
     List<WeightedRows> units =
         Stream.generate(() -> WeightedRows.of(List.of(createExtremeRow(plan, random))))
             .limit(150)
@@ -78,6 +86,13 @@ class NewtonFitTest {
 
     double expected = plan.tabulation().fits().getFirst().epsilon();
     assertThat(loss).isBetween(0.6 * expected, expected);
+    assertThat(
+            passes.stream()
+                .flatMap(pass -> pass.vectors().stream())
+                .mapToDouble(vector -> 2.0 * ModelFit.UNIT_SENSITIVITY / vector.noiseScale())
+                .sum())
+        .as("the epsilon of all vectors")
+        .isBetween(0.999 * expected, expected);
     assertThat(passes).extracting(FitPass::computeDigest).doesNotHaveDuplicates();
   }
 

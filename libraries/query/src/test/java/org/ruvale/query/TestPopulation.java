@@ -35,14 +35,19 @@ final class TestPopulation {
   private final List<long[]> contributions = new ArrayList<>();
 
   /** For each person, the values for a model fit, or null without a counted unit. */
-  private final long[][] fitRows = new long[SIZE][];
+  private final long[][] fitRows;
 
   private final int totalCount;
 
   TestPopulation(Plan plan) {
+    this(plan, RECORDS);
+  }
+
+  TestPopulation(Plan plan, List<PlaintextRecord> records) {
+    fitRows = new long[records.size()][];
     var tally = new PlaintextTally(plan);
     totalCount = plan.tabulation().getGroupCount() * plan.tabulation().getTotalCount();
-    for (PlaintextRecord record : RECORDS) {
+    for (PlaintextRecord record : records) {
       LongStream.Builder pairs = LongStream.builder();
       tally.addPerson(
           List.of(record.evaluateColumns(plan)),
@@ -64,7 +69,7 @@ final class TestPopulation {
   /** Returns the totals of a cohort that has each person as often as its weight says. */
   long[] sumTotals(IntToLongFunction weightOfPerson) {
     long[] totals = new long[totalCount];
-    for (int person = 0; person < SIZE; person++) {
+    for (int person = 0; person < fitRows.length; person++) {
       long weight = weightOfPerson.applyAsLong(person);
       long[] pairs = contributions.get(person);
       for (int i = 0; weight > 0 && i < pairs.length; i += 2) {
@@ -76,7 +81,7 @@ final class TestPopulation {
 
   WeightedRows listUnits(IntToLongFunction weightOfPerson) {
     int[] persons =
-        IntStream.range(0, SIZE)
+        IntStream.range(0, fitRows.length)
             .filter(x -> fitRows[x] != null && weightOfPerson.applyAsLong(x) > 0)
             .toArray();
     return new WeightedRows(

@@ -19,6 +19,14 @@ import org.ruvale.query.plan.ModelFit;
 record Column(int termIndex, Expression steps, long range, boolean isNumber, int interval) {
   static final Column INTERCEPT = new Column(-1, TRUE, 1, false, 0);
 
+  /**
+   * A number with more values than {@link ModelFit#MAX_NUMBER_RANGE} keeps at least a third of that
+   * many.
+   */
+  boolean mayBeRounded() {
+    return 3 * range >= ModelFit.MAX_NUMBER_RANGE;
+  }
+
   /** Returns the covariates' columns, then the intervals'. */
   static List<Column> listColumns(ModelFit.Design design) {
     var columns = new ArrayList<Column>();

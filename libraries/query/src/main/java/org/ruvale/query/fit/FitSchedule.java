@@ -63,8 +63,11 @@ record FitSchedule(List<Step> steps, Method method) {
    * @param signal the number of events times the epsilon of one unit
    * @param eventShare the share of the units that have an event
    * @param columnCount the columns of the design without the intercept
+   * @param isCorrelated whether the first step has found correlated covariates. That step's shares
+   *     do not depend on it, so a fit may choose the other steps afterwards.
    */
-  static FitSchedule create(boolean isLogistic, double signal, double eventShare, int columnCount) {
+  static FitSchedule create(
+      boolean isLogistic, double signal, double eventShare, int columnCount, boolean isCorrelated) {
     Method method = chooseMethod(isLogistic, signal, eventShare);
     int stepCount =
         MIN_STEP_COUNT + (int) SIGNALS_OF_FURTHER_STEPS.stream().filter(x -> signal >= x).count();
@@ -75,15 +78,28 @@ record FitSchedule(List<Step> steps, Method method) {
           switch (method) {
             case MODEL_WEIGHTS -> planModelWeights(index, remaining);
             case EVENT_WEIGHTS ->
-                planEventWeights(index, remaining, choosePairShare(columnCount, signal));
+                planEventWeights(
+                    index,
+                    remaining,
+                    chooseEventMarginShare(columnCount, signal),
+                    chooseEventPairShare(columnCount, signal, isCorrelated));
             // A unit's weight is a few times the share of events, which lowers the pairs' noise.
             case RARE_EVENTS ->
                 planRareEvents(
                     index, remaining, choosePairShare(columnCount, signal / (3 * eventShare)));
           });
     }
-    double total = steps.stream().mapToDouble(Step::sumShares).reduce(0, Double::sum);
-    return new FitSchedule(steps.stream().map(x -> x.divideShares(total)).toList(), method);
+    if (method == Method.EVENT_WEIGHTS) {
+      normalizeShares(steps.subList(1, stepCount), 1 - steps.getFirst().sumShares());
+    } else {
+      normalizeShares(steps, 1);
+    }
+    return new FitSchedule(List.copyOf(steps), method);
+  }
+
+  private static void normalizeShares(List<Step> steps, double total) {
+    double divisor = steps.stream().mapToDouble(Step::sumShares).reduce(0, Double::sum) / total;
+    steps.replaceAll(step -> step.divideShares(divisor));
   }
 
   private static Method chooseMethod(boolean isLogistic, double signal, double eventShare) {
@@ -103,11 +119,12 @@ record FitSchedule(List<Step> steps, Method method) {
     return new Step(0.02 + 0.43 * growth, 0.02 + 0.05 * growth, pairs, 0);
   }
 
-  private static Step planEventWeights(int index, int remaining, double pairShare) {
-    double score = 0.014 + 0.43 * StrictMath.pow(0.28, remaining);
+  private static Step planEventWeights(
+      int index, int remaining, double marginShare, double pairShare) {
+    double score = 0.005 + 0.11 * marginShare + 0.43 * StrictMath.pow(0.28, remaining);
     return switch (index) {
-      case 0 -> new Step(score, 0.03, 0.05, 0);
-      case 1 -> new Step(score, 0.1, pairShare, 0);
+      case 0 -> new Step(score, 0.035, 0.055, 0);
+      case 1 -> new Step(score, marginShare, pairShare, 0);
       default -> new Step(score, 0, 0, 0);
     };
   }
@@ -129,9 +146,30 @@ record FitSchedule(List<Step> steps, Method method) {
    * first step's correlations stay in use.
    */
   private static double choosePairShare(int columnCount, double signal) {
-    double required = 12 * (columnCount * (columnCount - 1.0) + 3) / signal;
+    double required = computeRequiredPairShare(columnCount, signal);
     double max = columnCount <= 6 ? 0.18 : 0.09;
     return required > 0.5 ? MIN_PAIR_SHARE : Math.clamp(required, MIN_PAIR_SHARE, max);
+  }
+
+  /** Returns the share with which a level of about 250 events is shown, within bounds. */
+  private static double chooseEventMarginShare(int columnCount, double signal) {
+    return Math.clamp(40 * (columnCount + 3) / signal, 0.1, 0.22);
+  }
+
+  /**
+   * Returns 0 if the pairs over the events would add little to the first step's. A strong
+   * correlation changes most with the weights, and the inverse is most sensitive to it.
+   */
+  private static double chooseEventPairShare(int columnCount, double signal, boolean isCorrelated) {
+    double required = computeRequiredPairShare(columnCount, signal);
+    if (required > (isCorrelated ? 0.7 : 0.1)) {
+      return 0;
+    }
+    return Math.clamp((isCorrelated ? 2 : 0.8) * required, MIN_PAIR_SHARE, 0.3);
+  }
+
+  private static double computeRequiredPairShare(int columnCount, double signal) {
+    return 12 * (columnCount * (columnCount - 1.0) + 3) / signal;
   }
 
   /** Counts the vectors that have a weighted sum of each level. */

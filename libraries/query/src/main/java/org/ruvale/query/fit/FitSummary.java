@@ -13,7 +13,8 @@ import org.ruvale.query.plan.ModelFit;
 
 /**
  * The last Newton step, and the errors of its result: sampling, the noise of the score and of the
- * information, the remaining distance to the optimum, the hazard cap, and the baseline's intervals.
+ * information, the remaining distance to the optimum, the hazard cap, rounded numbers, and the
+ * baseline's intervals.
  */
 final class FitSummary {
   /** A coefficient's information must exceed its noise by this many standard deviations. */
@@ -85,8 +86,6 @@ final class FitSummary {
       double dispersion,
       NoisySum censoredHazard,
       FitSchedule.Method method) {
-    double relativeError =
-        method == FitSchedule.Method.EVENT_WEIGHTS ? EVENT_WEIGHT_ERROR : MODEL_WEIGHT_ERROR;
     double censoringBias =
         (method == FitSchedule.Method.RARE_EVENTS ? 1 : CENSORED_HAZARD_ERROR)
             * Math.max(0, censoredHazard.value() - Math.sqrt(censoredHazard.variance()) / 2);
@@ -94,7 +93,13 @@ final class FitSummary {
     double samplingFactor = dispersion * fit.unitLimit();
     double[] errors =
         IntStream.range(0, columns.size())
-            .mapToDouble(i -> computeScoreError(i, relativeError, censoringBias))
+            .mapToDouble(i ->
+                computeScoreError(
+                        i,
+                        chooseRelativeError(
+                            method, columns.get(i).interval() == 0 ? slopes[i] * spreads[i] : 0),
+                        censoringBias)
+                    + square(computeRoundingBias(i, slopes[i])))
             .toArray();
     ModelFit.Design design = fit.design();
     double[] output = new double[2 + 2 * design.getCovariateCount()];
@@ -131,9 +136,19 @@ final class FitSummary {
           computeWidening(origin, 1, 0)
               * Math.sqrt(
                   computeVariance(origin, 1, samplingFactor, errors)
-                      + computeCentreError(relativeError, censoringBias));
+                      + computeCentreError(chooseRelativeError(method, 0), censoringBias));
     }
     return Arrays.copyOfRange(output, design.showsIntercept() ? 0 : 2, output.length);
+  }
+
+  /**
+   * Returns the allowance for the relative error of a column's information. With a strong effect,
+   * the events overstate it: the cap censors some, and the column correlates with the intervals.
+   */
+  private static double chooseRelativeError(FitSchedule.Method method, double logRatio) {
+    return method == FitSchedule.Method.EVENT_WEIGHTS
+        ? EVENT_WEIGHT_ERROR * Math.max(1, square(logRatio))
+        : MODEL_WEIGHT_ERROR;
   }
 
   /**
@@ -171,6 +186,17 @@ final class FitSummary {
     return variance;
   }
 
+  /**
+   * Returns the allowance for the score of a rounded number. Rounding adds a twelfth of a squared
+   * step to its variance, which attenuates its slope; twice that covers a skewed distribution.
+   */
+  private double computeRoundingBias(int column, double slope) {
+    double range = (double) columns.get(column).range();
+    return columns.get(column).mayBeRounded()
+        ? slope * information.getTotalWeight() / (6 * square(range))
+        : 0;
+  }
+
   /** Returns a column's last step; for an interval, relative to the mean step of all intervals. */
   private double computeChange(int column) {
     double change = step.getEntry(column);
@@ -199,9 +225,9 @@ final class FitSummary {
   private boolean isSupported(int column) {
     RealVector direction = new ArrayRealVector(columns.size());
     direction.setEntry(column, 1);
-    long range = columns.get(column).range();
     boolean isTooCoarse =
-        3 * range >= ModelFit.MAX_NUMBER_RANGE && spreads[column] / 2 * range < MIN_DEVIATION_STEPS;
+        columns.get(column).mayBeRounded()
+            && spreads[column] / 2 * columns.get(column).range() < MIN_DEVIATION_STEPS;
     return levels.get(column)
         && !isTooCoarse
         && isStable(direction, 0)

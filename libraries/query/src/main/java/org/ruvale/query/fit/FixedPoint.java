@@ -17,8 +17,8 @@ import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Interval;
 
 /**
- * The inverse link functions as integer expressions. {@link Precision} chooses the parameters, which
- * are powers of two.
+ * The inverse link functions as integer expressions. {@link Precision} chooses the parameters,
+ * which are powers of two.
  *
  * @param one represents 1 in a probability or an expected number of events
  * @param predictorOne represents 1 in a linear predictor
@@ -28,11 +28,14 @@ record FixedPoint(long one, long predictorOne, long segmentsPerOne) {
   private static final long MAX_LOG_HAZARD = 12;
 
   Expression applyExponential(Expression predictor) {
-    return interpolateFunction(min(clampPredictor(predictor), constant(MAX_LOG_HAZARD * predictorOne - 1)), StrictMath::exp);
+    return interpolateFunction(
+        min(clampPredictor(predictor), constant(MAX_LOG_HAZARD * predictorOne - 1)),
+        StrictMath::exp);
   }
 
   Expression applyLogistic(Expression predictor) {
-    return min(interpolateFunction(clampPredictor(predictor), FixedPoint::computeLogistic), constant(one));
+    return min(
+        interpolateFunction(clampPredictor(predictor), FixedPoint::computeLogistic), constant(one));
   }
 
   /**
@@ -63,8 +66,7 @@ record FixedPoint(long one, long predictorOne, long segmentsPerOne) {
   }
 
   /** Interpolates an increasing function, with knots that make a segment's mean error zero. */
-  private Expression interpolateFunction(
-      Expression predictor, DoubleUnaryOperator function) {
+  private Expression interpolateFunction(Expression predictor, DoubleUnaryOperator function) {
     double length = 1.0 / segmentsPerOne;
     LongUnaryOperator getKnot =
         index -> {
@@ -80,7 +82,8 @@ record FixedPoint(long one, long predictorOne, long segmentsPerOne) {
         tabulateFunction(segment, x -> getKnot.applyAsLong(x + 1) - getKnot.applyAsLong(x));
     return add(
         tabulateFunction(segment, getKnot),
-        divideRounded(multiply(rise, remainder(predictor, getSegmentLength())), getSegmentLength()));
+        divideRounded(
+            multiply(rise, remainder(predictor, getSegmentLength())), getSegmentLength()));
   }
 
   /** Beyond the bounds, a probability rounds to 0 or 1. */

@@ -27,7 +27,10 @@ final class HazardCap {
     maxValue = isLogistic ? 1 : MAX_CUMULATIVE_HAZARD;
     growthFactor = hasRareEvents ? 2 : 1.25;
     // Frequent events need a higher cap, and a cohort whose noise is negligible affords one.
-    double required = hasRareEvents ? 7 * eventShare : Math.max(1, 0.4 + 4 * eventShare);
+    // In standard errors, the bias of censoring grows with the cohort.
+    double sizeFactor = Math.clamp(samplingToNoise / 100, 1, 1.75);
+    double required =
+        hasRareEvents ? 7 * eventShare : Math.max(1, sizeFactor * (0.4 + 4 * eventShare));
     double affordable = samplingToNoise / (hasRareEvents ? 500 : 300);
     value = Math.clamp(Math.max(required, affordable), MIN_VALUE, maxValue);
   }

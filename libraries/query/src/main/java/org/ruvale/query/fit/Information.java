@@ -31,6 +31,7 @@ final class Information {
   /** A measurement overrides its prior where their squared distance exceeds this many variances. */
   private static final double OUTLIER_VARIANCES = 9;
 
+  private static final double MIN_STRONG_CORRELATION = 0.4;
   private static final double ROUNDING_VARIANCE = 1e-12;
   private static final double MIN_WEIGHT = 0.25;
 
@@ -153,10 +154,7 @@ final class Information {
         double scale = squares[row] * squares[column];
         double priorMean = correlations[row][column] * Math.sqrt(scale);
         double priorVariance =
-            hasPairs
-                ? (noise[row][column] + DRIFT_VARIANCE) * scale
-                    + RELATIVE_DRIFT_VARIANCE * priorMean * priorMean
-                : CORRELATION_PRIOR_VARIANCE * scale;
+            scale * (hasPairs ? computeDriftedVariance(row, column) : CORRELATION_PRIOR_VARIANCE);
         double innovation = product - priorMean;
         priorVariance =
             Math.max(priorVariance, innovation * innovation - OUTLIER_VARIANCES * variance);
@@ -165,6 +163,35 @@ final class Information {
       }
     }
     hasPairs = true;
+  }
+
+  /** Whether two columns of different terms are strongly correlated. */
+  boolean hasStrongCorrelation() {
+    for (int row = 0; row < size; row++) {
+      for (int column = 0; !isSameTerm(row, column); column++) {
+        if (Math.abs(correlations[row][column]) >= MIN_STRONG_CORRELATION) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Replaces {@link #readPairs} for a new weight whose pairs are not measured. */
+  void reusePairs() {
+    for (int row = 0; row < size; row++) {
+      for (int column = 0; !isSameTerm(row, column); column++) {
+        noise[row][column] = computeDriftedVariance(row, column);
+        noise[column][row] = noise[row][column];
+      }
+    }
+  }
+
+  private double computeDriftedVariance(int row, int column) {
+    double correlation = correlations[row][column];
+    return noise[row][column]
+        + DRIFT_VARIANCE
+        + RELATIVE_DRIFT_VARIANCE * correlation * correlation;
   }
 
   /**

@@ -58,7 +58,8 @@ public final class PlanFits {
 
   /** Returns about the standard deviation of the noise in a fit's last score, for bounds of 1. */
   public static double estimateScoreDeviation(ModelFit fit) {
-    double share = FitSchedule.create(fit.design().isLogistic(), 0, 1, 1).steps().getLast().score();
+    double share =
+        FitSchedule.create(fit.design().isLogistic(), 0, 1, 1, false).steps().getLast().score();
     int dimension = 1 + fit.design().getCovariateCount() + fit.design().widths().size();
     return Math.sqrt(
         PassBuilder.computeVariance(dimension, 2.0 * fit.unitLimit() / (share * fit.epsilon())));

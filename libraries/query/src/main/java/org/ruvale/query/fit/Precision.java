@@ -43,7 +43,9 @@ record Precision(double unitCount, double eventCount, long maxRange, double tole
         Math.min(1 << 29, Long.highestOneBit(UNIT_SENSITIVITY / maxRange / maxRange)));
   }
 
-  /** Returns the mean square of a coefficient's rounding error, relative to its sampling variance. */
+  /**
+   * Returns the mean square of a coefficient's rounding error, relative to its sampling variance.
+   */
   double computeRoundingVariance(FixedPoint fixedPoint) {
     double valueStep = unitCount / eventCount / fixedPoint.one();
     double predictorStep = 1.0 / fixedPoint.predictorOne();

@@ -65,7 +65,8 @@ final class UnitModel {
       List<Column> columns,
       double intercept,
       double[] slopes,
-      double hazardCap, Precision precision) {
+      double hazardCap,
+      Precision precision) {
     this.design = design;
     this.precision = precision;
     fixedPoint = precision.chooseFixedPoint(hazardCap);
@@ -81,11 +82,15 @@ final class UnitModel {
       predictor = buildPredictor(columns, intercept + StrictMath.log(total), slopes);
       Expression fullHazard = fixedPoint.applyExponential(predictor);
       long fractionOne = chooseFractionOne(fullHazard);
-      uncapped = divideRounded(multiply(fullHazard, buildElapsedFraction(baseline, fractionOne)), fractionOne);
+      uncapped =
+          divideRounded(
+              multiply(fullHazard, buildElapsedFraction(baseline, fractionOne)), fractionOne);
       for (int edge = 1; edge < design.widths().size(); edge++) {
         Expression fraction = constant(Math.round(fractionOne * baseline[edge] / total));
         cumulative.add(
-            min(min(uncapped, constant(cap)), divideRounded(multiply(fullHazard, fraction), fractionOne)));
+            min(
+                min(uncapped, constant(cap)),
+                divideRounded(multiply(fullHazard, fraction), fractionOne)));
       }
     }
     cumulative.add(min(uncapped, constant(cap)));
@@ -109,8 +114,7 @@ final class UnitModel {
       double maxWeight = Math.min((double) cap / one, 0.25);
       long range = precision.chooseWeightRange(maxWeight, MIN_LOGISTIC_WEIGHT_RANGE);
       long denominator = (long) (range / maxWeight);
-      Expression variance =
-          fixedPoint.applyLogisticVariance(predictor, denominator, range);
+      Expression variance = fixedPoint.applyLogisticVariance(predictor, denominator, range);
       return new Weight(List.of(variance), denominator);
     }
     long maxExpected = expected.getTotal().getRange().max();
@@ -166,8 +170,7 @@ final class UnitModel {
         Map.of(new ProductSum(value, TRUE), 1L), value.getRange().max(), (double) denominator);
   }
 
-  private Expression buildPredictor(
-      List<Column> columns, double intercept, double[] slopes) {
+  private Expression buildPredictor(List<Column> columns, double intercept, double[] slopes) {
     var addends = new ArrayDeque<Expression>();
     for (int index = 0; index < columns.size() && columns.get(index).interval() == 0; index++) {
       Column column = columns.get(index);
@@ -200,7 +203,8 @@ final class UnitModel {
   private long chooseFractionOne(Expression fullHazard) {
     long maxWidth = LongMath.ceilingPowerOfTwo(Collections.max(design.widths()));
     long maxFactor =
-        Math.max(fullHazard.getRange().max(), maxWidth * maxWidth / Collections.min(design.widths()));
+        Math.max(
+            fullHazard.getRange().max(), maxWidth * maxWidth / Collections.min(design.widths()));
     return Math.min(
         16 * fixedPoint.predictorOne(), Long.highestOneBit(Interval.MAX_MAGNITUDE / 2 / maxFactor));
   }
@@ -221,6 +225,7 @@ final class UnitModel {
                         * (baseline[(int) x + 1] - baseline[(int) x])
                         / design.widths().get((int) x)));
     return min(
-        add(start, divideRounded(multiply(slope, design.offset()), slopeOne)), constant(fractionOne - 1));
+        add(start, divideRounded(multiply(slope, design.offset()), slopeOne)),
+        constant(fractionOne - 1));
   }
 }
