@@ -21,9 +21,9 @@ fit_logistic <- function(terms) {
   summarize_fit(glm(reformulate(terms, "event"), binomial, persons))
 }
 
-fit_cox <- function(terms, end = 730) {
+fit_cox <- function(terms, end = 730, event = "died") {
   outcome <- sprintf(
-    "survival::Surv(pmin(days, %d), died & days < %d)", end, end
+    "survival::Surv(pmin(days, %d), %s & days < %d)", end, event, end
   )
   summarize_fit(survival::coxph(reformulate(terms, str2lang(outcome)), persons))
 }
@@ -95,6 +95,10 @@ values <- list(
     glm(systolic_bp >= 176 ~ age + strong_marker + sex, binomial, persons)
   ),
   `Cox regression, rare events` = fit_cox(ten_terms, 12),
+  `Cox regression, correlated covariates` = fit_cox(
+    c("age", "I(age >= 65)", "sex", "d1", "d2", "I(d1 | d3)", "pressure"),
+    event = "died & (d1 | (age > 60 & sex) | pressure > 150)"
+  ),
   `Cox regression` = fit_cox(c("age", "sex", "d1")),
   `Cox regression, rare patterns` = fit_cox(c("sex", paste0("d", 1:7)))
 )

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -151,6 +152,30 @@ class CoverageTest {
         .allMatch(outcome -> outcome.releasedCount == RUN_COUNT)
         .allMatch(outcome -> outcome.missCount <= computeMissLimit(RUN_COUNT))
         .allMatch(outcome -> outcome.meanWidth <= 1.5);
+  }
+
+  /** Two pairs of covariates are nearly collinear, and the model lacks strong interactions. */
+  @Test
+  void intervalsCoverInAMisspecifiedModelOfCorrelatedCovariates() {
+    CompiledQuery query =
+        compileMeasure(
+            "{type: cox_regression, time: days, bins: [0, 60, 180, 365, 730],"
+                + " event: died AND (d1 OR (age > 60 AND male) OR pressure > 150),"
+                + " covariates: {age: {value: age, min: 20, max: 89}, old: age >= 65, male: male,"
+                + " d1: d1, d2: d2, either: d1 OR d3, pressure: {value: pressure, min: 80, max: 200}}}",
+            1);
+
+    List<Outcome> outcomes =
+        simulateCohorts(
+            "Cox regression, correlated covariates",
+            query,
+            new TestPopulation(query.plan()),
+            200_000,
+            RUN_COUNT);
+
+    assertThat(outcomes)
+        .allMatch(outcome -> outcome.releasedCount >= 0.95 * RUN_COUNT)
+        .allMatch(outcome -> outcome.missCount <= computeMissLimit(RUN_COUNT));
   }
 
   /** A Newton fit reads the whole cohort in each step, so it gets fewer runs. */

@@ -31,7 +31,7 @@ class KnownModelTest {
   @ParameterizedTest
   @CsvSource({"-1", "-7", "-10"})
   void logisticFitOf180MillionPersonsIsExactAtAnyShareOfEvents(double logOdds) {
-    JsonNode cell = fitLogisticModel("min: 10, max: 42", logOdds);
+    JsonNode cell = fitLogisticModel("value: bmi, min: 10, max: 42", logOdds);
 
     checkCoefficient(cell, 1, BMI_SLOPE, 0.05);
     checkCoefficient(cell, 2, 0.5, 0.05);
@@ -42,7 +42,7 @@ class KnownModelTest {
    */
   @Test
   void standardErrorAllowsForARoundedNumber() {
-    checkCoefficient(fitLogisticModel("min: 0, max: 700", -1), 1, BMI_SLOPE, 1);
+    checkCoefficient(fitLogisticModel("value: cost, min: 0, max: 7000", -1), 1, BMI_SLOPE / 10, 1);
   }
 
   /**
@@ -115,11 +115,11 @@ class KnownModelTest {
   }
 
   /** Each pattern's odds equal the model's, so the fit has no sampling error. BMI is normal. */
-  private static JsonNode fitLogisticModel(String bmiBounds, double logOdds) {
+  private static JsonNode fitLogisticModel(String numberTerm, double logOdds) {
     CompiledQuery query =
         compileMeasure(
-            "{type: logistic_regression, outcome: died, covariates: {bmi: {value: bmi, %s}, d1: d1}}"
-                .formatted(bmiBounds),
+            "{type: logistic_regression, outcome: died, covariates: {number: {%s}, d1: d1}}"
+                .formatted(numberTerm),
             EXACT_EPSILON);
     var strata = new ArrayList<Stratum>();
     for (long bmi = 100; bmi <= 420; bmi++) {
@@ -145,11 +145,14 @@ class KnownModelTest {
             within(maxStandardErrors * cell.get("standard_errors").get(index).doubleValue()));
   }
 
+  /** The cost is ten times the BMI, and has a wider range. */
   private static PlaintextRecord createRecord(
       long bmi, List<String> codes, boolean hasEvent, long days) {
     return new PlaintextRecord(
         Map.of(
             "bmi",
+            bmi,
+            "cost",
             bmi,
             "sex",
             bmi % 2,

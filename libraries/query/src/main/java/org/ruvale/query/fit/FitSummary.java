@@ -125,7 +125,10 @@ final class FitSummary {
                 * square(spreads[column] / information.getSumOfSquares(column));
         double variance =
             computeVariance(direction, 0, samplingFactor, errors)
-                * square(computeWidening(direction, 0, noise));
+                    * square(computeWidening(direction, 0, noise))
+                + (method == FitSchedule.Method.EVENT_WEIGHTS
+                    ? computeInteractionError(column) / square(width)
+                    : 0);
         output[2 * column + 2] = coefficient;
         output[2 * column + 3] = Math.sqrt(variance + square(binningBias * coefficient));
       }
@@ -195,6 +198,21 @@ final class FitSummary {
     return columns.get(column).mayBeRounded()
         ? slope * information.getTotalWeight() / (6 * square(range))
         : 0;
+  }
+
+  /**
+   * Returns the mean squared error that the other covariates' last steps leave in a slope. An
+   * interaction that the model lacks correlates two columns among the events, but not in the true
+   * information.
+   */
+  private double computeInteractionError(int column) {
+    double error = 0;
+    for (int other = 0; other < fit.design().getCovariateCount(); other++) {
+      error +=
+          square(information.getCorrelationDrift(column, other) * step.getEntry(other))
+              * information.getSumOfSquares(other);
+    }
+    return error / information.getSumOfSquares(column);
   }
 
   /** Returns a column's last step; for an interval, relative to the mean step of all intervals. */

@@ -45,6 +45,9 @@ final class Information {
   /** The noise variance of each entry, on the scale of {@link #correlations}. */
   private final double[][] noise;
 
+  /** The change of each correlation in its latest update. */
+  private final double[][] drifts;
+
   private double totalWeight;
   private double marginVariance;
   private boolean hasPairs;
@@ -57,6 +60,7 @@ final class Information {
     contrastMeans = new double[size];
     correlations = new double[size][size];
     noise = new double[size][size];
+    drifts = new double[size][size];
   }
 
   double getTotalWeight() {
@@ -79,6 +83,10 @@ final class Information {
   /** Returns the noise variance of the sum of products of two centred columns. */
   double getNoiseVariance(int row, int column) {
     return noise[row][column] * squares[row] * squares[column];
+  }
+
+  double getCorrelationDrift(int row, int column) {
+    return drifts[Math.max(row, column)][Math.min(row, column)];
   }
 
   /** Returns the ridge that keeps a step from overshooting if noise has lowered the information. */
@@ -160,6 +168,7 @@ final class Information {
             Math.max(priorVariance, innovation * innovation - OUTLIER_VARIANCES * variance);
         double gain = priorVariance / (priorVariance + variance);
         setEntry(row, column, priorMean + gain * innovation, gain * variance);
+        drifts[row][column] = hasPairs ? gain * innovation / Math.sqrt(scale) : 0;
       }
     }
     hasPairs = true;
