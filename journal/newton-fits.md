@@ -16,7 +16,7 @@ Clipping standardized scores was rejected on paper, since it changes the estimat
 Ten covariates, two of them numbers, on 50,000 persons of `CoverageTest`'s population, at epsilon 1, in
 plaintext. Widths are each coefficient's mean, relative to R's; the target is 1.5.
 
-| model | at first (150 runs) | with a ridge of the information's noise (150) | now (1,000) | coverage now |
+| model | at first (150 runs) | with a ridge of the information's noise (150) | after the search below (1,000) | its coverage |
 |---|---|---|---|---|
 | logistic | 1.15 to 1.38 | 1.06 to 1.32 | 1.03 to 1.27 | 94 to 96% |
 | Poisson | 1.18 to 1.72 | 1.16 to 1.63 | 1.18 to 1.52 | 94 to 97% |
@@ -36,6 +36,65 @@ root mean square of widths and errors; 40 to 200 runs make differences under 0.0
 | rejected: a cap of 1.15 and four steps | Cox 1.47 at most, but one Poisson coefficient covered in 84% |
 
 With a cap of 1.4, the last score's noise alone gives the rarest Cox coefficient about 1.4.
+
+### The second round
+
+The variance of cube noise grows with the square of the vector's length, and 4 of the last Cox score's 15 sums were
+not coefficients. Each row is one change's effect on the widest Cox interval, in 150 to 600 runs.
+
+| change | effect |
+|---|---|
+| the last score leaves out the intervals; the step before predicts them | 1.61 to 1.52 |
+| the last score is averaged with that prediction | 0.02 to 0.03 |
+| no pairs over the events, where their noise exceeds the first step's | 0.03 |
+| stronger damping | 0.03 |
+| rejected: a smaller allowance for the cap, 0.5 of the censored hazard | 0.02, but a Poisson coefficient covered in 91.7% |
+| rejected: the baseline from each interval's events and time | up to 0.04, but a hazard ratio of 15 covered in 74%, against 87% |
+
+The widest intervals are now 1.27, 1.47 and 1.48 times R's, and the lowest coverage is 93.9% (3,000 runs on new seeds).
+A Cox fit sends 12,800 bits for a unit, against 13,500.
+
+The Cox fit of `tools/verification/study-queries/` lost `diabetes` in 12% of runs on the 42M generated records. Its 52,900 persons have
+3,250 deaths, 298 of them in that level, and the events' margins had a fixed tenth of epsilon: a noise of about 75. Their share
+now grows to a fifth as the events get fewer. No coefficient was lost in 3,000 runs, and that interval went from 1.77 to 1.52
+times R's. Two other methods failed there: model weights released the level in 69%, and the method for rare events gave 3.0.
+
+### Other designs
+
+Tuning on one design hid three coverage faults. The first was new, and the others were older.
+
+| design | lowest coverage | cause and change | then |
+|---|---|---|---|
+| a hazard ratio of 15, 12,000 persons | 89% | Steps on the events' information fall short. The damping and the allowance now depend on the effect. | 94.5% |
+| nearly collinear covariates and an omitted interaction, 400,000 persons | 78% | The interaction correlates two columns among the events only. The allowance uses each correlation's drift. | 97% |
+| the Poisson model above, 100,000 persons | 91.7% | The cap's bias grows with the cohort, in standard errors. The cap now starts higher. | 93.2% |
+
+| Cox model on 50,000 persons (300 to 1,000 runs) | released before, widest | now |
+|---|---|---|
+| 10 bins | 99.9%, 2.31 | 100%, 1.86 |
+| one strong, misspecified effect | 87%, 3.10 | 99.6%, 2.79 |
+| two moderately correlated covariates | 99%, 2.36 | 100%, 1.87 |
+| two nearly collinear pairs among seven covariates | 39%, 5.8 | 75%, 8.0 |
+
+## The fixed point
+
+At 42M records the oracle rejected a fit whose coefficients were over 0.05 standard errors from its own. The first version
+had one resolution: 16 bits for a probability, 12 for a predictor, and 8 segments of interpolation for each integer. It assumed that
+rounding errors average out, but all persons of a covariate pattern have the same one. The predictor's step was the first suspect;
+the resolution of a small probability, and of its weight in the information, was far worse.
+
+| largest error without noise, in standard errors | one resolution | chosen by `Precision` |
+|---|---|---|
+| a logistic model of the standard load, 1.3M persons | 0.24 | 0.015 |
+| logistic, Poisson and Cox models, 180M persons | 0.78, 0.35, 0.26 | 0.005 at most |
+| a logistic model with 4,000 events among 180M persons | 39 | 0.004 |
+
+At epsilon 1, the last model's intervals covered in 28%, and now do in 96%. Only the last steps need the finer
+resolution. It costs up to about 1% more bits at 50,000 persons, and 2 to 4% at 2M.
+
+Rounding a number to 1,024 values is the same kind of fault: with a standard deviation of 6 steps it lowered the
+slope by 0.26%, which was 6 standard errors at 180M persons. A unit's sensitivity has no bits left for more values, so the
+standard error allows for it.
 
 ## Rare events
 

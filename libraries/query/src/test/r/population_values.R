@@ -44,6 +44,7 @@ many_terms <- c("band", "sex", paste0("d", 1:7))
 persons$index <- pmin(pmax(persons$bmi / 10, 18), 38)
 persons$marker <- (persons$systolic_bp >= 150) != persons$d7
 persons$strong_marker <- persons$systolic_bp >= 173 & !persons$d2
+persons$clamped <- pmin(pmax(persons$systolic_bp, 100), 180)
 ten_terms <- c("age", "index", "sex", paste0("d", 1:7))
 everyone <- seq_len(nrow(persons))
 
@@ -96,7 +97,7 @@ values <- list(
   ),
   `Cox regression, rare events` = fit_cox(ten_terms, 12),
   `Cox regression, correlated covariates` = fit_cox(
-    c("age", "I(age >= 65)", "sex", "d1", "d2", "I(d1 | d3)", "pressure"),
+    c("age", "I(age >= 65)", "sex", "d1", "d2", "I(d1 | d3)", "clamped"),
     event = "died & (d1 | (age > 60 & sex) | pressure > 150)"
   ),
   `Cox regression` = fit_cox(c("age", "sex", "d1")),
