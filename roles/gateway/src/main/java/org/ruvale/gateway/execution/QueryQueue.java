@@ -87,7 +87,7 @@ final class QueryQueue {
       synchronized (QueryQueue.this) {
         slot = new CompletableFuture<>();
         state = State.WAITING;
-        background = runningProjects.count(project) >= countProjectSlots();
+        background = hasSweep(project);
         grantSlots();
         return slot;
       }
@@ -108,8 +108,8 @@ final class QueryQueue {
     }
 
     /**
-     * Returns whether the query had to wait for others of its own project, as in a sweep, and has
-     * left a slot free. On saturated workers a background query would starve.
+     * Returns whether the query is part of a sweep and has left a slot free. On saturated workers a
+     * background query would starve.
      */
     boolean isBackground() {
       synchronized (QueryQueue.this) {
@@ -297,11 +297,20 @@ final class QueryQueue {
       Entry entry = next.get();
       entry.state = State.RUNNING;
       runningProjects.add(entry.project);
-      entry.background &= runningProjects.size() < slotCount;
+      entry.background =
+          (entry.background || hasSweep(entry.project)) && runningProjects.size() < slotCount;
       virtualTime = Math.max(virtualTime, entry.finishTag - entry.price / 2);
       entry.slot.complete(null);
     }
     meter.setBusy(!runningProjects.isEmpty());
+  }
+
+  /** Returns whether more queries of {@code project} have to wait than can run. */
+  private boolean hasSweep(String project) {
+    return entries.stream()
+            .filter(entry -> entry.project.equals(project) && entry.state != State.SUSPENDED)
+            .count()
+        > 2L * countProjectSlots();
   }
 
   private int countSlots() {

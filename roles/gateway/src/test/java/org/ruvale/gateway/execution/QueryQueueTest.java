@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.gateway.execution.QueueSimulation.Query;
 
@@ -158,18 +159,23 @@ class QueryQueueTest {
     }
   }
 
-  @Test
-  void queryBeyondItsProjectsSlotsWaitsAndRunsInTheBackground() {
+  @ParameterizedTest
+  @CsvSource({"4, false", "6, true"})
+  void queryBeyondItsProjectsSlotsWaitsAndOnlyASweepRunsInTheBackground(
+      int queryCount, boolean expectedBackground) {
     QueryQueue.Entry first = queue.addEntry("a", 1, TIMEOUT);
     assertThat(first.requestSlot()).isDone();
     assertThat(queue.addEntry("a", 1, TIMEOUT).requestSlot()).isDone();
     QueryQueue.Entry third = queue.addEntry("a", 1, TIMEOUT);
     var slot = third.requestSlot();
+    for (int index = 3; index < queryCount; index++) {
+      assertThat(queue.addEntry("a", 1, TIMEOUT).requestSlot()).isNotDone();
+    }
 
     assertThat(slot).isNotDone();
     first.close();
     assertThat(slot).isDone();
-    assertThat(third.isBackground()).isTrue();
+    assertThat(third.isBackground()).isEqualTo(expectedBackground);
   }
 
   private static void recordCompletions(
