@@ -199,3 +199,28 @@ regression took 6 to 14 s with the 10 ms. With one of the 12 workers limited to 
 longest of 30 waits at 1 query/s was 3.6, 3.8 and 9.0 s in three phases, and nothing was refused;
 [the journal](query-failover.md#a-slow-triple) has the phases in between, with an older
 gateway. The load took 606 s.
+
+## Slow links, with the scheduling of 0ff5a2d
+
+The [same setup](../docs/slow-links.md#setup) on other machines, one run each. All 1,360 answers were within the oracle's bounds.
+
+| offered queries/s | queries | refused | answers' p50 / p99 | answers/s | MB a query |
+|---|---|---|---|---|---|
+| 0.25 | 25 | 0 | 1.8 / 5.1 s | | 133 |
+| 0.5, soon after a restart | 40 | 0 | 2.6 / 10.4 s | | 190 |
+| 1 | 60 | 0 | 2.9 / 11.4 s | | 149 |
+| 1 | 60 | 0 | 3.1 / 11.5 s | | 156 |
+| 2 | 90 | 5 | 10.0 / 45.3 s | 1.34 | 153 |
+| 12 | 720 | 560 | 32.6 / 67.7 s | 1.57 | 138 |
+
+| within 10 s | other projects' p50 / p99 | answered, and their p99 | refused |
+|---|---|---|---|
+| 300 standard queries | 2.5 / 8.4 s | 25, in 28 s | 275, within 0.25 s |
+| 12 logistic regressions | 3.2 / 6.1 s | 11, in 29 s | 1 |
+
+| fault, from 10 to 15 s into the phase | queries/s | queries | refused | answers' p50 / p99 |
+|---|---|---|---|---|
+| a worker limited to 100 Mbit/s for 70 s | 0.5 | 60 | 0 | 3.7 / 23.2 s |
+| the same until the end | 1 | 60 | 0 | 11.1 / 43.1 s |
+| a worker's machine cut off until the end | 1 | 60 | 1 | 4.5 / 18.8 s |
+| power loss for 20 s of a worker, of a gateway with two control members, and of seven site replicas | 1 | 70 | 0 | 5.4 / 37.9 s |

@@ -72,6 +72,8 @@ probably because RocksDB had compacted the benchmark's merged state. That was no
 
 ## Still open
 
+The late refusals, the shards' mutual wait and the repeated replication were [fixed later](overload.md#late-refusals-congestion-and-the-window).
+
 - At 12 queries/s on 1 Gbit/s, over 1% of the refusals came at the 60 s timeout, not at once. The gateway had admitted those queries, so its
   estimate was too low; later arrivals of other projects probably passed them.
 - Under a sweep the estimate errs the other way: it admitted 25 of 300 queries, which used half of their timeout.

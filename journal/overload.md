@@ -50,3 +50,40 @@ as usual, against a limit of 2.5. So the underestimate hides a gap in the isolat
 That diagnosis was wrong. On an idle machine the same test was refused with 144 s, in a run of 9 s. A project's own
 sequential queries had counted as other projects' arrivals, which left its burst 5% of the capacity. Arrivals are
 now kept for each project, and its own count as at most one query.
+
+## Late refusals, congestion and the window
+
+42M records on [21 machines](../docs/slow-links.md#setup), whose hosts withheld up to half of a worker's CPU time. Old and new builds got
+the same queries, but did not alternate, and equal runs differed by a factor of two.
+
+| problem | change | gain by itself |
+|---|---|---|
+| Fair queueing let cheaper arrivals pass an admitted query until its timeout | An admission is a commitment: the fair order applies only among the queries up to the first that would be late | None of 742 refusals took over 0.4 s; before, on other machines, over 1% took 60 s. No query expired in 15 simulations |
+| Two queries each held one shard's memory | Shards are admitted in order | A unit test only. No debit timeout occurred under overload |
+| Concurrent queries replicated the same column | The first claims it, and the others wait | Cold p50 / p99: 9.4 / 15.4 s before, and 7.3 / 13.0 s after, with no fewer bytes in that run, which had reruns. With all changes, 210 MB a query against 237 |
+| A slow triple was excluded only after a hedge had won, and then kept its other attempts | The pings' queueing delay, with a low rate, excludes it and fails its attempts | It had queries for 24 s before, and 4 to 6 s after. p50 / p99: 23.8 / 66.7 s with 6 refused before; 12.0 / 24.1 s with none refused after |
+| One triple filled 140 of 240 MB/s with 12 batches | The window grows with the idle round trip, and shrinks with the queue | With fixed factors on one triple, in turn, p99: 14.6 and 10.1 s at 2, 14.4 and 21.2 s at 1, and 13.0 s at 1.5. Two triples gain nothing |
+| A project's third concurrent query ran in the background, and was among the longest waits after a lost worker | Only a project with over twice its slots is a sweep | Not measurable in the noise. A sweep's first queries now compete with other projects |
+
+| tried | result |
+|---|---|
+| earliest timeout first as soon as any query is critical, and sweeps up to the whole capacity | In the simulation, five sweeps got another project refused |
+| a fixed window of 32 | One triple sent 165 MB/s, but round trips rose to 50 ms, and with two triples p50 was 9.5 s against 5.9 |
+| exclusion at the first three delayed pings | It took 0.8 s, but stalls of a busy host excluded a healthy triple three times under overload: 0.91 answers/s, and one query unanswered after 80 s. The 2 s rule made no false exclusion in the last two series, but did exclude a triple on the busiest hosts before them |
+| hedges below a quarter of the peak rate | None of 18 won while no link was limited |
+| probing an excluded triple within its group | The replay waited for the busy triple and never reached the rate; no readmission within 45 s |
+| padded pings, which would also show a slow idle link | Not built: they would delay the abort signals on the same connection |
+
+Before two workers on the busiest hosts were replaced, nearly the final build had these p50 / p99 at 1 query/s, with none refused:
+9.3 / 17.7 s and 6.3 / 11.8 s without a fault, 6.6 / 17.6 s with the slow link, and 7.4 / 22.9 s with a lost worker.
+
+**A wrong guess: that the survivor's empty caches cause the wait after a lost worker.** Its reruns lacked only 10 to 90 MB each. The survivor's
+capacity equals the load, so every burst stays queued. No gain was shown here: 23 to 31 s, against 18.8 s earlier on other machines.
+
+### Still open
+
+- A query takes about 100 rounds, and each waits in the link's queue. One logistic regression took 13 to 29 s for 145 MB.
+- Other projects waited longer beside a sweep than [earlier](earlier-measurements.md#slow-links-with-the-scheduling-of-0ff5a2d), 12 to 17 s against 8.4. The
+  hosts, the wider window, and the background delay of 15 s instead of 60 were not separated.
+- A heartbeat timeout between two shards excludes the named worker's triple, although the reporting worker may be the stalled one.
+- A lost or slow triple still costs whole attempts, not single batches.
