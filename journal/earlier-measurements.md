@@ -224,3 +224,57 @@ The [same setup](../docs/slow-links.md#setup) on other machines, one run each. A
 | the same until the end | 1 | 60 | 0 | 11.1 / 43.1 s |
 | a worker's machine cut off until the end | 1 | 60 | 1 | 4.5 / 18.8 s |
 | power loss for 20 s of a worker, of a gateway with two control members, and of seven site replicas | 1 | 70 | 0 | 5.4 / 37.9 s |
+
+## The standard load, before the sort and the packed programs
+
+An idle machine answered about 4.2 standard queries/s at 42M records, so at 5 queries/s a queue grew. That machine was
+slower than the one of the performance page.
+
+| figure | measured | target |
+|---|---|---|
+| p99 at 5 queries/s | 9.0 and 10.2 s in two of eight minutes; the other six had refusals | 1 s |
+| highest rate with p99 within 1 s | 2 queries/s in one phase, but the phase at 1 query/s missed it | 10 |
+| p99 at 5 queries/s while a node is killed or paused | 2.6 to 25 s; refusals in 2 of 12 faults | 2 s, nothing refused |
+| p99 at 1 query/s in the first minute after all nodes start | 8.1, 5.9, 7.7 and 6.9 s; p50 0.5 to 0.9 s | 2 s |
+| CPU of all nodes for each query | 4.1 core-s one at a time; 5.4 to 7.8 at 5 queries/s; 12 to 14 in the first minute | 1.5 |
+| MB that one operator sends: median, mean, largest of 100 queries | 96, 141, 1,135 | 50, 100, 400 |
+| CPU of the `dense` readmission query against [HPMPC](#against-a-general-engine) | about half; not measured in one run | a sixth |
+| p99 at 1 query/s with the largest site paused, on [standby shares](../docs/standby-shares.md), first outage | 8.5 s; p50 0.66 s; none of 60 refused; 454 MB a query | 3 s |
+
+At 5 queries/s the aggregators use 77% of the CPU time and the sites 17%. The nodes hold up to 98 GB.
+
+| queries/s | queries | refused | answers' p50 | answers' p99 |
+|---|---|---|---|---|
+| 1 | 30 | 0 | 0.33 s | 1.46 s |
+| 2 | 60 | 0 | 0.32 s | 0.89 s |
+| 3 | 90 | 0 | 0.39 s | 2.05 s |
+| 3, directly after a restart with standby shares | 90 | 1 | 2.8 s | 12.8 s |
+| 3, directly after a load, in another run | 60 | 0 | 8.3 s | 16.3 s |
+| 5, second minute after a start; four runs | 300 each | 10, 5, 9, 16 | 6.7, 6.0, 4.0, 4.6 s | 53, 31, 37, 43 s |
+| 5, third minute | 300 each | 7, 11, 0, 0 | 5.9, 6.8, 1.6, 1.9 s | 49, 38, 9.0, 10.2 s |
+| 8, of which 4.6 were answered | 240 | 36 | 5.8 s | 29 s |
+| 5 of `dense` | 200 | 0 | 0.73 s | 10.2 s |
+| 1, beside another project's sweep | 30 | 0 | 0.71 s | 1.87 s |
+| that sweep | 300 | 39 | 24 s | 43 s |
+
+Every refusal came within about 0.14 s. Release 0.1.0 had a p99 of 0.7 to 2.9 s for `dense` at 42M records,
+[on other machines and with caches that only `dense` had filled](#release-010).
+
+p99 of 105 queries at 5 queries/s. The machine is overloaded at that rate without a fault too.
+
+| node | killed | paused |
+|---|---|---|
+| aggregator worker | 2 refused; answers 14.5 s | 23.5 s |
+| gateway | 6 refused; answers 15.4 s | 8.0 s |
+| control leader | 12.3 s | 12.9 s |
+| replica of the largest site | 2.6 s | 3.8 s |
+| shuffler | 5.7 s | 10.8 s |
+| linker | 11.5 s | 25.3 s |
+
+Batches of 1,000 rows were acknowledged within 5.1 s, or 9.4 s while a shuffler was killed. A local
+cluster publishes at once; [epochs](../docs/epochs.md#acknowledgement) has the times under a real network's default.
+
+The oracle checked 305 answers, a sample of these runs' 4,974 and the exact queries, and rejected 63. It
+then ignored the default birth dates that sites learn. On 126 answers from a second load, that oracle
+rejected 31, all with an age, and the corrected one rejected one. Three coefficients of that fit lay outside their bounds, because of
+[rounding in the fits](newton-fits.md).
