@@ -278,3 +278,35 @@ The oracle checked 305 answers, a sample of these runs' 4,974 and the exact quer
 then ignored the default birth dates that sites learn. On 126 answers from a second load, that oracle
 rejected 31, all with an age, and the corrected one rejected one. Three coefficients of that fit lay outside their bounds, because of
 [rounding in the fits](newton-fits.md).
+
+## Against release 0.1.0, at 4.2M records
+
+Three alternating runs each on one idle machine of that type; median and range. All 2,004 answers were right.
+In release 0.1.0, `dense` is named `standard`. [Another section](#against-the-baseline-at-42m-records)
+compares the baseline with an earlier version.
+
+```sh
+./ruvale bench --people 1800000 --seed 4101 --warm-up 3 \
+    --phase mix=dense,rate=5,duration=15 --phase mix=dense,rate=5,duration=40 \
+    --phase=mix={count,readmission},sequential=12 --phase mix=groups300,sequential=5 \
+    --phase=mix={mean,survival},sequential=6 --phase=mix={regression,logistic},sequential=5
+```
+
+| `dense` at 5 queries/s | release 0.1.0 | before 7e785f2 |
+|---|---|---|
+| p99, first 15 s | 0.98 s (0.73-1.42) | 0.56 s (0.55-0.75) |
+| p99, next 40 s | 0.45 s (0.44-0.53) | 0.39 s (0.37-0.40) |
+| p50 | 0.158 s (0.150-0.175) | 0.184 s (0.172-0.197) |
+| core-s a query | 1.27 (1.23-1.40) | 1.32 (1.30-1.38) |
+| MB a query | 19.5 | 11.4 |
+| load | 43 s (40-57) | 48 s (46-52) |
+
+| one at a time: release 0.1.0, before 7e785f2 | p50 in seconds | core-s | MB |
+|---|---|---|---|
+| `count` | 0.099, 0.096 | 0.80, 0.82 | 1.9, 1.8 |
+| `readmission`, **slower** | 0.144, 0.177 | 1.11, 1.39 | 16, 15 |
+| `groups300` | 0.211, 0.220 | 2.10, 1.88 | 66, 27 |
+| `mean`, **slower** | 0.174, 0.247 | 1.36, 1.68 | 42, 40 |
+| `survival`, **slower** | 0.147, 0.172 | 1.10, 1.43 | 34, 11 |
+| `regression` | 0.232, 0.210 | 2.01, 1.72 | 76, 32 |
+| `logistic` | 0.345, 0.249 | 2.36, 1.77 | 151, 44 |
