@@ -66,9 +66,9 @@ final class BatchEvaluator {
     List<FirstMemberCompaction.Input> inputs = new ArrayList<>();
     for (ChunkJob job : jobs) {
       PlaneTable table = job.chunk().toTable();
-      checksum.addWords(table.members(), 0, table.wordCount());
       GroupSchedule schedule = job.route().schedule();
       if (schedule == null) {
+        checksum.addWords(table.members(), 0, table.wordCount());
         table.fields().forEach(x -> checksum.addWords(x.plane(), 0, x.plane().own().length));
       } else {
         inputs.add(new FirstMemberCompaction.Input(table, schedule, job.groupSeed()));

@@ -77,7 +77,8 @@ public final class FirstMemberCompaction {
    * Compacts the tables in common rounds. A lane of a result that is no member is all zeros, or
    * another lane of its table.
    *
-   * @param checksum receives the shares of all fields, while they are in the processor's cache
+   * @param checksum receives the shares of the members and all fields, while they are in the
+   *     processor's cache
    * @return nothing for a table of which a member remains after the last round
    */
   public static List<Optional<PlaneTable>> compactTables(

@@ -25,10 +25,6 @@ record PackedValues(long[] words, int width) {
 
   /** Writes value {@code order[i]} as value i of {@code target}, for a whole number of tiles. */
   void gatherValues(int[] order, PackedValues target) {
-    if (target.width == Long.SIZE) {
-      gatherValues(order, target.words);
-      return;
-    }
     long[] values = new long[GATHER_STEP];
     for (int from = 0; from < order.length; from += GATHER_STEP) {
       gatherStep(order, from, GATHER_STEP, values, 0);

@@ -192,9 +192,10 @@ public final class DisclosureControl {
             parameters.unitLimit,
             parameters.minCellSize,
             usesTable ? addTally(new Histogram(design.listFactors(), false)) : -1));
+    List<ModelFit.Level> levels = design.listLevels();
     List<LinearForm> sizes = FitStatistics.sumLevels(design, usesTable);
     for (int index = 0; index < sizes.size(); index++) {
-      long perPerson = design.listLevels().get(index).range() * parameters.unitLimit;
+      long perPerson = levels.get(index).range() * parameters.unitLimit;
       long minimum = perPerson * (parameters.minCellSize - 1) + 1;
       var exactTest = new Threshold(toTerms(sizes.get(index)), minimum, List.of(), List.of(), 0);
       releases.add(new Release(List.of(), List.of(exactTest)));

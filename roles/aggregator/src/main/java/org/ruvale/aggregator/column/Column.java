@@ -26,4 +26,9 @@ public record Column(RecordExpression expression, HashCode digest, int absentPar
   public int getPlaneCount() {
     return expression.getWidth();
   }
+
+  /** Returns whether the column is cached at its first use. */
+  public boolean isWide() {
+    return getPlaneCount() > ColumnSharing.MAX_NARROW_PLANE_COUNT;
+  }
 }

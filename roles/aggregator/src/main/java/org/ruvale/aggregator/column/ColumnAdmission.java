@@ -3,7 +3,6 @@ package org.ruvale.aggregator.column;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.hash.HashCode;
-import org.ruvale.protocol.sharing.ColumnSharing;
 
 /**
  * Decides which columns enter a cache. Most queries have a filter column that no later query uses;
@@ -21,7 +20,6 @@ public final class ColumnAdmission {
   public boolean admitColumn(Column column, long sessionId) {
     long firstSessionId =
         firstSessionByColumn.asMap().computeIfAbsent(column.digest(), _ -> sessionId);
-    return firstSessionId != sessionId
-        || column.getPlaneCount() > ColumnSharing.MAX_NARROW_PLANE_COUNT;
+    return firstSessionId != sessionId || column.isWide();
   }
 }

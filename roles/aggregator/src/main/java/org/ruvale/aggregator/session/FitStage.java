@@ -102,10 +102,11 @@ final class FitStage {
                 return openPass(
                     pass,
                     () -> {
-                      long[] shares = isFirstShard ? totals.get() : new long[0];
-                      return isFirstShard
-                          ? runner.compute(() -> computeTotals.apply(shares))
-                          : shares;
+                      if (!isFirstShard) {
+                        return new long[0];
+                      }
+                      long[] shares = totals.get();
+                      return runner.compute(() -> computeTotals.apply(shares));
                     });
               }
             });

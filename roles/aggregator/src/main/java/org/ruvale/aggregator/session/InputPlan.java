@@ -18,7 +18,6 @@ import org.ruvale.circuit.Chunk.Shape;
 import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.record.Derivation;
 import org.ruvale.mpc.party.SharedPlane;
-import org.ruvale.protocol.sharing.ColumnSharing;
 
 /**
  * Which inputs each chunk needs, and which of them are not cached. It is a function of the
@@ -113,7 +112,7 @@ record InputPlan(
     Set<HashCode> claimedColumns = new HashSet<>();
     missingSlicesByColumn.forEach((index, slices) -> {
       Column column = task.columns().get(index);
-      if (column.getPlaneCount() > ColumnSharing.MAX_NARROW_PLANE_COUNT
+      if (column.isWide()
           && slices.stream().mapToLong(Slice::getPlaneWordCount).sum() >= MIN_CLAIMED_WORD_COUNT) {
         claimedColumns.add(column.digest());
       }

@@ -1,6 +1,5 @@
 package org.ruvale.gateway.execution;
 
-import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -131,7 +130,7 @@ final class Attempt {
 
   List<Triple> listUnfinishedTriples() {
     return IntStream.range(0, triples.size())
-        .filter(shard -> !calls.get(shard * calls.size() / triples.size()).output.isDone())
+        .filter(shard -> !getLeaderCall(shard).output.isDone())
         .mapToObj(triples::get)
         .toList();
   }
@@ -147,9 +146,13 @@ final class Attempt {
 
   /** Returns the evaluation time of each shard, once {@link #run} has returned. */
   List<Long> listEvaluationMillis() {
-    return Lists.partition(calls, calls.size() / triples.size()).stream()
-        .map(shardCalls -> shardCalls.getFirst().output.resultNow().getEvaluationMillis())
+    return IntStream.range(0, triples.size())
+        .mapToObj(shard -> getLeaderCall(shard).output.resultNow().getEvaluationMillis())
         .toList();
+  }
+
+  private WorkerCall getLeaderCall(int shardIndex) {
+    return calls.get(shardIndex * calls.size() / triples.size());
   }
 
   /** Combines the operators' shares, in party order, if both copies of each share are equal. */

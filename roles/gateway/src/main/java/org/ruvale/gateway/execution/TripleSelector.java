@@ -96,7 +96,7 @@ final class TripleSelector {
 
   /** Returns an excluded triple that is idle and healthy. */
   Optional<Triple> findExcludedTriple() {
-    excludedTriples.retainAll(Triple.formTriples(monitor.listWorkersByOperator(), _ -> true));
+    excludedTriples.retainAll(formAlignedTriples());
     congestedTriples.retainAll(excludedTriples);
     return excludedTriples.stream()
         .filter(triple -> getWeight(triple) == 0)
@@ -222,9 +222,7 @@ final class TripleSelector {
             monitor.listWorkersByOperator(), worker -> isAtLeast(worker, Health.COLD))
         .stream()
         .filter(triple -> !servingTriples.contains(triple) && getWeight(triple) == 0)
-        .filter(triple ->
-            !breaksLiveTriple(
-                triple, Triple.formTriples(monitor.listWorkersByOperator(), _ -> true)))
+        .filter(triple -> !breaksLiveTriple(triple, formAlignedTriples()))
         .filter(triple ->
             !triple.workers().stream().allMatch(worker -> isAtLeast(worker, Health.HEALTHY)))
         .findFirst();
@@ -246,7 +244,7 @@ final class TripleSelector {
     if (!excludedTriples.isEmpty()) {
       for (Health level : List.of(Health.HEALTHY, Health.SUSPECTED)) {
         List<Triple> triples =
-            Triple.formTriples(monitor.listWorkersByOperator(), _ -> true).stream()
+            formAlignedTriples().stream()
                 .filter(triple -> !excludedTriples.contains(triple))
                 .filter(triple ->
                     triple.workers().stream().allMatch(x -> isAtLeast(x, level) || isAwaited(x)))
@@ -257,6 +255,11 @@ final class TripleSelector {
       }
     }
     return formHealthiestTriples();
+  }
+
+  /** Returns the triples of the workers at equal positions, whatever their health. */
+  private List<Triple> formAlignedTriples() {
+    return Triple.formTriples(monitor.listWorkersByOperator(), _ -> true);
   }
 
   /** Moving a shard to triples that have not cached it costs more than a short wait. */
