@@ -310,3 +310,8 @@ compares the baseline with an earlier version.
 | `survival`, **slower** | 0.147, 0.172 | 1.10, 1.43 | 34, 11 |
 | `regression` | 0.232, 0.210 | 2.01, 1.72 | 76, 32 |
 | `logistic` | 0.345, 0.249 | 2.36, 1.77 | 151, 44 |
+
+## Builds behind the manual's figures
+
+The comparison with release 0.1.0 ran commit ef4d458. On slow links, workers and gateways ran faaab47 in series A and
+f633baa in series B, and the other nodes 7e785f2.

@@ -71,3 +71,19 @@ quarter went to the JVMs' collectors and compilers. The machine was shared, so t
 
 In one run each, the third minute's p99 went from 17.8 s to 4.9 s without the sort and the last row, and to 1.9 s with them; a query took
 4.7, 3.4 and 3.0 core-s. In the first minute, 65 to 70% of a site's time was still its compilers.
+
+### All of these together
+
+Three runs each, alternating, on a slower idle machine, at 42M records. Each run starts all nodes, and has the phases
+`rate=1,duration=40` and twice `rate=5,duration=50`. The oracle did not check these answers. The host delayed 7e785f2's
+processors for 16 to 36 s in a run, and f633baa's for 3 to 12 s.
+
+| phase | figure | commit 7e785f2 | commit f633baa |
+|---|---|---|---|
+| 1 query/s | p99, in seconds | 9.2, 11.2, 16.7 | 9.3, 9.0, 4.2 |
+| 5 queries/s | refused, of 250 | 5, 38, 48 | 21, 7, 0 |
+| | answers' p99 | 38, 36, 54 | 32, 18, 13 |
+| 5 queries/s again | refused, of 250 | 27, 21, 31 | 0, 0, 0 |
+| | answers' p99 | 36, 39, 38 | 8.4, 4.4, 15.1 |
+| | core-s a query | 8.4, 8.3, 8.7 | 6.2, 4.9, 5.8 |
+| | MB a query | 179, 168, 177 | 143, 137, 149 |
