@@ -1,12 +1,16 @@
 package org.ruvale.circuit;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.partitioningBy;
 
+import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ruvale.circuit.compact.Capacity;
 import org.ruvale.circuit.compact.Route.ShuffleStage;
@@ -14,9 +18,11 @@ import org.ruvale.circuit.record.RecordProgram;
 import org.ruvale.circuit.tally.TallyProgram;
 import org.ruvale.circuit.tally.UnitPlanes;
 import org.ruvale.mpc.circuit.PlanePool;
+import org.ruvale.mpc.compact.AdditiveTable;
 import org.ruvale.mpc.compact.FirstMemberCompaction;
 import org.ruvale.mpc.compact.GroupSchedule;
 import org.ruvale.mpc.compact.PlaneTable;
+import org.ruvale.mpc.compact.SharedTable;
 import org.ruvale.mpc.compact.ShuffleCompaction;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.ShareChecksum;
@@ -24,7 +30,8 @@ import org.ruvale.mpc.party.SharedPlane;
 
 /**
  * Takes one batch of chunks along their routes: compact the records, compute the units, compact the
- * units, and tally. Chunks share the rounds of each step.
+ * units, and tally. Chunks share the rounds of each step if they use the same unit planes; a common
+ * tally of other chunks would spend the gates of all planes on each.
  */
 final class BatchEvaluator {
   /** The words from {@code from} to {@code to} of the chunk at {@code chunkIndex}. */
@@ -50,74 +57,93 @@ final class BatchEvaluator {
   }
 
   QueryCircuit.BatchResult evaluateJobs(List<ChunkJob> jobs) {
-    List<ChunkJob> compacted = shuffleRecords(extractMembers(jobs));
-    tallyChunks(
-        compacted.stream()
-            .filter(job -> job.route().shuffleStage() != ShuffleStage.UNITS)
-            .map(ChunkJob::chunk)
-            .toList());
-    tallyShuffledUnits(selectJobs(compacted, ShuffleStage.UNITS));
+    List<ChunkJob> compacted = compactRecords(jobs);
+    Multimaps.index(compacted, job -> records.getUsedPlanes(job.chunk().getShape()))
+        .asMap()
+        .forEach((usedPlanes, group) -> {
+          Map<Boolean, List<ChunkJob>> byUnitShuffle =
+              group.stream()
+                  .collect(partitioningBy(job -> job.route().shuffleStage() == ShuffleStage.UNITS));
+          tallyChunks(usedPlanes, listChunks(requireNonNull(byUnitShuffle.get(false))));
+          tallyShuffledUnits(usedPlanes, requireNonNull(byUnitShuffle.get(true)));
+        });
     checksum.verify(party);
     return new QueryCircuit.BatchResult(totals, overflowCount, retainedUnits);
   }
 
+  private List<ChunkJob> compactRecords(List<ChunkJob> jobs) {
+    try (PlanePool pool = PlanePool.acquire()) {
+      List<SharedTable> tables = extractMembers(jobs, pool);
+      List<ShuffleCompaction.Input> shuffleInputs = new ArrayList<>();
+      List<AdditiveTable> reshareInputs = new ArrayList<>();
+      for (int index = 0; index < jobs.size(); index++) {
+        if (jobs.get(index).route().shuffleStage() == ShuffleStage.RECORDS) {
+          shuffleInputs.add(createShuffleInput(jobs.get(index), tables.get(index), index));
+        } else if (tables.get(index) instanceof AdditiveTable table) {
+          reshareInputs.add(table);
+        }
+      }
+      Iterator<PlaneTable> shuffled =
+          ShuffleCompaction.compactTables(party, shuffleInputs, pool).iterator();
+      Iterator<PlaneTable> reshared =
+          AdditiveTable.reshareTables(party, reshareInputs, pool).iterator();
+      List<ChunkJob> compacted = new ArrayList<>(jobs);
+      for (int index = 0; index < jobs.size(); index++) {
+        if (jobs.get(index).route().shuffleStage() == ShuffleStage.RECORDS) {
+          compacted.set(index, jobs.get(index).withTable(shuffled.next()));
+        } else if (tables.get(index) instanceof AdditiveTable) {
+          compacted.set(index, jobs.get(index).withTable(reshared.next()));
+        }
+      }
+      return compacted;
+    }
+  }
+
   /** A chunk whose compaction overflows goes on with all its persons. */
-  private List<ChunkJob> extractMembers(List<ChunkJob> jobs) {
+  private List<SharedTable> extractMembers(List<ChunkJob> jobs, PlanePool pool) {
+    List<SharedTable> tables = new ArrayList<>();
     List<FirstMemberCompaction.Input> inputs = new ArrayList<>();
     for (ChunkJob job : jobs) {
       PlaneTable table = job.chunk().toTable();
+      tables.add(table);
       GroupSchedule schedule = job.route().schedule();
       if (schedule == null) {
-        checksum.addWords(table.members(), 0, table.wordCount());
-        table.fields().forEach(x -> checksum.addWords(x.plane(), 0, x.plane().own().length));
+        table.listPlanes().forEach(plane -> checksum.addWords(plane, 0, plane.own().length));
       } else {
         inputs.add(new FirstMemberCompaction.Input(table, schedule, job.groupSeed()));
       }
     }
-    List<Optional<PlaneTable>> tables =
-        FirstMemberCompaction.compactTables(party, inputs, checksum);
-    overflowCount = (int) tables.stream().filter(Optional::isEmpty).count();
-    Iterator<Optional<PlaneTable>> results = tables.iterator();
-    return jobs.stream()
-        .map(job ->
-            job.route().schedule() == null
-                ? job
-                : job.withChunk(results.next().map(job.chunk()::withTable).orElse(job.chunk())))
-        .toList();
+    Iterator<Optional<AdditiveTable>> results =
+        FirstMemberCompaction.compactTables(party, inputs, checksum, pool).iterator();
+    IntStream.range(0, jobs.size())
+        .filter(index -> jobs.get(index).route().schedule() != null)
+        .forEach(index ->
+            results.next().ifPresentOrElse(x -> tables.set(index, x), () -> overflowCount++));
+    return tables;
   }
 
-  private List<ChunkJob> shuffleRecords(List<ChunkJob> jobs) {
-    List<ChunkJob> shuffled = selectJobs(jobs, ShuffleStage.RECORDS);
-    Iterator<PlaneTable> results =
-        shuffleTables(shuffled, shuffled.stream().map(job -> job.chunk().toTable()).toList())
-            .iterator();
-    return jobs.stream()
-        .map(job ->
-            job.route().shuffleStage() == ShuffleStage.RECORDS
-                ? job.withChunk(job.chunk().withTable(results.next()))
-                : job)
-        .toList();
+  private ShuffleCompaction.Input createShuffleInput(ChunkJob job, SharedTable table, int index) {
+    Capacity capacity = requireNonNull(job.capacity());
+    return new ShuffleCompaction.Input(
+        table, capacity.padding(), capacity.value(), (dealer + index) % Party.COUNT);
   }
 
-  private List<PlaneTable> shuffleTables(List<ChunkJob> jobs, List<PlaneTable> tables) {
-    List<ShuffleCompaction.Input> inputs = new ArrayList<>();
-    for (int index = 0; index < jobs.size(); index++) {
-      Capacity capacity = requireNonNull(jobs.get(index).capacity());
-      inputs.add(
-          new ShuffleCompaction.Input(
-              tables.get(index),
-              capacity.padding(),
-              capacity.value(),
-              (dealer + index) % Party.COUNT));
+  private List<PlaneTable> shuffleUnits(BitSet usedPlanes, List<ChunkJob> jobs) {
+    List<PlaneTable> tables = computeUnitTables(usedPlanes, listChunks(jobs));
+    try (PlanePool pool = PlanePool.acquire()) {
+      return ShuffleCompaction.compactTables(
+          party,
+          IntStream.range(0, jobs.size())
+              .mapToObj(i -> createShuffleInput(jobs.get(i), tables.get(i), i))
+              .toList(),
+          pool);
     }
-    return ShuffleCompaction.compactTables(party, inputs);
   }
 
-  private void tallyChunks(List<Chunk> chunks) {
+  private void tallyChunks(BitSet usedPlanes, List<Chunk> chunks) {
     for (List<Piece> pass : cutPasses(chunks, true)) {
       List<Chunk> inputs = pass.stream().map(piece -> slicePiece(chunks, piece)).toList();
       int wordCount = records.countUnitWords(inputs);
-      BitSet usedPlanes = getUsedPlanes(inputs);
       try (PlanePool pool = PlanePool.acquire()) {
         List<SharedPlane> units = allocatePlanes(usedPlanes, wordCount, pool);
         records.evaluate(party, inputs, usedPlanes, units, pool);
@@ -128,20 +154,22 @@ final class BatchEvaluator {
     }
   }
 
-  private void tallyShuffledUnits(List<ChunkJob> jobs) {
-    List<Chunk> chunks = jobs.stream().map(ChunkJob::chunk).toList();
-    List<PlaneTable> tables = shuffleTables(jobs, computeUnitTables(chunks));
-    BitSet usedPlanes = getUsedPlanes(chunks);
+  private void tallyShuffledUnits(BitSet usedPlanes, List<ChunkJob> jobs) {
+    if (jobs.isEmpty()) {
+      return;
+    }
+    List<Chunk> chunks = listChunks(jobs);
+    List<PlaneTable> tables = shuffleUnits(usedPlanes, jobs);
     int wordCount = 0;
     for (int index = 0; index < tables.size(); index++) {
       wordCount += countUnits(chunks.get(index)) * tables.get(index).wordCount();
     }
     List<SharedPlane> units = new ArrayList<>();
-    for (int plane : usedPlanes.stream().toArray()) {
-      units.add(joinUnitPlane(plane, chunks, tables, wordCount));
+    for (int plane = 0; plane < usedPlanes.cardinality(); plane++) {
+      units.add(joinField(plane, tables, wordCount));
     }
     long passCount =
-        Math.ceilDiv(wordCount * estimateTallyMemoryBits(usedPlanes, wordCount), maxWordsPerPass);
+        Math.ceilDiv(wordCount * tally.estimateMemoryBitsPerUnit(usedPlanes), maxWordsPerPass);
     int step = (int) Math.ceilDiv(wordCount, Math.max(1, passCount));
     for (int from = 0; from < wordCount; from += step) {
       int length = Math.min(step, wordCount - from);
@@ -157,16 +185,11 @@ final class BatchEvaluator {
     }
   }
 
-  private long estimateTallyMemoryBits(BitSet usedPlanes, int wordCount) {
-    return wordCount == 0 ? 0 : tally.estimateMemoryBitsPerUnit(usedPlanes);
-  }
-
-  /** Returns each chunk's units, with one field for each unit plane that the chunk uses. */
-  private List<PlaneTable> computeUnitTables(List<Chunk> chunks) {
-    List<PlaneTable> tables = chunks.stream().map(this::allocateUnitTable).toList();
+  /** Returns each chunk's units, with one field for each of {@code usedPlanes}. */
+  private List<PlaneTable> computeUnitTables(BitSet usedPlanes, List<Chunk> chunks) {
+    List<PlaneTable> tables = chunks.stream().map(x -> allocateUnitTable(usedPlanes, x)).toList();
     for (List<Piece> pass : cutPasses(chunks, false)) {
       List<Chunk> inputs = pass.stream().map(piece -> slicePiece(chunks, piece)).toList();
-      BitSet usedPlanes = getUsedPlanes(inputs);
       try (PlanePool pool = PlanePool.acquire()) {
         List<SharedPlane> units = allocatePlanes(usedPlanes, records.countUnitWords(inputs), pool);
         records.evaluate(party, inputs, usedPlanes, units, pool);
@@ -175,8 +198,7 @@ final class BatchEvaluator {
           Chunk chunk = chunks.get(piece.chunkIndex());
           Iterator<PlaneTable.Field> fields = tables.get(piece.chunkIndex()).fields().iterator();
           int length = piece.to() - piece.from();
-          for (int plane : getUsedPlanes(List.of(chunk)).stream().toArray()) {
-            SharedPlane source = units.get(getRank(usedPlanes, plane));
+          for (SharedPlane source : units) {
             SharedPlane target = fields.next().plane();
             for (int unit = 0; unit < countUnits(chunk); unit++) {
               int targetOffset = unit * chunk.wordCount() + piece.from();
@@ -191,29 +213,24 @@ final class BatchEvaluator {
     return tables;
   }
 
-  private PlaneTable allocateUnitTable(Chunk chunk) {
+  private PlaneTable allocateUnitTable(BitSet usedPlanes, Chunk chunk) {
     int unitCount = countUnits(chunk);
     return new PlaneTable(
         chunk.wordCount(),
         chunk.live(),
-        getUsedPlanes(List.of(chunk)).stream()
+        usedPlanes.stream()
             .mapToObj(_ -> SharedPlane.allocate(unitCount * chunk.wordCount()))
             .map(plane -> new PlaneTable.Field(plane, unitCount))
             .toList());
   }
 
-  /** Concatenates one unit plane of all tables, with zeros for a chunk that does not use it. */
-  private SharedPlane joinUnitPlane(
-      int plane, List<Chunk> chunks, List<PlaneTable> tables, int wordCount) {
+  private static SharedPlane joinField(int fieldIndex, List<PlaneTable> tables, int wordCount) {
     SharedPlane joined = SharedPlane.allocate(wordCount);
-    for (int index = 0, offset = 0; index < chunks.size(); index++) {
-      BitSet usedPlanes = records.getUsedPlanes(chunks.get(index).getShape());
-      PlaneTable table = tables.get(index);
-      int length = countUnits(chunks.get(index)) * table.wordCount();
-      if (usedPlanes.get(plane)) {
-        table.fields().get(getRank(usedPlanes, plane)).plane().copyTo(0, joined, offset, length);
-      }
-      offset += length;
+    int offset = 0;
+    for (PlaneTable table : tables) {
+      SharedPlane plane = table.fields().get(fieldIndex).plane();
+      plane.copyTo(0, joined, offset, plane.own().length);
+      offset += plane.own().length;
     }
     return joined;
   }
@@ -248,18 +265,12 @@ final class BatchEvaluator {
         : recordBits;
   }
 
-  private BitSet getUsedPlanes(List<Chunk> chunks) {
-    BitSet usedPlanes = new BitSet();
-    chunks.forEach(chunk -> usedPlanes.or(records.getUsedPlanes(chunk.getShape())));
-    return usedPlanes;
-  }
-
   private int countUnits(Chunk chunk) {
     return records.countUnits(chunk.slotCount());
   }
 
-  private static List<ChunkJob> selectJobs(List<ChunkJob> jobs, ShuffleStage stage) {
-    return jobs.stream().filter(job -> job.route().shuffleStage() == stage).toList();
+  private static List<Chunk> listChunks(List<ChunkJob> jobs) {
+    return jobs.stream().map(ChunkJob::chunk).toList();
   }
 
   private static Chunk slicePiece(List<Chunk> chunks, Piece piece) {
@@ -273,9 +284,5 @@ final class BatchEvaluator {
     return Stream.generate(() -> pool.allocatePlane(wordCount))
         .limit(planes.cardinality())
         .toList();
-  }
-
-  private static int getRank(BitSet planes, int plane) {
-    return planes.get(0, plane).cardinality();
   }
 }

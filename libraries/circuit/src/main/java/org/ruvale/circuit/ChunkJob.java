@@ -3,6 +3,7 @@ package org.ruvale.circuit;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.circuit.compact.Capacity;
 import org.ruvale.circuit.compact.Route;
+import org.ruvale.mpc.compact.PlaneTable;
 
 /**
  * A selected chunk and how it is evaluated.
@@ -15,7 +16,7 @@ public record ChunkJob(Chunk chunk, Route route, @Nullable Capacity capacity, lo
     return new ChunkJob(chunk, Route.DENSE, null, 0);
   }
 
-  ChunkJob withChunk(Chunk compacted) {
-    return new ChunkJob(compacted, route, capacity, groupSeed);
+  ChunkJob withTable(PlaneTable compacted) {
+    return new ChunkJob(chunk.withTable(compacted), route, capacity, groupSeed);
   }
 }

@@ -207,6 +207,11 @@ public final class QueryCircuit {
     return createPlanner(job.chunk()).estimateRoute(job.route(), job.capacity());
   }
 
+  /** Returns a key that is equal for jobs that share all their rounds in a batch. */
+  public String getRoundKey(ChunkJob job) {
+    return job.route().getName() + records.getUsedPlanes(job.chunk().getShape());
+  }
+
   /**
    * Evaluates selected chunks in common rounds.
    *

@@ -100,7 +100,7 @@ class CompactionTest {
     Plan plan = SampleQuery.MANY_GROUPS.compilePlan();
     List<String> routes = new ArrayList<>();
     List<Long> sentBytes = new ArrayList<>();
-    for (int memberCount : List.of(300, 40_000, 131_072)) {
+    for (int memberCount : List.of(300, 30_000, 131_072)) {
       InMemoryNetwork network = new InMemoryNetwork();
       TestBucket bucket = generateCohort(plan, 1, memberCount);
       Outcome outcome = runPlanner(network, plan, bucket);
@@ -157,7 +157,7 @@ class CompactionTest {
   }
 
   private static GroupSchedule getSchedule(Capacity capacity, int seed) {
-    return GroupSchedule.listSchedules(capacity.value(), 1e-11).get(seed / 3 % 3);
+    return GroupSchedule.listSchedules(capacity.value(), 1e-11).get((seed + seed / 9) % 9);
   }
 
   /** Half of the buckets have no empty slot, so that their circuits have no secret one. */

@@ -93,10 +93,10 @@ class MaskingTest {
                 chunks,
                 (x, capacity) -> new ChunkJob(x, Route.DENSE, capacity, 0)));
     ChunkJob large = jobs.getFirst();
-    GroupSchedule schedule = GroupSchedule.listSchedules(large.capacity().value(), 1e-11).get(1);
+    GroupSchedule schedule = GroupSchedule.listSchedules(large.capacity().value(), 1e-11).get(7);
     for (ShuffleStage stage : ShuffleStage.values()) {
-      for (int role = 0; role < Party.COUNT; role++) {
-        Route route = new Route(role == 0 ? schedule : null, stage);
+      for (int role = 0; role < 2 * Party.COUNT; role++) {
+        Route route = new Route(role < Party.COUNT ? schedule : null, stage);
         jobs.add(new ChunkJob(large.chunk(), route, large.capacity(), 0));
       }
     }

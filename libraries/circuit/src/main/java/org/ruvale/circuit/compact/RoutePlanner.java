@@ -20,13 +20,14 @@ import org.ruvale.mpc.compact.ShuffleCompaction;
 public record RoutePlanner(
     int wordCount, long recordBits, long recordCircuitBits, long unitBits, double tallyBits) {
   /**
-   * Local work, as the sent bits that take as much processor time: for each bit that a first-member
-   * compaction reads, and for each lane and each bit that a shuffle permutes.
+   * Local work, in sent bits: for each bit that a pass of a first-member compaction reads, and for
+   * each lane and each bit that a shuffle permutes. These are about half of the gates that take as
+   * much processor time, because a gate also occupies a link; see journal/compaction.md.
    */
-  private static final double EXTRACTION_COST_PER_BIT = 0.05;
+  private static final double EXTRACTION_COST_PER_BIT = 0.02;
 
-  private static final double SHUFFLE_COST_PER_LANE = 6;
-  private static final double SHUFFLE_COST_PER_BIT = 0.1;
+  private static final double SHUFFLE_COST_PER_LANE = 18;
+  private static final double SHUFFLE_COST_PER_BIT = 0.3;
 
   /** A compaction adds rounds and copies, so it must save this part of the dense cost. */
   private static final double MIN_SAVING = 0.1;
@@ -66,9 +67,14 @@ public record RoutePlanner(
     long laneCount = (long) wordCount * Long.SIZE;
     GroupSchedule schedule = route.schedule();
     if (schedule != null) {
-      sentBits += (double) FirstMemberCompaction.estimateSentBits(laneCount, recordBits, schedule);
-      localCost += EXTRACTION_COST_PER_BIT * (double) (laneCount * recordBits);
+      sentBits += (double) FirstMemberCompaction.estimateSentBits(laneCount, schedule);
+      localCost +=
+          EXTRACTION_COST_PER_BIT
+              * (double) (laneCount * recordBits * schedule.wordCounts().size());
       laneCount = (long) schedule.countOutputWords() * Long.SIZE;
+      if (route.shuffleStage() != ShuffleStage.RECORDS) {
+        sentBits += (double) (laneCount * (recordBits + 1));
+      }
     }
     long recordLaneCount = laneCount;
     if (route.shuffleStage() != ShuffleStage.NONE && capacity != null) {
@@ -77,7 +83,11 @@ public record RoutePlanner(
       sentBits +=
           (double)
               ShuffleCompaction.estimateSentBits(
-                  laneCount, bits, capacity.padding().width(), capacity.value());
+                  laneCount,
+                  bits,
+                  shufflesRecords && schedule != null,
+                  capacity.padding().width(),
+                  capacity.value());
       localCost +=
           laneCount * bits > MAX_SHUFFLED_BITS
               ? Double.POSITIVE_INFINITY

@@ -28,6 +28,9 @@ public final class Derivation {
   /** Building a matrix costs about as much as {@code slotCount} queries save with it. */
   private static final int MAX_SLOT_COUNT = 32;
 
+  /** A window's own gates, as a part of those with the subtraction of the dates. */
+  private static final double BOUNDS_GATE_SHARE = 0.2;
+
   private static final String VERSION = "v1";
 
   private final Plan plan;
@@ -80,6 +83,15 @@ public final class Derivation {
       runPass(party, chunk, pass, matrix);
     }
     return List.of(matrix);
+  }
+
+  /**
+   * Returns the part of this matrix's usual gates that a query spends on it if it lacks all of
+   * {@code missing}. Windows share the subtraction of the dates.
+   */
+  public double estimateGateShare(List<Derivation> missing) {
+    double windowCount = (double) missing.stream().filter(other -> !other.isOrder).count();
+    return isOrder ? 1 : BOUNDS_GATE_SHARE + (1 - BOUNDS_GATE_SHARE) / windowCount;
   }
 
   Expression getExpression() {

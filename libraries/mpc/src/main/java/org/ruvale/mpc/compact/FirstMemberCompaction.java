@@ -1,6 +1,5 @@
 package org.ruvale.mpc.compact;
 
-import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -9,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.Execution;
 import org.ruvale.mpc.circuit.PlanePool;
@@ -22,7 +22,7 @@ import org.ruvale.mpc.party.SharedPlane;
 /**
  * Compacts a sparse table in rounds. Each round splits the lanes into groups and selects one
  * remaining member of each, for two bits a lane. A field of the selected lane is then an XOR of
- * ANDs, which sends one bit for each group, however many lanes the group has.
+ * ANDs, whose additive shares need no communication.
  *
  * <p>A very sparse table is first cut into equal parts. The lanes at one position of all parts form
  * a bundle, which is selected like one lane if it has any member.
@@ -48,9 +48,6 @@ public final class FirstMemberCompaction {
   private final List<Selector> selectors = new ArrayList<>();
   private final SharedPlane remaining;
 
-  /** The members, and then the table's fields. */
-  private final List<PlaneTable.Field> outputFields = new ArrayList<>();
-
   private FirstMemberCompaction(Input input, PlanePool pool) {
     this.table = input.table();
     this.pool = pool;
@@ -65,12 +62,9 @@ public final class FirstMemberCompaction {
   }
 
   /** Returns about how many bits a party sends. */
-  public static long estimateSentBits(long laneCount, long bitsPerLane, GroupSchedule schedule) {
+  public static long estimateSentBits(long laneCount, GroupSchedule schedule) {
     long bundleCount = laneCount / schedule.bundleSize();
-    return laneCount
-        - bundleCount
-        + 2 * bundleCount * schedule.wordCounts().size()
-        + (bitsPerLane + 1) * schedule.countOutputWords() * Long.SIZE;
+    return laneCount - bundleCount + 2 * bundleCount * schedule.wordCounts().size();
   }
 
   /**
@@ -81,21 +75,22 @@ public final class FirstMemberCompaction {
    *     processor's cache
    * @return nothing for a table of which a member remains after the last round
    */
-  public static List<Optional<PlaneTable>> compactTables(
-      Party party, List<Input> inputs, ShareChecksum checksum) {
-    try (PlanePool pool = PlanePool.acquire()) {
-      List<FirstMemberCompaction> runs =
-          inputs.stream().map(input -> new FirstMemberCompaction(input, pool)).toList();
-      bundleMembers(party, runs);
-      List<FirstMemberCompaction> selecting = new ArrayList<>(runs);
-      while (!selecting.isEmpty()) {
-        selectMembers(party, selecting);
-        selecting.removeIf(run -> run.selectors.size() == run.groupings.size());
-      }
-      runs.forEach(run -> run.sendFields(party, checksum));
-      party.flush();
-      return runs.stream().map(run -> run.receiveFields(party)).toList();
+  public static List<Optional<AdditiveTable>> compactTables(
+      Party party, List<Input> inputs, ShareChecksum checksum, PlanePool pool) {
+    List<FirstMemberCompaction> runs =
+        inputs.stream().map(input -> new FirstMemberCompaction(input, pool)).toList();
+    bundleMembers(party, runs);
+    List<FirstMemberCompaction> selecting = new ArrayList<>(runs);
+    while (!selecting.isEmpty()) {
+      selectMembers(party, selecting);
+      selecting.removeIf(run -> run.selectors.size() == run.groupings.size());
     }
+    runs.forEach(run -> run.sendRemainingDigest(party));
+    party.flush();
+    List<AdditiveTable> tables = runs.stream().map(run -> run.extractTable(checksum)).toList();
+    return IntStream.range(0, runs.size())
+        .mapToObj(i -> Optional.of(tables.get(i)).filter(_ -> !runs.get(i).detectOverflow(party)))
+        .toList();
   }
 
   private static void bundleMembers(Party party, List<FirstMemberCompaction> runs) {
@@ -164,35 +159,39 @@ public final class FirstMemberCompaction {
   }
 
   /**
-   * Also sends a digest of the XOR of both shares of the remaining members. If none remains, that
-   * XOR is the next party's own share, so the digest tells it nothing else.
+   * Sends a digest of the XOR of both shares of the remaining members. If none remains, that XOR is
+   * the next party's own share, so the digest tells it nothing else.
    */
-  private void sendFields(Party party, ShareChecksum checksum) {
+  private void sendRemainingDigest(Party party) {
+    long[] sum = remaining.previous();
+    for (int word = 0; word < partWordCount; word++) {
+      sum[word] ^= remaining.own()[word];
+    }
+    party.send(Peer.NEXT, MemorySegment.ofArray(digestWords(sum)));
+  }
+
+  private AdditiveTable extractTable(ShareChecksum checksum) {
     long[] stripes =
         pool.allocate(groupings.stream().mapToInt(grouping -> grouping.stripeWordCount).sum());
-    for (PlaneTable.Field field :
-        Iterables.concat(List.of(new PlaneTable.Field(table.members(), 1)), table.fields())) {
-      int length = field.rowCount() * outputWordCount;
-      SharedPlane output = SharedPlane.allocate(length);
-      long[] share = output.getCommonShare(party.getReshareTarget());
-      for (int row = 0; row < field.rowCount(); row++) {
+    List<Integer> rowCounts = table.listRowCounts();
+    List<long[]> outputs = new ArrayList<>();
+    for (SharedPlane plane : table.listPlanes()) {
+      int rowCount = rowCounts.get(outputs.size());
+      long[] output = pool.allocate(rowCount * outputWordCount);
+      for (int row = 0; row < rowCount; row++) {
+        Arrays.fill(output, row * outputWordCount, (row + 1) * outputWordCount, 0);
         for (int part = 0; part < schedule.bundleSize(); part++) {
-          extractPart(field.plane(), row, part, checksum, stripes, share);
+          extractPart(plane, row, part, checksum, stripes, output);
         }
       }
-      party.sendRerandomized(share, share, length);
-      outputFields.add(new PlaneTable.Field(output, field.rowCount()));
+      outputs.add(output);
     }
     pool.release(stripes);
     for (Selector selector : selectors) {
       pool.release(selector.own());
       pool.release(selector.sum());
     }
-    long[] sum = remaining.previous();
-    for (int word = 0; word < partWordCount; word++) {
-      sum[word] ^= remaining.own()[word];
-    }
-    party.send(Peer.NEXT, MemorySegment.ofArray(digestWords(sum)));
+    return new AdditiveTable(outputWordCount, rowCounts, outputs);
   }
 
   private void extractPart(
@@ -229,22 +228,12 @@ public final class FirstMemberCompaction {
     }
   }
 
-  private Optional<PlaneTable> receiveFields(Party party) {
-    for (PlaneTable.Field field : outputFields) {
-      long[] share = field.plane().getCommonShare(party.getReshareTarget().getOpposite());
-      party.receiveRerandomized(share, share.length);
-    }
+  private boolean detectOverflow(Party party) {
     byte[] expected = digestWords(remaining.own());
     byte[] received = new byte[expected.length];
     party.receive(Peer.PREVIOUS, MemorySegment.ofArray(received));
     pool.release(remaining);
-    return Arrays.equals(expected, received)
-        ? Optional.of(
-            new PlaneTable(
-                outputWordCount,
-                outputFields.getFirst().plane(),
-                outputFields.subList(1, outputFields.size())))
-        : Optional.empty();
+    return !Arrays.equals(expected, received);
   }
 
   private byte[] digestWords(long[] words) {

@@ -9,10 +9,8 @@ import jdk.incubator.vector.VectorSpecies;
 
 /** Values of {@code width} bits each, without gaps. One further word follows the last value. */
 record PackedValues(long[] words, int width) {
-  /** A tile has 64 bit rows of this many words, which fit the first-level cache. */
+  /** A tile has 64 bit rows of at most this many words, which fit the first-level cache. */
   static final int TILE_WORDS = 64;
-
-  static final int TILE_LANES = TILE_WORDS * Long.SIZE;
 
   /** The cache lines of this many values fit the first-level cache. */
   private static final int GATHER_STEP = 256;
@@ -23,12 +21,17 @@ record PackedValues(long[] words, int width) {
     return completeValue(index, words[(int) (((long) index * width) >>> 6)]);
   }
 
-  /** Writes value {@code order[i]} as value i of {@code target}, for a whole number of tiles. */
+  /** Writes value {@code order[i]} as value i of {@code target}, for a multiple of 64 values. */
   void gatherValues(int[] order, PackedValues target) {
     long[] values = new long[GATHER_STEP];
     for (int from = 0; from < order.length; from += GATHER_STEP) {
-      gatherStep(order, from, GATHER_STEP, values, 0);
-      target.packValues(values, from / Long.SIZE * target.width);
+      int count = Math.min(GATHER_STEP, order.length - from);
+      if (target.width == Long.SIZE) {
+        gatherStep(order, from, count, target.words, from);
+        continue;
+      }
+      gatherStep(order, from, count, values, 0);
+      target.packValues(values, count, from / Long.SIZE * target.width);
     }
   }
 
@@ -55,11 +58,12 @@ record PackedValues(long[] words, int width) {
     return ((firstWord >>> position) | (nextWord << 1 << ~position)) & (-1L >>> -width);
   }
 
-  private void packValues(long[] values, int firstWord) {
+  private void packValues(long[] values, int count, int firstWord) {
     long buffer = 0;
     int bitCount = 0;
     int word = firstWord;
-    for (long value : values) {
+    for (int index = 0; index < count; index++) {
+      long value = values[index];
       buffer |= value << bitCount;
       words[word] = buffer;
       int endBit = bitCount + width;
@@ -70,20 +74,26 @@ record PackedValues(long[] words, int width) {
   }
 
   /**
-   * Turns the tile at {@code offset} into one word for each lane. All tiles put their lanes in the
-   * same order, which is not the planes' order.
+   * Turns the 64 rows of {@code wordCount} words at {@code offset} into one word for each lane, or
+   * back. The words are not in the order of the rows' lanes.
    */
-  static void transposeTile(long[] words, int offset) {
+  static void transposeTile(long[] words, int offset, int wordCount) {
     long mask = 0xffff_ffffL;
     for (int size = Long.SIZE / 2; size > 0; size /= 2, mask ^= mask << size) {
-      int distance = size * TILE_WORDS;
-      for (int start = offset; start < offset + TILE_LANES; start += 2 * distance) {
-        for (int word = start; word < start + distance; word += SPECIES.length()) {
+      int distance = size * wordCount;
+      for (int start = offset; start < offset + Long.SIZE * wordCount; start += 2 * distance) {
+        int word = start;
+        for (; word + SPECIES.length() <= start + distance; word += SPECIES.length()) {
           LongVector low = LongVector.fromArray(SPECIES, words, word);
           LongVector high = LongVector.fromArray(SPECIES, words, word + distance);
           LongVector difference = low.lanewise(LSHR, size).lanewise(XOR, high).and(mask);
           low.lanewise(XOR, difference.lanewise(LSHL, size)).intoArray(words, word);
           high.lanewise(XOR, difference).intoArray(words, word + distance);
+        }
+        for (; word < start + distance; word++) {
+          long difference = ((words[word] >>> size) ^ words[word + distance]) & mask;
+          words[word] ^= difference << size;
+          words[word + distance] ^= difference;
         }
       }
     }

@@ -1,11 +1,8 @@
 package org.ruvale.mpc.compact;
 
 import static java.util.Objects.requireNonNull;
-import static org.ruvale.mpc.compact.PackedValues.TILE_LANES;
-import static org.ruvale.mpc.compact.PackedValues.TILE_WORDS;
 
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -13,11 +10,9 @@ import java.util.EnumMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.noise.Padding;
-import org.ruvale.mpc.party.BitMatrix;
 import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
@@ -33,6 +28,9 @@ import org.ruvale.mpc.party.SharedPlane;
  * <p>The <i>first</i> party and the <i>middle</i> party know the first permutation, and the middle
  * and the <i>last</i> party the second. Only the first and the last party see the member bits. Each
  * lacks one permutation, so it sees a uniformly random set of {@code capacity} lanes.
+ *
+ * <p>It starts from 2-of-2 shares of the first and the middle party. Replicated shares contain
+ * those. For additive shares, the last party sends its own to the middle one, in one more round.
  */
 public final class ShuffleCompaction {
   /**
@@ -41,16 +39,13 @@ public final class ShuffleCompaction {
    * @param capacity the number of members plus {@code padding}
    * @param middleParty sends and permutes the most; rotate it
    */
-  public record Input(PlaneTable table, Padding padding, int capacity, int middleParty) {}
+  public record Input(SharedTable table, Padding padding, int capacity, int middleParty) {}
 
   private enum Role {
     MIDDLE,
     LAST,
     FIRST
   }
-
-  /** One bit of each lane: {@code wordCount} words from {@code offset}, and zeros after them. */
-  private record BitRow(SharedPlane plane, int offset, int wordCount) {}
 
   /** Lane i of the result is lane {@code order[i]} of the source. */
   private record Shuffle(int[] order, Prg masks) {
@@ -70,14 +65,20 @@ public final class ShuffleCompaction {
   private final int laneCount;
   private final int outputWordCount;
 
-  /** Up to 64 bit rows travel together. The first one of the first column is opened. */
-  private final List<List<BitRow>> columns;
+  /** This party's 2-of-2 share of the input. Row 0 is opened, and row 1 has the members. */
+  private final List<BitRow> rows = new ArrayList<>();
+
+  /** Up to 64 rows travel together. */
+  private final List<List<BitRow>> columns = Lists.partition(rows, Long.SIZE);
 
   /** The permutation and the masks that this party has in common with each peer, if it has. */
   private final Map<Peer, Shuffle> shuffles = new EnumMap<>(Peer.class);
 
-  /** The 2-of-2 shares of the kept lanes, for each bit row. */
-  private final List<long[]> keptRows = new ArrayList<>();
+  /** The 2-of-2 shares of the kept lanes: the members, and then each field. */
+  private final List<PairShare> keptShares = new ArrayList<>();
+
+  /** Where each of {@link #rows} goes in those shares; empty for the middle party. */
+  private final List<BitRow> keptRows = new ArrayList<>();
 
   private int[] keptLanes = new int[0];
 
@@ -86,24 +87,8 @@ public final class ShuffleCompaction {
     this.input = input;
     this.pool = pool;
     role = Role.values()[Math.floorMod(party.getIndex() - input.middleParty(), Party.COUNT)];
-    PlaneTable table = input.table();
-    int wordCount = table.wordCount();
-    SharedPlane dummies = input.padding().createDummyBits();
-    SharedPlane kept = SharedPlane.allocate(wordCount + dummies.own().length);
-    table.members().copyTo(0, kept, 0, wordCount);
-    dummies.copyTo(0, kept, wordCount, dummies.own().length);
-    laneCount = Math.ceilDiv(kept.own().length, TILE_WORDS) * TILE_LANES;
+    laneCount = Long.SIZE * (input.table().wordCount() + input.padding().countDummyWords());
     outputWordCount = countOutputWords(input.capacity());
-
-    List<BitRow> rows = new ArrayList<>();
-    rows.add(new BitRow(kept, 0, kept.own().length));
-    rows.add(new BitRow(table.members(), 0, wordCount));
-    for (PlaneTable.Field field : table.fields()) {
-      for (int row = 0; row < field.rowCount(); row++) {
-        rows.add(new BitRow(field.plane(), row * wordCount, wordCount));
-      }
-    }
-    columns = Lists.partition(rows, Long.SIZE);
     for (Peer peer : Peer.values()) {
       if (role == Role.MIDDLE || peer.getIndex(party.getIndex()) == input.middleParty()) {
         Prg prg = party.getPrg(peer).fork();
@@ -118,29 +103,96 @@ public final class ShuffleCompaction {
 
   /** Returns about how many bits a party sends, on average over the roles. */
   public static long estimateSentBits(
-      long laneCount, long bitsPerLane, int paddingWidth, long capacity) {
-    long paddedLaneCount = laneCount + (1L << paddingWidth) + TILE_LANES / 2;
-    return (paddedLaneCount * (bitsPerLane + 3) + capacity * (bitsPerLane + 1)) * 2 / 3;
+      long laneCount, long bitsPerLane, boolean isAdditive, int paddingWidth, long capacity) {
+    long shuffledBits = (laneCount + (1L << paddingWidth)) * (bitsPerLane + 3);
+    long convertedLaneCount = (isAdditive ? laneCount : 0) + 2 * capacity;
+    return (2 * shuffledBits + convertedLaneCount * (bitsPerLane + 1)) / Party.COUNT;
   }
 
   /** Compacts the tables in common rounds. A lane of a result that is no member is all zeros. */
-  public static List<PlaneTable> compactTables(Party party, List<Input> inputs) {
-    try (PlanePool pool = PlanePool.acquire()) {
-      List<ShuffleCompaction> runs =
-          inputs.stream().map(input -> new ShuffleCompaction(party, input, pool)).toList();
-      runs.forEach(run -> run.sendColumn(run.columns.getFirst()));
-      party.flush();
-      List<ShuffleCompaction> openers = runs.stream().filter(x -> x.role != Role.MIDDLE).toList();
-      List<long[]> firstColumns = openers.stream().map(x -> x.receiveFirstColumn()).toList();
-      List<long[]> keptBits = new ArrayList<>();
-      openers.forEach(run -> keptBits.add(run.sendKeptBits(firstColumns.get(keptBits.size()))));
-      runs.forEach(run -> run.listLaterColumns().forEach(run::sendColumn));
-      party.flush();
-      receiveKeptLanes(openers, firstColumns, keptBits);
-      Iterator<SharedPlane> planes =
-          Replicator.replicate(party, runs.stream().flatMap(x -> x.listKeptShares()).toList())
-              .iterator();
-      return runs.stream().map(run -> run.createTable(planes)).toList();
+  public static List<PlaneTable> compactTables(Party party, List<Input> inputs, PlanePool pool) {
+    List<ShuffleCompaction> runs =
+        inputs.stream().map(input -> new ShuffleCompaction(party, input, pool)).toList();
+    runs.forEach(ShuffleCompaction::sendThirdShare);
+    party.flush();
+    runs.forEach(ShuffleCompaction::prepareRows);
+    runs.forEach(run -> run.sendColumn(run.columns.getFirst()));
+    party.flush();
+    List<ShuffleCompaction> openers = runs.stream().filter(x -> x.role != Role.MIDDLE).toList();
+    List<long[]> firstColumns = openers.stream().map(x -> x.receiveFirstColumn()).toList();
+    List<long[]> keptBits = new ArrayList<>();
+    openers.forEach(run -> keptBits.add(run.sendKeptBits(firstColumns.get(keptBits.size()))));
+    runs.forEach(run -> run.listLaterColumns().forEach(run::sendColumn));
+    party.flush();
+    receiveKeptLanes(openers, firstColumns, keptBits);
+    runs.forEach(ShuffleCompaction::releaseInput);
+    Iterator<SharedPlane> planes =
+        Replicator.replicate(party, runs.stream().flatMap(x -> x.keptShares.stream()).toList())
+            .iterator();
+    return runs.stream().map(run -> run.createTable(planes)).toList();
+  }
+
+  /** The last and the first party add the same mask, which the middle party lacks. */
+  private void sendThirdShare() {
+    if (input.table() instanceof AdditiveTable table && role != Role.MIDDLE) {
+      for (int index = 0; index < table.planes().size(); index++) {
+        long[] plane = table.planes().get(index);
+        party.getPrg(getOtherOpener()).maskWords(plane, table.countPlaneWords(index));
+        if (role == Role.LAST) {
+          party.send(Peer.PREVIOUS, plane, table.countPlaneWords(index));
+        }
+      }
+    }
+  }
+
+  private void prepareRows() {
+    SharedTable table = input.table();
+    List<Integer> rowCounts = table.listRowCounts();
+    switch (table) {
+      case PlaneTable replicated -> {
+        Iterator<SharedPlane> planes = replicated.listPlanes().iterator();
+        rowCounts.forEach(count -> rows.addAll(listRows(planes.next(), count, table.wordCount())));
+      }
+      case AdditiveTable additive -> {
+        for (int index = 0; index < rowCounts.size(); index++) {
+          long[] plane = additive.planes().get(index);
+          if (role == Role.MIDDLE) {
+            party.receiveAndAdd(Peer.NEXT, plane, additive.countPlaneWords(index));
+          }
+          rows.addAll(BitRow.listRows(plane, null, rowCounts.get(index), table.wordCount()));
+        }
+      }
+    }
+    long[] kept = new long[laneCount / Long.SIZE];
+    int dummyWordCount = input.padding().countDummyWords();
+    rows.getFirst().readWords(0, table.wordCount(), kept, 0);
+    listRows(input.padding().createDummyBits(), 1, dummyWordCount)
+        .getFirst()
+        .readWords(0, dummyWordCount, kept, table.wordCount());
+    rows.addFirst(new BitRow(kept, null, 0, kept.length));
+    allocateKeptRows(1);
+    rowCounts.forEach(rowCount -> keptShares.add(allocateKeptRows(rowCount)));
+  }
+
+  /** The first party's two shares and the middle party's own one are a 2-of-2 sharing. */
+  private List<BitRow> listRows(SharedPlane plane, int rowCount, int wordCount) {
+    long[] addend = role == Role.FIRST ? plane.previous() : null;
+    return BitRow.listRows(plane.own(), addend, rowCount, wordCount);
+  }
+
+  private PairShare allocateKeptRows(int rowCount) {
+    int length = rowCount * outputWordCount;
+    if (role == Role.MIDDLE) {
+      return new PairShare(input.middleParty(), length, null);
+    }
+    long[] share = new long[length];
+    keptRows.addAll(BitRow.listRows(share, null, rowCount, outputWordCount));
+    return new PairShare(input.middleParty(), length, share);
+  }
+
+  private void releaseInput() {
+    if (input.table() instanceof AdditiveTable table) {
+      table.planes().forEach(pool::release);
     }
   }
 
@@ -150,10 +202,10 @@ public final class ShuffleCompaction {
       openers.get(index).openKeptLanes(keptBits.get(index), firstColumns.get(index));
     }
     for (ShuffleCompaction run : openers) {
-      for (List<BitRow> column : run.listLaterColumns()) {
-        long[] values = new long[run.outputWordCount * Long.SIZE];
-        run.receiveValues(column, run.keptLanes, values);
-        run.addKeptRows(column, values);
+      for (int index = 1; index < run.columns.size(); index++) {
+        long[] values = run.pool.allocate(run.outputWordCount * Long.SIZE);
+        run.receiveValues(run.columns.get(index), run.keptLanes, values);
+        run.storeKeptValues(index, values);
       }
     }
   }
@@ -167,36 +219,14 @@ public final class ShuffleCompaction {
     if (role == Role.LAST) {
       return;
     }
-    PackedValues values = transposeRows(column);
+    PackedValues values = allocateValues(Long.SIZE);
+    BitRow.readValues(column, laneCount / Long.SIZE, values.words());
     if (role == Role.MIDDLE) {
       values = permuteAndMask(values, column.size(), Peer.PREVIOUS);
     }
     values = permuteAndMask(values, column.size(), Peer.NEXT);
     party.send(Peer.PREVIOUS, values.words(), countPackedWords(column.size()));
     pool.release(values.words());
-  }
-
-  /** The first party's two shares and the middle party's own one are a 2-of-2 sharing. */
-  private PackedValues transposeRows(List<BitRow> column) {
-    long[] words = pool.allocate(laneCount + 1);
-    long previousMask = role == Role.FIRST ? -1 : 0;
-    for (int tile = 0; tile < laneCount; tile += TILE_LANES) {
-      Arrays.fill(words, tile, tile + TILE_LANES, 0);
-      int firstWord = tile / Long.SIZE;
-      for (int bit = 0; bit < column.size(); bit++) {
-        BitRow row = column.get(bit);
-        long[] own = row.plane().own();
-        long[] previous = row.plane().previous();
-        int source = row.offset() + firstWord;
-        int target = tile + bit * TILE_WORDS;
-        int length = Math.min(TILE_WORDS, row.wordCount() - firstWord);
-        for (int word = 0; word < length; word++) {
-          words[target + word] = own[source + word] ^ (previous[source + word] & previousMask);
-        }
-      }
-      PackedValues.transposeTile(words, tile);
-    }
-    return new PackedValues(words, Long.SIZE);
   }
 
   private PackedValues permuteAndMask(PackedValues values, int width, Peer peer) {
@@ -257,44 +287,26 @@ public final class ShuffleCompaction {
     if (keptLanes.length != input.capacity()) {
       throw new CorruptShareException("the number of shuffled members differs from the capacity");
     }
-    long[] values = new long[outputWordCount * Long.SIZE];
+    long[] values = pool.allocate(outputWordCount * Long.SIZE);
     for (int index = 0; index < keptLanes.length; index++) {
       values[index] = firstColumn[keptLanes[index]];
     }
     pool.release(firstColumn);
     shuffles.computeIfPresent(Peer.PREVIOUS, (_, shuffle) -> shuffle.selectLanes(keptLanes));
-    addKeptRows(columns.getFirst(), values);
+    storeKeptValues(0, values);
   }
 
-  private void addKeptRows(List<BitRow> column, long[] values) {
-    keptRows.addAll(Arrays.asList(BitMatrix.convertToPlanes(values)).subList(0, column.size()));
-  }
-
-  /** Returns the members, and then each field. Row 0, which was opened, is left out. */
-  private Stream<PairShare> listKeptShares() {
-    List<Integer> rowCounts = new ArrayList<>(List.of(1));
-    input.table().fields().forEach(field -> rowCounts.add(field.rowCount()));
-    Stream.Builder<PairShare> shares = Stream.builder();
-    int firstRow = 1;
-    for (int rowCount : rowCounts) {
-      long[] share =
-          role == Role.MIDDLE
-              ? null
-              : Longs.concat(
-                  keptRows.subList(firstRow, firstRow + rowCount).toArray(long[][]::new));
-      shares.add(new PairShare(input.middleParty(), rowCount * outputWordCount, share));
-      firstRow += rowCount;
-    }
-    return shares.build();
+  private void storeKeptValues(int columnIndex, long[] values) {
+    Arrays.fill(values, keptLanes.length, outputWordCount * Long.SIZE, 0);
+    BitRow.writeValues(values, Lists.partition(keptRows, Long.SIZE).get(columnIndex));
+    pool.release(values);
   }
 
   private PlaneTable createTable(Iterator<SharedPlane> planes) {
-    SharedPlane members = planes.next();
-    List<PlaneTable.Field> fields = new ArrayList<>();
-    for (PlaneTable.Field field : input.table().fields()) {
-      fields.add(new PlaneTable.Field(planes.next(), field.rowCount()));
-    }
-    return new PlaneTable(outputWordCount, members, fields);
+    return PlaneTable.fromPlanes(
+        outputWordCount,
+        input.table().listRowCounts(),
+        keptShares.stream().map(_ -> planes.next()).toList());
   }
 
   private Peer getOtherOpener() {

@@ -31,6 +31,10 @@ public record Padding(int width, long additiveShare, long ownBits, long previous
         .toList();
   }
 
+  public int countDummyWords() {
+    return Math.ceilDiv(1 << width, Long.SIZE);
+  }
+
   /** Returns 2^width lanes, of which as many as the padding are set: 2^b for its digit b. */
   public SharedPlane createDummyBits() {
     return new SharedPlane(expandDigits(ownBits), expandDigits(previousBits));
@@ -47,7 +51,7 @@ public record Padding(int width, long additiveShare, long ownBits, long previous
   }
 
   private long[] expandDigits(long digits) {
-    long[] words = new long[Math.ceilDiv(1 << width, Long.SIZE)];
+    long[] words = new long[countDummyWords()];
     for (int lane = 1; lane < 1 << width; lane++) {
       int digit = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(lane);
       words[lane / Long.SIZE] |= (digits >>> digit & 1) << lane;

@@ -122,6 +122,15 @@ public final class Party {
     link.receive(peer, bytes);
   }
 
+  /** Receives {@code length} words, and XORs them into {@code words}. */
+  public void receiveAndAdd(Peer peer, long[] words, int length) {
+    for (int done = 0; done < length; done += BUFFER_WORDS) {
+      int count = Math.min(length - done, BUFFER_WORDS);
+      receive(peer, MemorySegment.ofArray(plainBuffer).asSlice(0, 8L * count));
+      Words.addBytes(plainBuffer, words, done, count);
+    }
+  }
+
   public void flush() {
     link.flush();
   }

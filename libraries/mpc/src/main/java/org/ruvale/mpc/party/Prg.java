@@ -46,14 +46,18 @@ public final class Prg {
   /** Fills {@code target} with the next bytes of the stream. */
   public void fill(MemorySegment target) {
     long size = target.byteSize();
-    if (buffer.length < Math.min(size, BUFFER_BYTES)) {
-      buffer = new byte[(int) Math.min(2 * size, BUFFER_BYTES)];
+    for (long done = 0; done < size; done += BUFFER_BYTES) {
+      int length = (int) Math.min(BUFFER_BYTES, size - done);
+      MemorySegment.copy(MemorySegment.ofArray(fillBuffer(length)), 0, target, done, length);
     }
-    for (long done = 0; done < size; done += buffer.length) {
-      int length = (int) Math.min(buffer.length, size - done);
-      mask(ZEROS, 0, buffer, 0, length);
-      MemorySegment.copy(MemorySegment.ofArray(buffer), 0, target, done, length);
+  }
+
+  private byte[] fillBuffer(int length) {
+    if (buffer.length < length) {
+      buffer = new byte[Math.min(2 * length, BUFFER_BYTES)];
     }
+    mask(ZEROS, 0, buffer, 0, length);
+    return buffer;
   }
 
   /** Returns an independent stream, whose seed is the next bytes of this one. */
@@ -65,13 +69,9 @@ public final class Prg {
 
   /** XORs the next {@code length} words of the stream into {@code words}. */
   public void maskWords(long[] words, int length) {
-    long[] keystream = new long[Math.min(length, BUFFER_BYTES / Long.BYTES)];
-    for (int done = 0; done < length; done += keystream.length) {
-      int stepLength = Math.min(keystream.length, length - done);
-      fill(keystream, 0, stepLength);
-      for (int word = 0; word < stepLength; word++) {
-        words[done + word] ^= keystream[word];
-      }
+    for (int done = 0; done < length; done += BUFFER_BYTES / Long.BYTES) {
+      int count = Math.min(BUFFER_BYTES / Long.BYTES, length - done);
+      Words.addBytes(fillBuffer(count * Long.BYTES), words, done, count);
     }
   }
 

@@ -25,7 +25,6 @@ public final class Replicator {
   /** Returns the replicated planes. No two of {@code planes} may have the same array. */
   public static List<SharedPlane> replicate(Party party, List<PairShare> planes) {
     List<SharedPlane> results = new ArrayList<>();
-    int maxLength = 0;
     for (PairShare plane : planes) {
       if (party.getIndex() == plane.absentParty()) {
         results.add(
@@ -39,17 +38,14 @@ public final class Replicator {
         party.send(holder, share, plane.length());
         results.add(
             holder == Peer.NEXT ? new SharedPlane(share, mask) : new SharedPlane(mask, share));
-        maxLength = Math.max(maxLength, plane.length());
       }
     }
     party.flush();
-    long[] received = new long[maxLength];
     for (int index = 0; index < planes.size(); index++) {
       PairShare plane = planes.get(index);
       if (party.getIndex() != plane.absentParty()) {
         Peer holder = findOtherHolder(party, plane);
-        party.receive(holder, received, plane.length());
-        addInto(results.get(index).getCommonShare(holder), received, plane.length());
+        party.receiveAndAdd(holder, results.get(index).getCommonShare(holder), plane.length());
       }
     }
     return results;

@@ -32,7 +32,7 @@ record DerivationBuilder(
           build,
           canBuild(chunk, derivation)
               && policy.claimBuild(
-                  derivation.getKey(), getSlice(chunk), estimateSavedShare(chunk)));
+                  derivation.getKey(), getSlice(chunk), estimateSavedShare(chunk, derivation)));
     }
     return builds;
   }
@@ -65,10 +65,13 @@ record DerivationBuilder(
   }
 
   /** A matrix has one bit for each record and slot, which a compaction would have to move too. */
-  private static double estimateSavedShare(PlannedChunk chunk) {
+  private double estimateSavedShare(PlannedChunk chunk, Derivation derivation) {
     int movedBitCount = chunk.job().route().compactsRecords() ? chunk.source().getSlotCount() : 0;
+    List<Derivation> missing = derivations.stream().filter(x -> canBuild(chunk, x)).toList();
     return Math.max(
-        0, chunk.estimate().evaluatedShare() - COMPACTION_SHARE_PER_BIT * movedBitCount);
+        0,
+        derivation.estimateGateShare(missing) * chunk.estimate().evaluatedShare()
+            - COMPACTION_SHARE_PER_BIT * movedBitCount);
   }
 
   private static Slice getSlice(PlannedChunk chunk) {

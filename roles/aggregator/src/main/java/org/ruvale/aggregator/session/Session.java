@@ -230,20 +230,21 @@ final class Session {
         .toList();
   }
 
-  /** Chunks of one route form batches of their own, so that none waits for others' rounds. */
+  /** Only chunks with the same rounds form a batch, so that none waits for others' rounds. */
   private PartialSums evaluateChunks(
       List<PlannedChunk> chunks, Agreement agreement, List<UnitPlanes> retainedUnits) {
     long batchBytes =
         Batches.chooseBatchBytes(chunks.stream().mapToLong(PlannedChunk::getCostBytes).sum());
     List<List<PlannedChunk>> batches = new ArrayList<>();
     chunks.stream()
-        .collect(groupingBy(chunk -> chunk.job().route().getName(), TreeMap::new, toList()))
-        .forEach((route, routeChunks) -> {
-          batches.addAll(Batches.packItems(routeChunks, PlannedChunk::getCostBytes, batchBytes));
+        .collect(groupingBy(chunk -> circuit.getRoundKey(chunk.job()), TreeMap::new, toList()))
+        .forEach((_, group) -> {
+          batches.addAll(Batches.packItems(group, PlannedChunk::getCostBytes, batchBytes));
           worker
               .metrics()
-              .counter("ruvale.aggregator.chunks", "route", route)
-              .increment(routeChunks.size());
+              .counter(
+                  "ruvale.aggregator.chunks", "route", group.getFirst().job().route().getName())
+              .increment(group.size());
         });
     PartialSums sums = new PartialSums(circuit.getPartialLength());
     for (BatchResult result :
