@@ -11,6 +11,7 @@ import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
+import org.ruvale.mpc.circuit.RowTerms;
 import org.ruvale.mpc.circuit.SharedCircuit;
 import org.ruvale.mpc.party.PairKeys;
 import org.ruvale.mpc.party.Party;
@@ -84,25 +85,44 @@ public final class CubeNoise {
     return sides.build().toArray();
   }
 
-  /** Compiles {@code side * uniform / 2^UNIFORM_BITS} as a Wallace tree, which needs few rounds. */
+  /**
+   * Compiles {@code side * uniform / 2^UNIFORM_BITS} as a Wallace tree, which needs few rounds. An
+   * addend's digits are the rows of one wire, because a gate for each would take 25 ms.
+   */
   private static SharedCircuit compileScaler(int partyIndex) {
     int width = Long.SIZE + UNIFORM_BITS;
     BitVector inputs = BitVector.input(width);
-    Deque<BitVector> addends = new ArrayDeque<>();
+    Bit uniform = Bit.ZERO;
+    for (int bit = 0; bit < UNIFORM_BITS; bit++) {
+      uniform =
+          uniform.xor(
+              inputs
+                  .getBit(Long.SIZE + bit)
+                  .sumRows(new RowTerms.Builder(width).add(bit, 0).build()));
+    }
+    Deque<Bit> addends = new ArrayDeque<>();
     for (int bit = 0; bit < Long.SIZE; bit++) {
-      addends.add(inputs.shiftRight(Long.SIZE).and(inputs.getBit(bit)).shiftLeft(bit));
+      addends.add(shiftRows(uniform.and(inputs.getBit(bit)), bit));
     }
     while (addends.size() > 2) {
-      BitVector first = addends.remove();
-      BitVector second = addends.remove();
-      BitVector third = addends.remove();
+      Bit first = addends.remove();
+      Bit second = addends.remove();
+      Bit third = addends.remove();
       addends.add(first.xor(second).xor(third));
-      addends.add(
-          BitVector.generate(
-                  width - 1, i -> Bit.majority(first.getBit(i), second.getBit(i), third.getBit(i)))
-              .shiftLeft(1));
+      addends.add(shiftRows(Bit.majority(first, second, third), 1));
     }
-    BitVector product = addends.remove().addInFewRounds(addends.remove(), width);
+    BitVector product =
+        splitRows(addends.remove()).addInFewRounds(splitRows(addends.remove()), width);
     return new SharedCircuit(partyIndex, inputs.bits(), product.shiftRight(UNIFORM_BITS).bits());
+  }
+
+  private static Bit shiftRows(Bit digits, int distance) {
+    int rowCount = digits.getRowCount();
+    return digits.sumRows(
+        new RowTerms.Builder(rowCount).addRun(distance, 0, 0, rowCount - distance).build());
+  }
+
+  private static BitVector splitRows(Bit digits) {
+    return BitVector.generate(digits.getRowCount(), row -> digits.sliceRows(row, row + 1));
   }
 }
