@@ -19,6 +19,7 @@ import org.ruvale.protocol.wire.AggregatorServiceGrpc;
 import org.ruvale.protocol.wire.LayoutServiceGrpc;
 import org.ruvale.protocol.wire.LinkerPeerServiceGrpc;
 import org.ruvale.protocol.wire.LinkerServiceGrpc;
+import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
 import org.ruvale.protocol.wire.SiteServiceGrpc;
 import org.ruvale.protocol.wire.StandbyChunkServiceGrpc;
 import org.ruvale.protocol.wire.StandbyStoreServiceGrpc;
@@ -47,6 +48,7 @@ final class RpcRules {
           new Rule(Role.SITE, StorageServiceGrpc.getServiceDescriptor(), Role.SITE),
           new Rule(Role.SHUFFLER, LayoutServiceGrpc.getServiceDescriptor(), Role.AGGREGATOR),
           new Rule(Role.SHUFFLER, StorageServiceGrpc.getServiceDescriptor(), Role.SHUFFLER),
+          new Rule(Role.SHUFFLER, ShufflerTaskServiceGrpc.getServiceDescriptor(), Role.SHUFFLER),
           new Rule(Role.LINKER, LinkerServiceGrpc.getServiceDescriptor(), Role.SHUFFLER),
           new Rule(Role.LINKER, LinkerPeerServiceGrpc.getServiceDescriptor(), Role.LINKER),
           new Rule(Role.AGGREGATOR, AggregatorServiceGrpc.getServiceDescriptor(), Role.GATEWAY),

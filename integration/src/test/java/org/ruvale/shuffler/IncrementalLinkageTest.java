@@ -7,6 +7,7 @@ import static org.ruvale.shuffler.TestEncodings.createEncoding;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -36,7 +37,6 @@ import org.ruvale.protocol.layout.RowIds;
 import org.ruvale.protocol.mix.CollisionEstimate;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
 import org.ruvale.shuffler.ledger.Generation;
-import org.ruvale.shuffler.ledger.RecordLedger;
 import org.ruvale.shuffler.linkers.ClusterSet;
 import org.ruvale.shuffler.linkers.LinkJob;
 import org.ruvale.shuffler.linkers.LinkerClient;
@@ -110,6 +110,42 @@ class IncrementalLinkageTest {
           .containsExactly(4, 4, 4, 4, 4);
       assertThat(linkage.readPersons().keySet())
           .isEqualTo(linkAllPairs(linkage.generation.state().getModel()));
+    }
+  }
+
+  @Test
+  void pullsOnlyTheMixesOfAFailedShufflerAgainAndInTheSameOrder() throws Exception {
+    appendRows(new Random(18), 3000, 2000, 0);
+    try (TestLinkage linkage = new TestLinkage(directory, sites, 2, 50)) {
+      ByteString nonce = Mixer.createNonce();
+      List<Long> expectedOrder = mixRows(linkage, nonce);
+      AtomicInteger pullCount = new AtomicInteger();
+      sites.beforePull =
+          () -> {
+            if (pullCount.incrementAndGet() == 40 * TestSites.SITE_COUNT) {
+              linkage.shufflers.getLast().close();
+            }
+          };
+
+      assertThat(mixRows(linkage, nonce)).isEqualTo(expectedOrder);
+      // Of the 60 mixes, 18 are prefetched or in flight, and the failed shuffler has a third of
+      // those.
+      assertThat(pullCount).hasValueBetween(60 * TestSites.SITE_COUNT, 66 * TestSites.SITE_COUNT);
+    }
+  }
+
+  @Test
+  void relinkWritesOnlyTheRunsOfAFailedShufflerAgain() throws Exception {
+    appendRows(new Random(19), 3600, 2000, 0);
+    try (TestLinkage linkage = new TestLinkage(directory, sites, 2, 64)) {
+      Mixer mixer = linkage.builder.mixer().withSource(sites, linkage.shufflers.getLast()::close);
+
+      Generation mixed = mixer.remixRows(sites.getRange(Generation.createEmpty(1, 1)), _ -> true);
+
+      assertThat(Longs.asList(linkage.readRowIds(mixed)))
+          .containsExactlyInAnyOrderElementsOf(sites.getLiveEncodings().keySet());
+      // Five of the 15 runs are pulled twice. Each rounds its rows of each site up or down.
+      assertThat(sites.getCoarseRowCount() - 3600).isBetween(1200 - 15, 1200 + 15);
     }
   }
 
@@ -291,16 +327,17 @@ class IncrementalLinkageTest {
     appendRows(new Random(16), 3000, 1_000_000, 0);
     try (TestLinkage linkage = new TestLinkage(directory, sites, 2, 300)) {
       RowRange range = sites.getRange(Generation.createEmpty(1, 1));
-      RecordLedger ledger = linkage.builder.mixer().remixRows(range, _ -> true).ledger();
+      long[] rowIds = linkage.readRowIds(linkage.builder.mixer().remixRows(range, _ -> true));
       // Each site has about 1,000 rows. Mixes in the order of the logs would start with a mean of
       // 50.
       assertThat(
               IntStream.range(0, 200)
-                  .map(serial -> RowIds.getRowIndex(ledger.getRowId(serial)))
+                  .map(serial -> RowIds.getRowIndex(rowIds[serial]))
                   .average()
                   .orElseThrow())
           .isBetween(400.0, 600.0);
-      assertThat(directory.resolve("scratch")).isEmptyDirectory();
+      TestLinkage.SHUFFLERS.forEach(
+          name -> assertThat(directory.resolve(name, "scratch")).isEmptyDirectory());
     }
   }
 
@@ -319,7 +356,10 @@ class IncrementalLinkageTest {
       }
       sites.appendRow(3, null);
       sites.appendRow(2, null);
-      assertThat(sites.getRange(linkage.generation).countRecords(sites))
+      assertThat(
+              sites
+                  .getRange(linkage.generation)
+                  .countRecords(sites, linkage.builder.mixer().pool()))
           .isEqualTo(new RowRange.Composition(List.of(0L, 1L, 0L), List.of(2L, 1L, 0L)));
     }
   }
@@ -347,15 +387,9 @@ class IncrementalLinkageTest {
   }
 
   private List<Long> mixRows(TestLinkage linkage, ByteString nonce) throws Exception {
-    RecordLedger ledger =
-        linkage
-            .builder
-            .mixer()
-            .mixRows(sites.getRange(Generation.createEmpty(1, 1)), nonce)
-            .ledger();
-    return Stream.iterate(0, s -> s < ledger.getSerialCount(), s -> s + 1)
-        .map(ledger::getRowId)
-        .toList();
+    return Longs.asList(
+        linkage.readRowIds(
+            linkage.builder.mixer().mixRows(sites.getRange(Generation.createEmpty(1, 1)), nonce)));
   }
 
   /** Appends new records, corrections to another person, and withdrawals. */
@@ -407,12 +441,9 @@ class IncrementalLinkageTest {
     ClusterSet clusters =
         LinkJob.computeClusters(linkage.linkerClient, View.createComplete(generation));
     Set<List<Long>> persons = new HashSet<>();
-    for (int index = 0; index < clusters.getClusterCount(); index++) {
-      persons.add(
-          Arrays.stream(clusters.getCluster(index))
-              .mapToObj(generation.ledger()::getRowId)
-              .sorted()
-              .toList());
+    long[] rowIds = linkage.readRowIds(generation);
+    for (int[] cluster : clusters.listLargestFirst()) {
+      persons.add(Arrays.stream(cluster).mapToObj(serial -> rowIds[serial]).sorted().toList());
     }
     return persons;
   }

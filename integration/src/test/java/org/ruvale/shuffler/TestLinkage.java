@@ -1,8 +1,6 @@
 package org.ruvale.shuffler;
 
 import com.google.common.primitives.Longs;
-import com.google.crypto.tink.InsecureSecretKeyAccess;
-import com.google.crypto.tink.util.SecretBytes;
 import io.grpc.Channel;
 import io.grpc.ConnectivityState;
 import io.grpc.ManagedChannel;
@@ -11,6 +9,7 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,20 +32,25 @@ import org.ruvale.shuffler.layout.LayoutEditor;
 import org.ruvale.shuffler.layout.MergePolicy;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.LedgerFiles;
-import org.ruvale.shuffler.ledger.RecordLedger;
 import org.ruvale.shuffler.linkers.LinkerClient;
 import org.ruvale.shuffler.linkers.ShardRepairer;
 import org.ruvale.shuffler.linkers.Shards;
 import org.ruvale.shuffler.mix.Mixer;
 import org.ruvale.shuffler.mix.RowRange;
 import org.ruvale.shuffler.runtime.HealthMonitor;
-import org.ruvale.storage.FileStore;
-import org.ruvale.storage.ReplicatedStore;
 
-/** A shuffler's mixer, jobs and layout editor with real linkers, in one process without control. */
+/**
+ * A shuffler's mixer, jobs and layout editor with real linkers and two more shufflers, in one
+ * process without control.
+ */
 final class TestLinkage implements AutoCloseable {
   /** Small enough that tests have several segments, and both kinds of merge. */
   private static final MergePolicy SMALL_SEGMENTS = new MergePolicy(600, 0);
+
+  static final List<String> SHUFFLERS = List.of("shuffler-1", "shuffler-2", "shuffler-3");
+
+  /** The first holds the lease. */
+  final List<InProcessShuffler> shufflers = new ArrayList<>();
 
   final EpochBuilder builder;
   final LinkerClient linkerClient;
@@ -80,21 +84,17 @@ final class TestLinkage implements AutoCloseable {
     }
     linkerClient = new LinkerClient(() -> linkerNames, health, 1);
     LinkageStatus status = new LinkageStatus(new SimpleMeterRegistry());
+    for (String name : SHUFFLERS) {
+      shufflers.add(new InProcessShuffler(name, SHUFFLERS, directory.resolve(name), health, sites));
+    }
+    waitUntil(() -> health.filterLiveNodes(SHUFFLERS).equals(SHUFFLERS));
+    files = shufflers.getFirst().files;
     builder =
         new EpochBuilder(
-            new Mixer(
-                sites,
-                linkerClient,
-                SecretBytes.copyFrom(new byte[32], InsecureSecretKeyAccess.get()),
-                maxMixRows,
-                directory.resolve("scratch"),
-                () -> {}),
+            new Mixer(sites, linkerClient, files.getPool(), maxMixRows, () -> {}),
             linkerClient,
             new ModelSelector(linkerClient),
             status);
-    files =
-        new ShufflerFiles(
-            new ReplicatedStore(FileStore.open(directory.resolve("files")), "shuffler", Map::of));
     editor = new LayoutEditor(files, mergePolicy, 1);
   }
 
@@ -132,28 +132,30 @@ final class TestLinkage implements AutoCloseable {
   }
 
   void publishDraft(Draft draft) throws Exception {
-    RecordLedger ledger = draft.generation().ledger();
-    manifest = editor.applyClusters(draft.clusters(), draft.removedSerials(), ledger);
-    var state = draft.generation().state().toBuilder();
-    var ledgerFiles = LedgerFiles.writeLedger(ledger, state.getLedgerFilesList(), files);
-    generation =
-        new Generation(state.clearLedgerFiles().addAllLedgerFiles(ledgerFiles).build(), ledger);
+    generation = draft.generation();
+    manifest = editor.applyClusters(draft.clusters(), draft.removedSerials(), generation, false);
     viewId = draft.viewId();
   }
 
   /** Replaces the state in memory with what a successor would load from the files. */
-  void reloadState() throws IOException {
+  void reloadState() throws Exception {
     editor.close();
     editor = new LayoutEditor(files, mergePolicy, editor.getNextPersonId());
     editor.loadLayout(getEpoch());
     generation =
         new Generation(
             generation.state(),
-            LedgerFiles.readLedger(generation.state().getLedgerFilesList(), files));
+            new LedgerFiles(files.getPool(), generation.state().getLedgerFilesList()).readLedger());
     viewId = 0;
   }
 
-  Callable<Draft> prepareRelink(int keyVersion) {
+  /** Returns the row id of each serial of {@code mixed}. */
+  long[] readRowIds(Generation mixed) throws Exception {
+    return new LedgerFiles(files.getPool(), mixed.state().getLedgerFilesList())
+        .readRowIds(mixed.getPosition().getSerialCount(), serial -> serial);
+  }
+
+  Callable<Draft> prepareRelink(int keyVersion) throws Exception {
     RowRange range =
         new RowRange(
             generation.createSuccessor(

@@ -35,6 +35,9 @@ final class TestSites implements EncodingSource {
   private int encodingBytes;
   private int coarseRowCount;
 
+  /** Runs at the start of each pull. */
+  volatile Runnable beforePull = () -> {};
+
   /** Appends a row that adds or corrects a record, or withdraws it if {@code encoding} is null. */
   synchronized long appendRow(int recordId, byte[] encoding) {
     List<Row> rows = rowsBySite.get(recordId % SITE_COUNT);
@@ -72,6 +75,7 @@ final class TestSites implements EncodingSource {
 
   @Override
   public synchronized List<SiteCiphertextRun> pullRows(int siteIndex, SiteEncodingRequest request) {
+    beforePull.run();
     int firstRow = (int) request.getFirstRow();
     int endRow = (int) request.getEndRow();
     coarseRowCount += request.getCoarseBlocks() ? endRow - firstRow : 0;

@@ -19,6 +19,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.ruvale.protocol.wire.StorageCopyRequest;
@@ -60,7 +61,14 @@ public final class ReplicatedStore {
 
   /** Returns the service for peers. Register it so that only peers may call it. */
   public BindableService createService() {
-    return new StorageService(this);
+    return createService(_ -> {});
+  }
+
+  /**
+   * Like {@link #createService()}; {@code beforeCopy} gets the name of each file that a peer sends.
+   */
+  public BindableService createService(Consumer<String> beforeCopy) {
+    return new StorageService(this, beforeCopy);
   }
 
   /**

@@ -8,6 +8,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.ruvale.protocol.wire.StorageCopyRequest;
 import org.ruvale.protocol.wire.StorageCopyResponse;
 import org.ruvale.protocol.wire.StorageReadRequest;
@@ -19,9 +20,11 @@ final class StorageService extends StorageServiceGrpc.StorageServiceImplBase {
   private static final int READ_BYTES = 2_000_000;
 
   private final ReplicatedStore store;
+  private final Consumer<String> beforeCopy;
 
-  StorageService(ReplicatedStore store) {
+  StorageService(ReplicatedStore store, Consumer<String> beforeCopy) {
     this.store = store;
+    this.beforeCopy = beforeCopy;
   }
 
   @Override
@@ -35,6 +38,7 @@ final class StorageService extends StorageServiceGrpc.StorageServiceImplBase {
         observer,
         () -> {
           HashCode digest = HashCode.fromBytes(request.getDigest().toByteArray());
+          beforeCopy.accept(request.getName());
           store.mapOrFetch(request.getName(), digest::equals, request.getSourceNode()).close();
           // The file may stem from a process that crashed between its rename and directory sync.
           store.getLocalStore().syncDirectory();

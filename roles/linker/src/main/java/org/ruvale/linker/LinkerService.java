@@ -21,6 +21,7 @@ import org.ruvale.linker.shard.ShardCopier;
 import org.ruvale.linker.shard.ShardReader;
 import org.ruvale.linker.shard.ShardRouter;
 import org.ruvale.linker.shard.ShardStore;
+import org.ruvale.linker.shard.Sharding;
 import org.ruvale.linker.shard.StagedMix;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.wire.LinkerCopyRequest;
@@ -36,9 +37,10 @@ import org.ruvale.protocol.wire.LinkerShards;
 import org.ruvale.protocol.wire.LinkerShardsRequest;
 import org.ruvale.protocol.wire.LinkerView;
 
-/** Serves the shuffler that holds the lease. */
+/** Serves the shufflers, under the token of the lease holder. */
 final class LinkerService extends LinkerServiceGrpc.LinkerServiceImplBase {
   private static final LinkerEmpty EMPTY = LinkerEmpty.getDefaultInstance();
+  private static final int MAX_STAGED_FRAME_COUNT = 16 * Sharding.SHARD_COUNT;
 
   private final String nodeName;
   private final ShardStore store;
@@ -46,8 +48,19 @@ final class LinkerService extends LinkerServiceGrpc.LinkerServiceImplBase {
   private final Function<LinkerMix, SecretBytes> unwrapTransportKey;
   private final LinkWorker worker;
   private final AtomicLong highestLeaseToken = new AtomicLong();
-  private final Cache<Long, StagedMix> stagedMixes = createCache(16, Duration.ofMinutes(2));
-  private final Cache<Long, View> views = createCache(4, Duration.ofDays(7));
+  private final Cache<Long, StagedMix> stagedMixes =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumWeight(MAX_STAGED_FRAME_COUNT)
+          .<Long, StagedMix>weigher((_, mix) -> mix.frames().size())
+          .expireAfterAccess(Duration.ofMinutes(2))
+          .build();
+  private final Cache<Long, View> views =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
+          .maximumSize(4)
+          .expireAfterAccess(Duration.ofDays(7))
+          .build();
 
   LinkerService(
       String nodeName,
@@ -197,13 +210,5 @@ final class LinkerService extends LinkerServiceGrpc.LinkerServiceImplBase {
       throw Status.NOT_FOUND.withDescription("Unknown " + description).asRuntimeException();
     }
     return value;
-  }
-
-  private static <T> Cache<Long, T> createCache(int maxSize, Duration maxIdleTime) {
-    return CacheBuilder.newBuilder()
-        .concurrencyLevel(1)
-        .maximumSize(maxSize)
-        .expireAfterAccess(maxIdleTime)
-        .build();
   }
 }

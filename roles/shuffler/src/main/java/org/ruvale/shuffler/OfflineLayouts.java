@@ -1,18 +1,18 @@
 package org.ruvale.shuffler;
 
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.layout.Layout;
 import org.ruvale.protocol.layout.LayoutReader;
 import org.ruvale.protocol.wire.ControlEpoch;
+import org.ruvale.protocol.wire.ShufflerLedgerFile;
 import org.ruvale.shuffler.epoch.LinkageRegisters;
 import org.ruvale.shuffler.files.ShufflerFiles;
-import org.ruvale.shuffler.ledger.LedgerFiles;
-import org.ruvale.shuffler.ledger.RecordLedger;
+import org.ruvale.shuffler.ledger.LedgerFile;
 import org.ruvale.storage.FileStore;
 
 /** Reads layouts from the data directories of shufflers, which may be running. For evaluation. */
@@ -37,11 +37,15 @@ public final class OfflineLayouts {
    */
   public static long[] readRowIdsBySerial(List<Path> dataDirectories, NetworkState state)
       throws IOException {
-    RecordLedger ledger =
-        LedgerFiles.readLedger(
-            LinkageRegisters.parseState(state).getGeneration().getLedgerFilesList(),
-            digest -> readFile(dataDirectories, digest));
-    return IntStream.range(0, ledger.getSerialCount()).mapToLong(ledger::getRowId).toArray();
+    LongArrayList rowIds = new LongArrayList();
+    for (ShufflerLedgerFile entry :
+        LinkageRegisters.parseState(state).getGeneration().getLedgerFilesList()) {
+      LedgerFile file = new LedgerFile(readFile(dataDirectories, entry.getDigest()));
+      for (int index = 0; rowIds.size() < entry.getEndSerial(); index++) {
+        rowIds.add(file.getRowId(index));
+      }
+    }
+    return rowIds.toLongArray();
   }
 
   private static byte[] readFile(List<Path> dataDirectories, ByteString digest) throws IOException {

@@ -20,6 +20,7 @@ import org.ruvale.protocol.node.RoleServer;
 import org.ruvale.protocol.rpc.AccessPolicy;
 import org.ruvale.protocol.wire.ControlRestoreReport;
 import org.ruvale.protocol.wire.LayoutServiceGrpc;
+import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
 import org.ruvale.protocol.wire.StorageServiceGrpc;
 import org.ruvale.shuffler.epoch.FileReconciler;
 import org.ruvale.shuffler.epoch.LinkageStatus;
@@ -27,14 +28,20 @@ import org.ruvale.shuffler.epoch.ShufflerContext;
 import org.ruvale.shuffler.epoch.UnpublishedBatches;
 import org.ruvale.shuffler.files.LayoutService;
 import org.ruvale.shuffler.files.ShufflerFiles;
+import org.ruvale.shuffler.files.UnpublishedFiles;
+import org.ruvale.shuffler.layout.SegmentTasks;
+import org.ruvale.shuffler.ledger.LedgerTasks;
+import org.ruvale.shuffler.mix.CiphertextTasks;
+import org.ruvale.shuffler.mix.MixTasks;
 import org.ruvale.shuffler.mix.SiteClient;
 import org.ruvale.shuffler.runtime.HealthMonitor;
+import org.ruvale.shuffler.runtime.ShufflerPool;
 import org.ruvale.storage.FileStore;
 import org.ruvale.storage.ReplicatedStore;
 
 /**
- * A shuffler. It keeps and serves layouts. While it holds the lease it also mixes the sites' new
- * rows for the linkers, and publishes epochs ({@link EpochPublisher}).
+ * A shuffler. It keeps and serves its share of the files, and runs its share of the tasks. While it
+ * holds the lease it also coordinates and publishes epochs ({@link EpochPublisher}).
  */
 public final class ShufflerNode implements RoleServer {
   /** A loop that ends when its thread is interrupted. */
@@ -61,16 +68,27 @@ public final class ShufflerNode implements RoleServer {
       throw new UncheckedIOException(e);
     }
     ControlClient control = ControlClient.create(node);
+    ShufflerPool pool =
+        new ShufflerPool(
+            node.self().name(), () -> ShufflerContext.listOtherNodes(node, Role.SHUFFLER), health);
+    ShufflerFiles files = new ShufflerFiles(store, pool);
+    SiteClient sites =
+        new SiteClient(node::network, control::getState, health, Ticker.systemTicker());
     context =
         new ShufflerContext(
             node,
             control,
-            new ShufflerFiles(store),
+            files,
+            new UnpublishedFiles(pool),
             health,
-            new SiteClient(node::network, control::getState, health, Ticker.systemTicker()),
+            sites,
             new UnpublishedBatches(control::listBatches),
             new LinkageStatus(node.metrics()));
-    fileReconciler = new FileReconciler(context);
+    MixTasks.registerHandlers(
+        files, sites, node.keys().deriveKey("mix permutation"), context.getScratchDirectory());
+    LedgerTasks.registerHandlers(files);
+    SegmentTasks.registerHandlers(files);
+    fileReconciler = new FileReconciler(context, new CiphertextTasks(files, sites));
     leaseManager = new LeaseManager(context);
   }
 
@@ -94,10 +112,15 @@ public final class ShufflerNode implements RoleServer {
                 .allow(LayoutServiceGrpc.getFetchLayoutRangesMethod(), Role.AGGREGATOR));
     node.rpcServer()
         .register(
-            store.createService(),
+            context.files().createStorageService(),
             new AccessPolicy()
                 .allow(StorageServiceGrpc.getReadFileMethod(), Role.SHUFFLER)
                 .allow(StorageServiceGrpc.getCopyFileMethod(), Role.SHUFFLER));
+    AccessPolicy taskPolicy = new AccessPolicy();
+    ShufflerTaskServiceGrpc.getServiceDescriptor()
+        .getMethods()
+        .forEach(method -> taskPolicy.allow(method, Role.SHUFFLER));
+    node.rpcServer().register(context.files().getPool().createService(), taskPolicy);
     node.metrics().gauge("ruvale.shuffler.leading", leaseManager, k -> k.isLeading() ? 1 : 0);
     node.metrics()
         .gauge(
@@ -120,6 +143,7 @@ public final class ShufflerNode implements RoleServer {
   public Map<String, Object> getStatusDetails() {
     Map<String, Object> details = context.status().getDetails();
     details.put("leading", leaseManager.isLeading());
+    details.put("live_shufflers", context.files().getPool().listLiveShufflers().size());
     details.put("checked_epoch", fileReconciler.getCheckedEpoch());
     details.put("missing_files", fileReconciler.getMissingFileCount());
     return details;

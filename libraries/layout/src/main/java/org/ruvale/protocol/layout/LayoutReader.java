@@ -8,9 +8,12 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -43,8 +46,12 @@ public final class LayoutReader {
   }
 
   public Layout readLayout(ControlEpoch epoch) throws IOException {
-    Map<ByteString, Segment> segmentsByDigest = new LinkedHashMap<>();
-    for (ByteString digest : parseManifest(epoch).getSegmentDigestsList()) {
+    List<ByteString> digests = parseManifest(epoch).getSegmentDigestsList();
+    // Only two shufflers have each file, so concurrent readers start with different ones.
+    List<ByteString> readOrder = new ArrayList<>(digests);
+    Collections.shuffle(readOrder);
+    Map<ByteString, Segment> segmentsByDigest = new HashMap<>();
+    for (ByteString digest : readOrder) {
       segmentsByDigest.put(
           digest,
           loadCached(
@@ -54,7 +61,8 @@ public final class LayoutReader {
         readLiveMasks(epoch, Maps.transformValues(segmentsByDigest, Segment::getPersonCount));
     return new Layout(
         epoch.getLayoutDigest(),
-        segmentsByDigest.values().stream()
+        digests.stream()
+            .map(digest -> requireNonNull(segmentsByDigest.get(digest)))
             .map(segment ->
                 new MaskedSegment(segment, requireNonNull(liveMasks.get(segment.digest()))))
             .collect(ImmutableList.toImmutableList()));

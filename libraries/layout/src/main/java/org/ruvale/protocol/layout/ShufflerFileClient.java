@@ -1,5 +1,7 @@
 package org.ruvale.protocol.layout;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import io.grpc.Channel;
 import io.grpc.Context;
@@ -25,7 +27,8 @@ import org.ruvale.protocol.wire.ShufflerRangesRequest;
 
 /**
  * Fetches files from any shuffler that has them. A shuffler that sends nothing is skipped after a
- * short timeout, and the shuffler that answered last is asked first. Thread-safe.
+ * short timeout, and the shuffler that last served the file, or else any file, is asked first.
+ * Thread-safe.
  */
 public final class ShufflerFileClient implements LayoutFileSource {
   /** The timeout for each chunk, for each pass over the shufflers. */
@@ -36,6 +39,9 @@ public final class ShufflerFileClient implements LayoutFileSource {
 
   /** Starts at random, so that the clients spread over the shufflers. */
   private volatile int preferredIndex = ThreadLocalRandom.current().nextInt(1 << 16);
+
+  private final Cache<ByteString, Integer> indexesByDigest =
+      CacheBuilder.newBuilder().maximumSize(256).build();
 
   private interface FileCall {
     BlockingClientCall<?, ShufflerFileChunk> startCall(
@@ -69,7 +75,7 @@ public final class ShufflerFileClient implements LayoutFileSource {
     IOException failure =
         new IOException(
             "No shuffler served file " + HexFormat.of().formatHex(digest.toByteArray()));
-    int firstIndex = preferredIndex;
+    int firstIndex = indexesByDigest.asMap().getOrDefault(digest, preferredIndex);
     int notFoundCount = 0;
     for (Duration idleTimeout : IDLE_TIMEOUTS) {
       for (int attempt = 0; attempt < channels.size(); attempt++) {
@@ -78,6 +84,7 @@ public final class ShufflerFileClient implements LayoutFileSource {
           byte[] content = fetchFile(channels.get(index), fileCall, idleTimeout);
           if (isIntact.test(content)) {
             preferredIndex = index;
+            indexesByDigest.put(digest, index);
             return content;
           }
           failure.addSuppressed(new IOException("Digest mismatch from shuffler " + index));

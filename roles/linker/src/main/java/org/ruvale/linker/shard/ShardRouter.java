@@ -1,11 +1,17 @@
 package org.ruvale.linker.shard;
 
+import io.grpc.Context;
 import io.grpc.Status;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -44,11 +50,12 @@ public final class ShardRouter implements ShardReader {
     IntArrayList[] groups =
         Sharding.groupIndexes(
             blockKeys.length, readers.size(), i -> readerIndexes[Sharding.getShard(blockKeys[i])]);
-    for (int reader = 0; reader < groups.length; reader++) {
-      long[] keys = groups[reader].intStream().mapToLong(index -> blockKeys[index]).toArray();
-      scatterResults(readers.get(reader).findBlocks(keys, limit), groups[reader], blocks);
-    }
-    return blocks;
+    return readGroups(
+        groups,
+        (reader, indexes) ->
+            reader.findBlocks(
+                indexes.intStream().mapToLong(index -> blockKeys[index]).toArray(), limit),
+        blocks);
   }
 
   @Override
@@ -57,11 +64,37 @@ public final class ShardRouter implements ShardReader {
     IntArrayList[] groups =
         Sharding.groupIndexes(
             serials.length, readers.size(), i -> readerIndexes[Sharding.getShard(serials[i])]);
-    for (int reader = 0; reader < groups.length; reader++) {
-      int[] keys = groups[reader].intStream().map(index -> serials[index]).toArray();
-      scatterResults(readers.get(reader).readEncodings(keys), groups[reader], encodings);
+    return readGroups(
+        groups,
+        (reader, indexes) ->
+            reader.readEncodings(indexes.intStream().map(index -> serials[index]).toArray()),
+        encodings);
+  }
+
+  /** Calls the readers concurrently, so that a step takes one round trip with any linker count. */
+  private <T> T[] readGroups(
+      IntArrayList[] groups, BiFunction<ShardReader, IntArrayList, T[]> read, T[] output) {
+    Executor executor = Context.currentContextExecutor(Thread::startVirtualThread);
+    Map<Integer, CompletableFuture<T[]>> calls = new HashMap<>();
+    for (int index = 0; index < groups.length; index++) {
+      ShardReader reader = readers.get(index);
+      IntArrayList indexes = groups[index];
+      if (!indexes.isEmpty() && reader instanceof RemoteShardReader) {
+        calls.put(
+            index, CompletableFuture.supplyAsync(() -> read.apply(reader, indexes), executor));
+      }
     }
-    return encodings;
+    for (int index = 0; index < groups.length; index++) {
+      if (!groups[index].isEmpty() && !calls.containsKey(index)) {
+        scatterResults(read.apply(readers.get(index), groups[index]), groups[index], output);
+      }
+    }
+    try {
+      calls.forEach((index, call) -> scatterResults(call.join(), groups[index], output));
+    } catch (CompletionException e) {
+      throw Status.fromThrowable(e).asRuntimeException();
+    }
+    return output;
   }
 
   private static <T> void scatterResults(T[] results, IntArrayList indexes, T[] output) {

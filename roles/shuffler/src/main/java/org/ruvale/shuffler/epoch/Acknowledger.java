@@ -18,7 +18,6 @@ import org.ruvale.protocol.wire.ShufflerPostponement;
 import org.ruvale.protocol.wire.ShufflerSiteStatus;
 import org.ruvale.shuffler.mix.SiteUnavailableException;
 import org.ruvale.shuffler.mix.StoredCiphertexts;
-import org.ruvale.storage.StoredFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -126,9 +125,9 @@ final class Acknowledger implements AutoCloseable {
         context.openCiphertexts(generation, name -> name.equals(site) ? batches : List.of());
     Future<Boolean> task =
         tasks.startTask(() -> {
-          List<StoredFile> files = ciphertexts.storeFiles(backlog.listSites().indexOf(site));
+          boolean isReplicated = ciphertexts.storeFiles(backlog.listSites().indexOf(site));
           Failpoints.hit("shuffler.ciphertexts-stored");
-          return context.copyToPeer(files);
+          return isReplicated;
         });
     transfers.put(
         site, new Transfer(endSequence, generation.getKeyVersion(), generation.getSalt(), task));

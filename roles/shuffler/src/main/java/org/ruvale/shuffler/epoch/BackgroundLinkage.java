@@ -154,7 +154,8 @@ final class BackgroundLinkage implements AutoCloseable {
   }
 
   /** Starts the most urgent task; {@code usable} is false if the generation cannot be continued. */
-  void startDueTask(PublishedState published, Backlog backlog, boolean usable) throws IOException {
+  void startDueTask(PublishedState published, Backlog backlog, boolean usable)
+      throws IOException, InterruptedException {
     if (task != null || System.nanoTime() - nextStartNanos < 0) {
       return;
     }
@@ -162,7 +163,9 @@ final class BackgroundLinkage implements AutoCloseable {
     int modelRevision = context.getSettings().modelRevision();
     Optional<String> reason =
         usable ? findRelinkReason(generation, backlog) : Optional.of("the linkage state is lost");
-    reason.ifPresent(text -> startRelink(published, backlog, usable, text));
+    if (reason.isPresent()) {
+      startRelink(published, backlog, usable, reason.get());
+    }
     if (task != null || !usable) {
       return;
     }
@@ -213,8 +216,8 @@ final class BackgroundLinkage implements AutoCloseable {
    * epoch will take. For those, and for a new key, it gets a new salt: linkers then recognize no
    * record.
    */
-  private void startRelink(
-      PublishedState published, Backlog backlog, boolean usable, String reason) {
+  private void startRelink(PublishedState published, Backlog backlog, boolean usable, String reason)
+      throws IOException, InterruptedException {
     boolean takesAcknowledged = !usable || backlog.schedule().findStoredPostponement().isPresent();
     List<ControlWatermark> watermarks =
         backlog.listWatermarks(site -> {

@@ -1,34 +1,19 @@
 package org.ruvale.shuffler.epoch;
 
-import com.google.common.collect.Sets;
-import com.google.protobuf.ByteString;
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.Future;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.node.Failpoints;
-import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.LayoutManifest;
 import org.ruvale.protocol.wire.ShufflerGeneration;
-import org.ruvale.protocol.wire.ShufflerLedgerFile;
 import org.ruvale.protocol.wire.ShufflerPlan;
 import org.ruvale.protocol.wire.ShufflerState;
 import org.ruvale.shuffler.layout.LayoutEditor;
 import org.ruvale.shuffler.layout.StoredSegment;
-import org.ruvale.shuffler.ledger.Generation;
-import org.ruvale.shuffler.ledger.LedgerFiles;
-import org.ruvale.shuffler.ledger.RecordLedger;
-import org.ruvale.storage.StoredFile;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Stores the files of a draft on two shufflers, and publishes it in one fenced control entry. */
+/** Stores the layout of a draft, and publishes it in one fenced control entry. */
 final class EpochCommitter {
-  private static final Logger LOGGER = LoggerFactory.getLogger(EpochCommitter.class);
-
   /** The clusters do not cover the live records exactly once, so they must not be published. */
   static final class InconsistentClustersException extends IOException {
     private static final long serialVersionUID = 1;
@@ -40,9 +25,6 @@ final class EpochCommitter {
 
   private final ShufflerContext context;
   private final long leaseToken;
-
-  /** The files of the latest epoch that no peer has confirmed. */
-  private final Set<ByteString> uncopiedDigests = new HashSet<>();
 
   EpochCommitter(ShufflerContext context, long leaseToken) {
     this.context = context;
@@ -58,41 +40,25 @@ final class EpochCommitter {
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     LayoutEditor editor = previous.editor();
-    RecordLedger ledger = draft.generation().ledger();
-    ShufflerGeneration.Builder generation = draft.generation().state().toBuilder();
-    LayoutManifest manifest;
-    try (TaskGroup tasks = new TaskGroup()) {
-      Future<List<ShufflerLedgerFile>> writing =
-          tasks.startTask(() ->
-              LedgerFiles.writeLedger(
-                  ledger, draft.generation().state().getLedgerFilesList(), context.files()));
-      if (draft.generation().getPosition().getGeneration()
-              != previous.generation().getPosition().getGeneration()
-          && draft.generation().countRows() > previous.generation().countRows()) {
-        editor.maskAbsentPersons(draft.clusters(), ledger);
-      }
-      manifest = editor.applyClusters(draft.clusters(), draft.removedSerials(), ledger);
-      generation.clearLedgerFiles().addAllLedgerFiles(TaskGroup.awaitResult(writing));
-    }
+    ShufflerGeneration generation = draft.generation().state();
+    ShufflerGeneration before = previous.generation().state();
+    boolean isNewGeneration =
+        generation.getPosition().getGeneration() != before.getPosition().getGeneration();
+    LayoutManifest manifest =
+        editor.applyClusters(
+            draft.clusters(),
+            draft.removedSerials(),
+            draft.generation(),
+            isNewGeneration && draft.generation().countRows() > previous.generation().countRows());
     long rowCount = editor.listSegments().stream().mapToLong(StoredSegment::getLiveRowCount).sum();
     if (rowCount != draft.generation().countLiveRecords()) {
       throw new InconsistentClustersException(rowCount, draft.generation().countLiveRecords());
     }
     context.status().recordPhase("layout", startNanos);
-    Failpoints.hit("shuffler.layout-stored");
+    Failpoints.hit("shuffler.layout-replicated");
 
     startNanos = System.nanoTime();
-    ShufflerGeneration before = previous.generation().state();
-    Set<ByteString> digests = FileReconciler.listDigests(manifest, generation.build());
-    LayoutManifest previousManifest = LayoutManifest.parseFrom(previous.epoch().getLayout());
-    uncopiedDigests.retainAll(digests);
-    uncopiedDigests.addAll(
-        Sets.difference(digests, FileReconciler.listDigests(previousManifest, before)));
-    replicateFiles();
-    Failpoints.hit("shuffler.layout-replicated");
-    boolean relinked =
-        generation.getPosition().getGeneration() != before.getPosition().getGeneration()
-            || !generation.getModel().equals(before.getModel());
+    boolean relinked = isNewGeneration || !generation.getModel().equals(before.getModel());
     ControlEpoch.Builder proposal = ControlEpoch.newBuilder();
     if (generation.getQuality().hasReleased()) {
       proposal.setLinkage(generation.getQuality().getReleased());
@@ -116,8 +82,7 @@ final class EpochCommitter {
                 .build());
     context.status().recordPhase("publish", startNanos);
     Failpoints.hit("shuffler.epoch-published");
-    return new PublishedState(
-        epoch, new Generation(generation.build(), ledger), editor, draft.viewId(), true, true);
+    return new PublishedState(epoch, draft.generation(), editor, draft.viewId(), true, true);
   }
 
   private ControlEpoch publishEpoch(ControlEpoch epoch, ShufflerState state) {
@@ -128,26 +93,5 @@ final class EpochCommitter {
             leaseToken,
             epoch,
             List.of(LinkageRegisters.createWrite(network, LinkageRegisters.STATE_KEY, state)));
-  }
-
-  /**
-   * Copies the uncopied files to one live peer. Without one the epoch is published all the same:
-   * everything in these files can be recomputed from the sites, and a peer that returns fetches
-   * them.
-   */
-  private void replicateFiles() throws IOException, InterruptedException {
-    List<StoredFile> files;
-    try (TaskGroup tasks = new TaskGroup()) {
-      files =
-          TaskGroup.awaitResults(
-              uncopiedDigests.stream()
-                  .map(digest -> tasks.startTask(() -> context.files().verifyFile(digest)))
-                  .toList());
-    }
-    if (context.copyToPeer(files)) {
-      uncopiedDigests.clear();
-    } else {
-      LOGGER.warn("No other shuffler has a copy of the epoch's files");
-    }
   }
 }

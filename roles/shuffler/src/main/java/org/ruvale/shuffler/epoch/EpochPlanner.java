@@ -17,6 +17,7 @@ import org.ruvale.shuffler.mix.Mixer;
 import org.ruvale.shuffler.mix.RowRange;
 import org.ruvale.shuffler.mix.SiteClient;
 import org.ruvale.shuffler.mix.SiteUnavailableException;
+import org.ruvale.shuffler.runtime.ShufflerPool;
 
 /**
  * Decides when an epoch is cut, and which batches it has. It keeps no state, so a successor decides
@@ -26,7 +27,11 @@ import org.ruvale.shuffler.mix.SiteUnavailableException;
  * @param acknowledgedRows has the rows of the acknowledged batches
  */
 record EpochPlanner(
-    Backlog backlog, Generation base, SiteClient sites, EncodingSource acknowledgedRows) {
+    Backlog backlog,
+    Generation base,
+    SiteClient sites,
+    EncodingSource acknowledgedRows,
+    ShufflerPool pool) {
   /** What the lease holder does next. */
   sealed interface Decision {}
 
@@ -98,7 +103,7 @@ record EpochPlanner(
   /** Returns the sites that a mix of {@code range} would single out against their policy. */
   List<String> listSingledOutSites(MixType type, RowRange range, EncodingSource source)
       throws IOException, InterruptedException {
-    RowRange.Composition composition = range.countRecords(source);
+    RowRange.Composition composition = range.countRecords(source, pool);
     List<String> names = backlog.listSites();
     MixPolicy policy = backlog.getPolicy();
     return Stream.of(composition.addedCounts(), composition.changedCounts())
@@ -153,7 +158,7 @@ record EpochPlanner(
 
   private boolean areStored(RowRange range) throws IOException, InterruptedException {
     try {
-      var _ = range.countRecords(acknowledgedRows);
+      var _ = range.countRecords(acknowledgedRows, pool);
       return true;
     } catch (SiteUnavailableException e) {
       return false;

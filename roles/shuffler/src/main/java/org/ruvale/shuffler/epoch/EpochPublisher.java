@@ -1,6 +1,5 @@
 package org.ruvale.shuffler.epoch;
 
-import com.google.crypto.tink.util.SecretBytes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -64,16 +63,10 @@ public final class EpochPublisher {
     acknowledger = new Acknowledger(context, leaseToken);
     LinkerClient linkers =
         new LinkerClient(() -> context.listNodes(Role.LINKER), context.health(), leaseToken);
-    SecretBytes mixKey = context.node().keys().deriveKey("mix permutation");
     builder =
         new EpochBuilder(
             new Mixer(
-                sites,
-                linkers,
-                mixKey,
-                Mixer.DEFAULT_MAX_MIX_ROWS,
-                context.getScratchDirectory(),
-                () -> {}),
+                sites, linkers, context.files().getPool(), Mixer.DEFAULT_MAX_MIX_ROWS, () -> {}),
             linkers,
             new ModelSelector(linkers),
             context.status());
@@ -119,6 +112,12 @@ public final class EpochPublisher {
       current = PublishedState.loadLatest(context);
       setPublished(current);
     }
+    if (background.getUnpublishedGenerations().isEmpty()) {
+      current
+          .editor()
+          .listUnpublishedDigests()
+          .ifPresent(context.unpublishedFiles()::releaseFilesExcept);
+    }
     repairShards(current.generation());
     boolean usable =
         current.hasLedger()
@@ -129,7 +128,11 @@ public final class EpochPublisher {
     Generation base = current.generation().withInitialKey(sites.getNewestKeyVersion());
     EpochPlanner planner =
         new EpochPlanner(
-            backlog, base, sites, context.openAcknowledgedCiphertexts(base.state(), backlog));
+            backlog,
+            base,
+            sites,
+            context.openAcknowledgedCiphertexts(base.state(), backlog),
+            context.files().getPool());
     context.status().reportSchedule(backlog.schedule(), context.node().clock().instant());
 
     Optional<BackgroundLinkage.Result> result = background.takeResult(planner, usable);
@@ -167,7 +170,7 @@ public final class EpochPublisher {
   }
 
   private void startBackgroundTask(PublishedState current, Backlog backlog, boolean usable)
-      throws IOException {
+      throws IOException, InterruptedException {
     boolean hasRecords =
         current.generation().getPosition().getMixCount() > 0 || backlog.hasAnyBulkBatch();
     if (!usable || (shardsAvailable && hasRecords)) {
@@ -254,7 +257,7 @@ public final class EpochPublisher {
         QualityMonitor.assessDraft(draft, current.generation().state(), builder.models());
     published = null;
     List<Double> recentRowCounts = backlog.getPolicy().addMix(backlog.listWaitingRowCounts());
-    try (var _ = context.files().suspendExpiry()) {
+    try {
       setPublished(committer.publishDraft(current, assessed, plan, recentRowCounts));
     } catch (EpochCommitter.InconsistentClustersException e) {
       clustersInconsistent = true;

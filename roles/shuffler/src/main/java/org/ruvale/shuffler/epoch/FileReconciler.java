@@ -1,25 +1,32 @@
 package org.ruvale.shuffler.epoch;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.layout.RetainedManifests;
+import org.ruvale.protocol.wire.ControlLease;
 import org.ruvale.protocol.wire.LayoutManifest;
 import org.ruvale.protocol.wire.ShufflerGeneration;
+import org.ruvale.protocol.wire.ShufflerUnpublishedFiles;
+import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.RecordLedger;
+import org.ruvale.shuffler.mix.CiphertextTasks;
 import org.ruvale.shuffler.mix.StoredCiphertexts;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps on this node exactly the files of the retained epochs, the ledger and the acknowledged
- * batches: it fetches missing and corrupt ones from peers, and deletes all others. It runs on every
- * shuffler.
+ * Keeps on this node exactly its share of the files of the retained epochs, the ledger and the
+ * acknowledged batches: it fetches missing and corrupt ones from peers, and deletes all others. It
+ * runs on every shuffler.
  */
 public final class FileReconciler {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileReconciler.class);
@@ -27,13 +34,15 @@ public final class FileReconciler {
   private static final Duration SCRUB_INTERVAL = Duration.ofHours(1);
 
   private final ShufflerContext context;
+  private final CiphertextTasks ciphertextTasks;
   private final RetainedManifests manifests;
   private long nextScrubNanos = System.nanoTime();
   private volatile int missingFileCount = -1;
   private volatile long checkedEpoch;
 
-  public FileReconciler(ShufflerContext context) {
+  public FileReconciler(ShufflerContext context, CiphertextTasks ciphertextTasks) {
     this.context = context;
+    this.ciphertextTasks = ciphertextTasks;
     manifests = new RetainedManifests(context.control());
   }
 
@@ -67,6 +76,11 @@ public final class FileReconciler {
   }
 
   private void runPass() throws IOException, InterruptedException {
+    context.files().getPool().evictExpiredEntries();
+    // In this order, so that a file that is published meanwhile is in one of the two answers.
+    ControlLease lease = context.control().readState().lease();
+    Optional<ShufflerUnpublishedFiles> unpublished =
+        context.unpublishedFiles().fetchFrom(lease.getHolder());
     NetworkState state = context.control().readState();
     Set<ByteString> digests =
         listDigests(
@@ -75,12 +89,15 @@ public final class FileReconciler {
     for (LayoutManifest manifest : manifests.readManifests(state.retainedEpochs())) {
       digests.addAll(listDigests(manifest, ShufflerGeneration.getDefaultInstance()));
     }
-    context
-        .files()
-        .deleteUnreferencedFiles(
-            digests,
-            System.nanoTime(),
-            Duration.ofSeconds(context.getSettings().fileGraceSeconds()));
+    if (unpublished.isPresent() && lease.getToken() == state.lease().getToken()) {
+      context
+          .files()
+          .deleteUnreferencedFiles(
+              Sets.union(digests, Set.copyOf(unpublished.get().getDigestsList())),
+              System.nanoTime(),
+              Duration.ofSeconds(context.getSettings().fileGraceSeconds())
+                  .plusMillis(unpublished.get().getMaxAgeMillis()));
+    }
     StoredCiphertexts.deletePublishedFiles(
         context.files().getStore().getLocalStore(), state.latestEpoch());
     Generation published =
@@ -89,18 +106,35 @@ public final class FileReconciler {
         context.openAcknowledgedCiphertexts(
             published.withInitialKey(context.sites().getNewestKeyVersion()).state(),
             context.createBacklog(state));
-    missingFileCount = fetchMissingFiles(digests) + ciphertexts.fetchMissingFiles();
+    missingFileCount =
+        reconcileFiles(digests) + ciphertexts.fetchMissingFiles(ciphertextTasks, this::isOwned);
     checkedEpoch = state.latestEpoch().getNumber();
   }
 
-  private int fetchMissingFiles(Set<ByteString> digests) {
+  private List<String> listOwners(String fileName) {
+    return context
+        .files()
+        .listOwners(fileName, Duration.ofSeconds(context.getSettings().linkerGraceSeconds()));
+  }
+
+  private boolean isOwned(String fileName) {
+    return listOwners(fileName).contains(context.node().self().name());
+  }
+
+  /** Fetches the owned files and deletes the others. Returns how many no peer supplied. */
+  private int reconcileFiles(Set<ByteString> digests) throws IOException, InterruptedException {
     boolean scrubbing = System.nanoTime() - nextScrubNanos >= 0;
     if (scrubbing) {
       nextScrubNanos = System.nanoTime() + SCRUB_INTERVAL.toNanos();
     }
     int missingCount = 0;
     for (ByteString digest : digests) {
-      if (scrubbing || !context.files().containsFile(digest)) {
+      String name = ShufflerFiles.getFileName(digest);
+      if (!isOwned(name)) {
+        if (context.files().containsFile(digest)) {
+          context.files().deleteSurplusCopy(name, listOwners(name));
+        }
+      } else if (scrubbing || !context.files().containsFile(digest)) {
         try {
           context.files().mapFile(digest).close();
         } catch (IOException e) {

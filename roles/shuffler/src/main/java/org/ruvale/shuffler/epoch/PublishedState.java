@@ -45,9 +45,10 @@ record PublishedState(
       boolean hasLayout = false;
       try (TaskGroup tasks = new TaskGroup()) {
         var ledger =
-            tasks.startTask(() ->
-                LedgerFiles.readLedger(
-                    state.getGeneration().getLedgerFilesList(), context.files()));
+            tasks.startTask(
+                new LedgerFiles(
+                        context.files().getPool(), state.getGeneration().getLedgerFilesList())
+                    ::readLedger);
         if (epoch.getNumber() > 0) {
           editor.loadLayout(epoch);
         }

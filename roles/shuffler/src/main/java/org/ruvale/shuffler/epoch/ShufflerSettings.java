@@ -8,7 +8,8 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
  * The network-wide settings of shufflers, under {@code settings.shuffler}.
  *
  * @param leaseSeconds how long ingest waits for a lease holder that has failed
- * @param linkerGraceSeconds how long a linker may be down before its shards are copied to others
+ * @param linkerGraceSeconds how long a linker or shuffler may be down before its shards or files
+ *     are copied to others
  * @param recoveryTimeoutSeconds how long to wait for a node that is down and may have the last copy
  *     of some linkage state, before that state is recomputed from the sites
  * @param fileGraceSeconds how long a file stays after the last retained epoch that needs it

@@ -9,6 +9,8 @@ import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -43,7 +45,7 @@ public final class LayoutService extends LayoutServiceGrpc.LayoutServiceImplBase
   public void fetchLayoutFile(
       ShufflerFileRequest request, StreamObserver<ShufflerFileChunk> observer) {
     try {
-      MappedFile file = files.mapFile(request.getDigest());
+      MappedFile file = mapOwnFile(request.getDigest());
       new FileStream(file.getPayload(), file::close, observer).startSending();
     } catch (IOException | IllegalArgumentException e) {
       sendNotFound(observer, e);
@@ -67,7 +69,7 @@ public final class LayoutService extends LayoutServiceGrpc.LayoutServiceImplBase
     try {
       MappedFile file = recentMappings.get(digest);
       if (file == null) {
-        file = files.mapFile(digest);
+        file = mapOwnFile(digest);
         recentMappings.put(digest, file);
         MAPPING_EXPIRY.execute(() -> closeMapping(digest));
       }
@@ -75,6 +77,16 @@ public final class LayoutService extends LayoutServiceGrpc.LayoutServiceImplBase
     } finally {
       lock.unlock();
     }
+  }
+
+  /** Refuses a file of other shufflers, which the client then asks. */
+  private MappedFile mapOwnFile(ByteString digest) throws IOException {
+    String name = ShufflerFiles.getFileName(digest);
+    if (!files.containsFile(digest)
+        && !files.listOwners(name, Duration.ZERO).contains(files.getPool().getSelfName())) {
+      throw new NoSuchFileException(name);
+    }
+    return files.mapFile(digest);
   }
 
   private void closeMapping(ByteString digest) {

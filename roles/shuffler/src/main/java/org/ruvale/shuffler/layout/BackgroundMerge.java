@@ -1,24 +1,52 @@
 package org.ruvale.shuffler.layout;
 
+import com.google.common.collect.Streams;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Future;
-import org.ruvale.protocol.layout.MaskedSegment;
-import org.ruvale.protocol.layout.Segment;
 import org.ruvale.protocol.node.TaskGroup;
+import org.ruvale.protocol.wire.ShufflerMaskedSegment;
 import org.ruvale.shuffler.files.ShufflerFiles;
 
-/** A merge of a snapshot of segments, which runs beside epochs and is adopted by a later one. */
-record BackgroundMerge(List<StoredSegment> sources, Future<List<Segment>> result) {
+/**
+ * A merge of segments, which runs beside epochs and is adopted by a later one.
+ *
+ * @param snapshots each of {@code sources} with its mask at the start of the merge
+ */
+record BackgroundMerge(
+    List<StoredSegment> sources,
+    List<ShufflerMaskedSegment> snapshots,
+    Future<List<StoredSegment>> result) {
   static BackgroundMerge startMerge(
       List<StoredSegment> sources, MergePolicy policy, ShufflerFiles files, TaskGroup tasks) {
-    List<MaskedSegment> snapshots = sources.stream().map(StoredSegment::createSnapshot).toList();
-    long slotCount = sources.stream().mapToLong(StoredSegment::getLiveSlotCount).sum();
+    List<ShufflerMaskedSegment> snapshots =
+        sources.stream().map(StoredSegment::createSnapshot).toList();
+    long[] slotCounts = sources.stream().mapToLong(StoredSegment::getLiveSlotCount).toArray();
     return new BackgroundMerge(
         sources,
+        snapshots,
         tasks.startTask(() -> {
-          SegmentWriter writer = new SegmentWriter(slotCount, policy);
-          snapshots.forEach(snapshot -> snapshot.forEachPerson(writer));
-          return writer.writeSegments(files);
+          try (SegmentWriter writer = new SegmentWriter(files, policy, List.of())) {
+            for (int index = 0; index < slotCounts.length; index++) {
+              writer.addSegment(snapshots.get(index), slotCounts[index]);
+            }
+            return writer.finishSegments();
+          }
         }));
+  }
+
+  /** Returns the sources in which exactly the persons are live who were masked since the start. */
+  List<ShufflerMaskedSegment> selectOutdatedPersons() {
+    return Streams.zip(
+            sources.stream(),
+            snapshots.stream(),
+            (source, snapshot) -> {
+              BitSet otherPersons = source.copyMaskedPersons();
+              otherPersons.andNot(
+                  BitSet.valueOf(snapshot.getMaskedPersons().asReadOnlyByteBuffer()));
+              otherPersons.flip(0, source.getPersonCount());
+              return StoredSegment.describeSegment(source.getDigest(), otherPersons);
+            })
+        .toList();
   }
 }

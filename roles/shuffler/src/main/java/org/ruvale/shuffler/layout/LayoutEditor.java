@@ -1,40 +1,46 @@
 package org.ruvale.shuffler.layout;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
+import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.layout.Bucket;
 import org.ruvale.protocol.layout.Layout;
 import org.ruvale.protocol.layout.LayoutReader;
-import org.ruvale.protocol.layout.MaskedSegment;
-import org.ruvale.protocol.layout.Segment;
+import org.ruvale.protocol.layout.RowIds;
 import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.LayoutManifest;
+import org.ruvale.protocol.wire.ShufflerLedgerFile;
+import org.ruvale.protocol.wire.ShufflerPersonRequest;
+import org.ruvale.protocol.wire.ShufflerPersons;
 import org.ruvale.shuffler.files.ShufflerFiles;
-import org.ruvale.shuffler.layout.PersonIndex.Person;
-import org.ruvale.shuffler.ledger.RecordLedger;
+import org.ruvale.shuffler.layout.PersonFinder.Person;
+import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.linkers.ClusterSet;
+import org.ruvale.shuffler.runtime.OrderedTasks;
 
 /**
- * Turns one layout into the next, at a cost in proportion to the change. An instance whose result
- * was not published must be discarded. Not thread-safe.
+ * Turns one layout into the next. It assigns person ids and keeps the masks, while tasks on all
+ * shufflers read and write the rows. An instance whose result was not published must be discarded.
+ * Not thread-safe.
  */
 public final class LayoutEditor implements AutoCloseable {
   private final ShufflerFiles files;
+  private final SegmentClient client;
   private final MergePolicy policy;
-  private final PersonIndex persons = new PersonIndex();
+  private final List<StoredSegment> segments = new ArrayList<>();
   private final TombstoneLog tombstones = new TombstoneLog();
   private final TaskGroup tasks = new TaskGroup();
   private long nextPersonId;
@@ -45,20 +51,24 @@ public final class LayoutEditor implements AutoCloseable {
     this.files = files;
     this.policy = policy;
     this.nextPersonId = nextPersonId;
+    client = new SegmentClient(files.getPool());
   }
 
   /** Replaces the empty layout with that of {@code epoch}. */
-  public void loadLayout(ControlEpoch epoch) throws IOException {
+  public void loadLayout(ControlEpoch epoch) throws IOException, InterruptedException {
     LayoutReader reader = new LayoutReader(files);
-    for (MaskedSegment masked : reader.readLayout(epoch).segments()) {
-      StoredSegment segment = new StoredSegment(masked.segment());
-      IntStream.range(0, masked.segment().getPersonCount())
-          .filter(personIndex -> !masked.liveMask().get(personIndex))
-          .forEach(segment::maskPerson);
-      persons.addSegment(segment);
-    }
-    for (ByteString digest : LayoutReader.parseManifest(epoch).getTombstoneDigestsList()) {
+    LayoutManifest manifest = LayoutReader.parseManifest(epoch);
+    for (ByteString digest : manifest.getTombstoneDigestsList()) {
       tombstones.addFile(digest, reader.readTombstones(digest));
+    }
+    try (var loads =
+        new OrderedTasks<StoredSegment>(
+            files.getPool().listLiveShufflers().size(), segments::add)) {
+      for (ByteString digest : manifest.getSegmentDigestsList()) {
+        BitSet maskedPersons = tombstones.listMaskedPersons(digest);
+        loads.submitTask(() -> client.openSegment(digest, maskedPersons));
+      }
+      loads.awaitCompletion();
     }
   }
 
@@ -67,83 +77,90 @@ public final class LayoutEditor implements AutoCloseable {
   }
 
   public List<StoredSegment> listSegments() {
-    return persons.listSegments();
+    return List.copyOf(segments);
   }
 
-  public LongPredicate createLiveRowFilter() {
-    return persons.createLiveRowFilter();
+  /** Returns the segments that the next epoch will adopt, or nothing while a merge writes them. */
+  public Optional<List<ByteString>> listUnpublishedDigests() {
+    if (backgroundMerge == null) {
+      return Optional.of(List.of());
+    }
+    return switch (backgroundMerge.result().state()) {
+      case RUNNING -> Optional.empty();
+      case SUCCESS -> Optional.of(listDigests(backgroundMerge.result().resultNow()));
+      case FAILED, CANCELLED -> Optional.of(List.of());
+    };
+  }
+
+  /** Returns an immutable, thread-safe test for the rows that belong to a live person now. */
+  public LongPredicate createLiveRowFilter() throws IOException, InterruptedException {
+    List<BitSet> liveRows =
+        client.listLiveRows(segments.stream().map(StoredSegment::createSnapshot).toList());
+    return rowId ->
+        RowIds.getSiteIndex(rowId) < liveRows.size()
+            && liveRows.get(RowIds.getSiteIndex(rowId)).get(RowIds.getRowIndex(rowId));
   }
 
   /**
    * Stores the layout in which {@code clusters} replace the persons that have their rows or a
    * removed row. A cluster that equals a person leaves that person where it is.
+   *
+   * @param isComplete whether {@code clusters} have all live records, and so replace all persons. A
+   *     relink has no serials for the published records that its new rows replace or withdraw.
    */
   public LayoutManifest applyClusters(
-      ClusterSet clusters, int[] removedSerials, RecordLedger ledger)
+      ClusterSet clusters, int[] removedSerials, Generation generation, boolean isComplete)
       throws IOException, InterruptedException {
     adoptBackgroundMerge();
-    IntFunction<long[]> rowIdsByCluster = clusters.mapClusters(ledger::getRowId);
-    IntArrayList changedClusters = new IntArrayList();
-    LongArrayList personIds = new LongArrayList();
-    long newSlotCount = 0;
-    // Largest first, so that the largest part of a person who splits keeps the id.
-    for (int clusterIndex : sortBySizeDescending(clusters)) {
-      long[] rowIds = rowIdsByCluster.apply(clusterIndex);
-      Person person = persons.findLivePerson(rowIds[0]);
-      if (person == null || !Arrays.equals(person.segment().getRowIds(person.index()), rowIds)) {
-        changedClusters.add(clusterIndex);
-        int[] serials = removedSerials.length > 0 ? clusters.getCluster(clusterIndex) : new int[0];
-        personIds.add(takePersonId(rowIds, serials, ledger));
-        newSlotCount += Bucket.computeSlotCount(rowIds.length);
+    List<ShufflerLedgerFile> ledgerFiles = generation.state().getLedgerFilesList();
+    PersonFinder finder = new PersonFinder(files.getPool(), ledgerFiles, listSegments());
+    List<Person> personsWithRemovals = new ArrayList<>();
+    Int2ObjectMap<Person> personsByCorrection = new Int2ObjectOpenHashMap<>();
+    finder.visitClusters(
+        Lists.transform(Ints.asList(removedSerials), serial -> new int[] {serial}),
+        (serials, persons) -> {
+          for (Person person : persons) {
+            personsWithRemovals.add(person);
+            personsByCorrection.put(generation.ledger().findSuccessor(serials[0]), person);
+          }
+        });
+    Map<StoredSegment, BitSet> unchangedPersons = new HashMap<>();
+    try (SegmentWriter writer = new SegmentWriter(files, policy, ledgerFiles)) {
+      // Largest first, so that the largest part of a person who splits keeps the id.
+      finder.visitClusters(
+          clusters.listLargestFirst(),
+          (serials, persons) -> {
+            Person person = persons.size() == 1 ? persons.getFirst() : null;
+            if (person != null
+                && person.rowCount() == serials.length
+                && person.sharedRowCount() == serials.length) {
+              unchangedPersons
+                  .computeIfAbsent(person.segment(), _ -> new BitSet())
+                  .set(person.index());
+            } else {
+              writer.addPerson(takePersonId(serials, persons, personsByCorrection), serials);
+            }
+          });
+      personsWithRemovals.forEach(this::maskPerson);
+      if (isComplete) {
+        for (StoredSegment segment : segments) {
+          maskPersonsExcept(segment, unchangedPersons.getOrDefault(segment, new BitSet()));
+        }
       }
+      for (StoredSegment merged :
+          policy.selectInlineMerge(listMergeableSegments(), writer.getTotalSlotCount())) {
+        writer.addSegment(merged.createSnapshot(), merged.getLiveSlotCount());
+        segments.remove(merged);
+      }
+      segments.addAll(writer.finishSegments());
     }
-    for (int serial : removedSerials) {
-      maskPerson(persons.findLivePerson(ledger.getRowId(serial)));
-    }
-
-    List<StoredSegment> merged = policy.selectInlineMerge(listMergeableSegments(), newSlotCount);
-    SegmentWriter writer =
-        new SegmentWriter(
-            newSlotCount + merged.stream().mapToLong(StoredSegment::getLiveSlotCount).sum(),
-            policy);
-    for (int index = 0; index < changedClusters.size(); index++) {
-      writer.visitPerson(
-          personIds.getLong(index), rowIdsByCluster.apply(changedClusters.getInt(index)));
-    }
-    merged.forEach(segment -> segment.createSnapshot().forEachPerson(writer));
-    persons.removeSegments(merged);
-    writer.writeSegments(files).forEach(segment -> persons.addSegment(new StoredSegment(segment)));
     startBackgroundMerge();
-
-    List<ByteString> segmentDigests =
-        listSegments().stream().map(segment -> segment.getSegment().digest()).toList();
+    List<ByteString> segmentDigests = listDigests(segments);
     return LayoutManifest.newBuilder()
         .setFormatVersion(Layout.FORMAT_VERSION)
         .addAllSegmentDigests(segmentDigests)
         .addAllTombstoneDigests(tombstones.writeTombstones(segmentDigests, files))
         .build();
-  }
-
-  /**
-   * Masks the persons who have no row in {@code clusters}, those of all live records. A relink has
-   * no serials for the published records that its new rows replace or withdraw.
-   */
-  public void maskAbsentPersons(ClusterSet clusters, RecordLedger ledger) {
-    Map<StoredSegment, BitSet> presentPersons = new HashMap<>();
-    for (int index = 0; index < clusters.getClusterCount(); index++) {
-      for (int serial : clusters.getCluster(index)) {
-        Person person = persons.findLivePerson(ledger.getRowId(serial));
-        if (person != null) {
-          presentPersons.computeIfAbsent(person.segment(), _ -> new BitSet()).set(person.index());
-        }
-      }
-    }
-    for (StoredSegment segment : listSegments()) {
-      BitSet present = presentPersons.getOrDefault(segment, new BitSet());
-      IntStream.range(0, segment.getSegment().getPersonCount())
-          .filter(index -> segment.isLive(index) && !present.get(index))
-          .forEach(index -> maskPerson(new Person(segment, index)));
-    }
   }
 
   /** Ends the background merge, if one runs. */
@@ -153,45 +170,82 @@ public final class LayoutEditor implements AutoCloseable {
   }
 
   /**
-   * Masks the persons that have one of {@code rowIds}, and returns the id of the largest. Without
-   * any, the cluster inherits the id of a person whose row it corrects, or else gets a new id.
+   * Masks the {@code persons} of a cluster, and returns the id of the largest. Without any, the
+   * cluster inherits the id of a person whose row it corrects, or else gets a new id.
    */
-  private long takePersonId(long[] rowIds, int[] possibleCorrections, RecordLedger ledger) {
+  private long takePersonId(
+      int[] serials, List<Person> persons, Int2ObjectMap<Person> personsByCorrection) {
     Person donor = null;
-    for (long rowId : rowIds) {
-      Person person = persons.findLivePerson(rowId);
-      if (person != null && (donor == null || getSlotCount(person) > getSlotCount(donor))) {
-        donor = person;
-      }
+    for (Person person : persons) {
+      donor = donor == null || person.rowCount() > donor.rowCount() ? person : donor;
       maskPerson(person);
     }
-    for (int index = 0; donor == null && index < possibleCorrections.length; index++) {
-      int predecessor = ledger.findPredecessor(possibleCorrections[index]);
-      if (predecessor != RecordLedger.ABSENT) {
-        donor = persons.findLivePerson(ledger.getRowId(predecessor));
+    for (int index = 0; donor == null && index < serials.length; index++) {
+      Person corrected = personsByCorrection.get(serials[index]);
+      if (corrected != null && corrected.isLive()) {
+        donor = corrected;
         maskPerson(donor);
       }
     }
-    return donor == null ? nextPersonId++ : donor.segment().getPersonId(donor.index());
+    return donor == null ? nextPersonId++ : donor.id();
   }
 
-  private void maskPerson(@Nullable Person person) {
-    if (person != null) {
-      person.segment().maskPerson(person.index());
-      tombstones.addTombstone(person.segment().getSegment().digest(), person.index());
+  private void maskPerson(Person person) {
+    maskPerson(person.segment(), person.index(), person.rowCount());
+  }
+
+  private void maskPerson(StoredSegment segment, int personIndex, int rowCount) {
+    if (segment.isLive(personIndex)) {
+      segment.maskPerson(personIndex, rowCount);
+      tombstones.addTombstone(segment.getDigest(), personIndex);
+    }
+  }
+
+  private void maskPersonsExcept(StoredSegment segment, BitSet keptPersons)
+      throws IOException, InterruptedException {
+    BitSet otherPersons = segment.copyMaskedPersons();
+    otherPersons.or(keptPersons);
+    if (otherPersons.cardinality() < segment.getPersonCount()) {
+      maskRows(
+          segment,
+          client.listLiveRows(
+              List.of(StoredSegment.describeSegment(segment.getDigest(), otherPersons))));
+    }
+  }
+
+  /** Masks the persons of {@code segment} who have one of the given rows. */
+  private void maskRows(StoredSegment segment, List<BitSet> rowsBySite)
+      throws IOException, InterruptedException {
+    long[] rowIds =
+        IntStream.range(0, rowsBySite.size())
+            .boxed()
+            .flatMapToLong(
+                site -> rowsBySite.get(site).stream().mapToLong(row -> RowIds.packRowId(site, row)))
+            .toArray();
+    for (List<Long> batch :
+        Lists.partition(Longs.asList(rowIds), ClusterBatches.MAX_SERIAL_COUNT)) {
+      ShufflerPersons persons =
+          client.findPersons(
+              ShufflerPersonRequest.newBuilder()
+                  .setDigest(segment.getDigest())
+                  .addAllRowIds(batch)
+                  .build());
+      for (int index = 0; index < persons.getPersonIndexesCount(); index++) {
+        maskPerson(segment, persons.getPersonIndexes(index), persons.getRowCounts(index));
+      }
     }
   }
 
   private List<StoredSegment> listMergeableSegments() {
-    List<StoredSegment> segments = new ArrayList<>(listSegments());
+    List<StoredSegment> mergeable = new ArrayList<>(segments);
     if (backgroundMerge != null) {
-      segments.removeAll(backgroundMerge.sources());
+      mergeable.removeAll(backgroundMerge.sources());
     }
-    return segments;
+    return mergeable;
   }
 
   private void startBackgroundMerge() {
-    List<StoredSegment> sources = policy.selectMerge(listSegments(), 0);
+    List<StoredSegment> sources = policy.selectMerge(segments, 0);
     if (backgroundMerge == null && !sources.isEmpty()) {
       backgroundMerge = BackgroundMerge.startMerge(sources, policy, files, tasks);
     }
@@ -204,32 +258,17 @@ public final class LayoutEditor implements AutoCloseable {
       return;
     }
     backgroundMerge = null;
-    for (Segment result : TaskGroup.awaitResult(merge.result())) {
-      if (!files.protectFile(result.digest())) {
-        files.writeFile(Segment.encodeBuckets(result.buckets()));
-      }
-      StoredSegment segment = new StoredSegment(result);
-      for (Bucket bucket : result.buckets()) {
-        for (int index = 0; index < bucket.getPersonCount(); index++) {
-          Person current = persons.findLivePerson(bucket.getRowId(0, index));
-          if (current == null || !merge.sources().contains(current.segment())) {
-            maskPerson(new Person(segment, bucket.firstPersonIndex() + index));
-          }
-        }
-      }
-      persons.addSegment(segment);
+    List<BitSet> outdatedRows = client.listLiveRows(merge.selectOutdatedPersons());
+    for (StoredSegment result : TaskGroup.awaitResult(merge.result())) {
+      // No epoch has referenced the file, so nothing has repaired it since the merge.
+      StoredSegment segment = client.openSegment(result.getDigest(), new BitSet());
+      maskRows(segment, outdatedRows);
+      segments.add(segment);
     }
-    persons.removeSegments(merge.sources());
+    segments.removeAll(merge.sources());
   }
 
-  private static int getSlotCount(Person person) {
-    return person.segment().getSlotCount(person.index());
-  }
-
-  private static int[] sortBySizeDescending(ClusterSet clusters) {
-    long[] keys = new long[clusters.getClusterCount()];
-    Arrays.setAll(keys, index -> (long) -clusters.getClusterSize(index) << 32 | index);
-    Arrays.parallelSort(keys);
-    return Arrays.stream(keys).mapToInt(key -> (int) key).toArray();
+  private static List<ByteString> listDigests(List<StoredSegment> segments) {
+    return segments.stream().map(StoredSegment::getDigest).toList();
   }
 }

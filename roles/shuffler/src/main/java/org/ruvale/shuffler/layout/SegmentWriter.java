@@ -1,51 +1,107 @@
 package org.ruvale.shuffler.layout;
 
-import com.google.common.collect.ImmutableList;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.Future;
-import java.util.stream.Stream;
 import org.ruvale.protocol.layout.Bucket;
-import org.ruvale.protocol.layout.PersonVisitor;
-import org.ruvale.protocol.layout.RowIds;
-import org.ruvale.protocol.layout.Segment;
-import org.ruvale.protocol.layout.SegmentBuilder;
-import org.ruvale.protocol.node.TaskGroup;
+import org.ruvale.protocol.wire.ShufflerClusters;
+import org.ruvale.protocol.wire.ShufflerLedgerFile;
+import org.ruvale.protocol.wire.ShufflerMaskedSegment;
+import org.ruvale.protocol.wire.ShufflerSegmentRequest;
+import org.ruvale.protocol.wire.ShufflerSegmentSummary;
+import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
 import org.ruvale.shuffler.files.ShufflerFiles;
+import org.ruvale.shuffler.runtime.OrderedTasks;
+import org.ruvale.shuffler.runtime.ShufflerPool;
+import org.ruvale.storage.StoredFile;
 
-/** Collects persons and stores them as segments of a bounded size. */
-final class SegmentWriter implements PersonVisitor {
-  /** Persons whose first rows are this close share a segment, which keeps gathers sequential. */
-  private static final int ROW_RUN_BITS = 16;
+/**
+ * Divides persons into segments of a bounded size, each of which another shuffler builds. Persons
+ * arrive by size, so a bucket spans few segments, which keeps gathers sequential. Not thread-safe.
+ */
+final class SegmentWriter implements AutoCloseable {
+  private static final int CONCURRENT_BATCH_COUNT = 4;
 
-  private final List<SegmentBuilder> builders;
+  private final ShufflerFiles files;
+  private final MergePolicy policy;
+  private final List<ShufflerLedgerFile> ledgerFiles;
+  private final List<StoredSegment> segments = new ArrayList<>();
+  private final OrderedTasks<ShufflerSegmentSummary> writes;
+  private final ShufflerSegmentRequest.Builder request = ShufflerSegmentRequest.newBuilder();
+  private final OrderedTasks<StoredFile> batchWrites =
+      new OrderedTasks<>(
+          CONCURRENT_BATCH_COUNT, file -> request.addClusterDigests(ShufflerFiles.getDigest(file)));
+  private final ShufflerClusters.Builder batch = ShufflerClusters.newBuilder();
+  private long slotCount;
+  private long totalSlotCount;
+  private int startedCount;
 
-  SegmentWriter(long expectedSlotCount, MergePolicy policy) {
-    long segmentCount = Math.max(1, Math.ceilDiv(expectedSlotCount, policy.maxSegmentSlotCount()));
-    builders = Stream.generate(SegmentBuilder::new).limit(segmentCount).toList();
+  SegmentWriter(ShufflerFiles files, MergePolicy policy, List<ShufflerLedgerFile> ledgerFiles) {
+    this.files = files;
+    this.policy = policy;
+    this.ledgerFiles = ledgerFiles;
+    writes =
+        new OrderedTasks<>(
+            files.getPool().listLiveShufflers().size(),
+            summary -> segments.add(new StoredSegment(summary, new BitSet())));
   }
 
-  @Override
-  public void visitPerson(long personId, long[] rowIds) {
-    int run = RowIds.getSiteIndex(rowIds[0]) + (RowIds.getRowIndex(rowIds[0]) >>> ROW_RUN_BITS);
-    builders.get(run % builders.size()).addPerson(personId, rowIds);
-  }
-
-  List<Segment> writeSegments(ShufflerFiles files) throws IOException, InterruptedException {
-    try (TaskGroup tasks = new TaskGroup()) {
-      List<Future<Segment>> writes = new ArrayList<>();
-      for (SegmentBuilder builder : builders) {
-        if (builder.getTotalSlotCount() > 0) {
-          writes.add(tasks.startTask(() -> writeSegment(builder.buildBuckets(), files)));
-        }
-      }
-      return TaskGroup.awaitResults(writes);
+  void addPerson(long personId, int[] serials) throws IOException, InterruptedException {
+    reserveSlots(Bucket.computeSlotCount(serials.length));
+    if (ClusterBatches.appendCluster(batch.addPersonIds(personId), serials)) {
+      ShufflerClusters fullBatch = batch.build();
+      batch.clear();
+      batchWrites.submitTask(() -> files.writeLocalFile(fullBatch.toByteArray()));
     }
   }
 
-  private static Segment writeSegment(ImmutableList<Bucket> buckets, ShufflerFiles files)
-      throws IOException {
-    return new Segment(files.writeFile(Segment.encodeBuckets(buckets)), buckets);
+  /** Adds the live persons of {@code segment}, who have {@code liveSlotCount} slots. */
+  void addSegment(ShufflerMaskedSegment segment, long liveSlotCount)
+      throws IOException, InterruptedException {
+    if (liveSlotCount > 0) {
+      reserveSlots(liveSlotCount);
+      request.addMergedSegments(segment);
+    }
+  }
+
+  long getTotalSlotCount() {
+    return totalSlotCount;
+  }
+
+  List<StoredSegment> finishSegments() throws IOException, InterruptedException {
+    startSegmentWrite();
+    writes.awaitCompletion();
+    return segments;
+  }
+
+  @Override
+  public void close() {
+    batchWrites.close();
+    writes.close();
+  }
+
+  private void reserveSlots(long addedSlotCount) throws IOException, InterruptedException {
+    if (slotCount + addedSlotCount > policy.maxSegmentSlotCount()) {
+      startSegmentWrite();
+    }
+    slotCount += addedSlotCount;
+    totalSlotCount += addedSlotCount;
+  }
+
+  private void startSegmentWrite() throws IOException, InterruptedException {
+    if (slotCount == 0) {
+      return;
+    }
+    batchWrites.awaitCompletion();
+    ShufflerSegmentRequest task = request.addAllLedgerFiles(ledgerFiles).setClusters(batch).build();
+    request.clear();
+    batch.clear();
+    slotCount = 0;
+    int taskIndex = startedCount++;
+    ShufflerPool pool = files.getPool();
+    writes.submitTask(() ->
+        pool.runTask(
+            pool.selectShuffler(taskIndex), ShufflerTaskServiceGrpc.getWriteSegmentMethod(), task));
   }
 }

@@ -1,32 +1,43 @@
 package org.ruvale.shuffler.layout;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
 import java.util.BitSet;
-import org.ruvale.protocol.layout.Bucket;
-import org.ruvale.protocol.layout.MaskedSegment;
-import org.ruvale.protocol.layout.Segment;
+import org.ruvale.protocol.wire.ShufflerMaskedSegment;
+import org.ruvale.protocol.wire.ShufflerSegmentSummary;
 
-/** A segment of the layout that is being edited, with a mutable live mask. */
+/** A segment of the layout that is being edited: its summary and a mutable mask, but no rows. */
 public final class StoredSegment {
-  private final Segment segment;
-  private final BitSet liveMask = new BitSet();
-  private final long totalSlotCount;
+  private final ShufflerSegmentSummary summary;
+  private final BitSet maskedPersons;
+
+  /** The first person index of each bucket, and then the person count. */
+  private final int[] bucketStarts;
+
+  private long totalSlotCount;
   private long liveSlotCount;
   private long liveRowCount;
 
-  /** Creates a segment in which every person is live. */
-  StoredSegment(Segment segment) {
-    this.segment = segment;
-    liveMask.set(0, segment.getPersonCount());
-    totalSlotCount = segment.buckets().stream().mapToLong(b -> b.rowIndexes().length).sum();
-    liveSlotCount = totalSlotCount;
-    for (Bucket bucket : segment.buckets()) {
-      liveRowCount += Arrays.stream(bucket.rowIndexes()).filter(row -> row >= 0).count();
+  /** Creates a segment whose {@code summary} was computed with {@code maskedPersons}. */
+  StoredSegment(ShufflerSegmentSummary summary, BitSet maskedPersons) {
+    this.summary = summary;
+    this.maskedPersons = maskedPersons;
+    bucketStarts = new int[summary.getSlotCountsCount() + 1];
+    for (int bucket = 0; bucket < summary.getSlotCountsCount(); bucket++) {
+      bucketStarts[bucket + 1] = bucketStarts[bucket] + summary.getPersonCounts(bucket);
+      totalSlotCount += (long) summary.getSlotCounts(bucket) * summary.getPersonCounts(bucket);
     }
+    liveSlotCount = totalSlotCount - maskedPersons.stream().mapToLong(this::getSlotCount).sum();
+    liveRowCount = summary.getLiveRowCount();
   }
 
-  Segment getSegment() {
-    return segment;
+  ShufflerSegmentSummary getSummary() {
+    return summary;
+  }
+
+  ByteString getDigest() {
+    return summary.getDigest();
   }
 
   public long getTotalSlotCount() {
@@ -41,46 +52,49 @@ public final class StoredSegment {
     return liveRowCount;
   }
 
-  public boolean isLive(int personIndex) {
-    return liveMask.get(personIndex);
+  int getPersonCount() {
+    return bucketStarts[bucketStarts.length - 1];
+  }
+
+  boolean isLive(int personIndex) {
+    return !maskedPersons.get(personIndex);
   }
 
   public int countLivePersons() {
-    return liveMask.cardinality();
+    return getPersonCount() - maskedPersons.cardinality();
   }
 
   /** Returns the number of live persons in the buckets with more than {@code slotCount} slots. */
   public int countLivePersonsAbove(int slotCount) {
-    return segment.buckets().stream()
-        .filter(bucket -> bucket.slotCount() > slotCount)
-        .findFirst()
-        .map(bucket -> liveMask.get(bucket.firstPersonIndex(), segment.getPersonCount()))
-        .map(BitSet::cardinality)
-        .orElse(0);
+    int start =
+        bucketStarts[
+            (int) summary.getSlotCountsList().stream().filter(count -> count <= slotCount).count()];
+    return getPersonCount() - start - maskedPersons.get(start, getPersonCount()).cardinality();
   }
 
-  long getPersonId(int personIndex) {
-    Bucket bucket = segment.findBucket(personIndex);
-    return bucket.personIds()[personIndex - bucket.firstPersonIndex()];
-  }
-
-  long[] getRowIds(int personIndex) {
-    Bucket bucket = segment.findBucket(personIndex);
-    return bucket.getRowIds(personIndex - bucket.firstPersonIndex());
-  }
-
-  int getSlotCount(int personIndex) {
-    return segment.findBucket(personIndex).slotCount();
-  }
-
-  /** Masks out a live person. */
-  void maskPerson(int personIndex) {
-    liveMask.clear(personIndex);
+  /** Masks out a live person with {@code rowCount} rows. */
+  void maskPerson(int personIndex, int rowCount) {
+    maskedPersons.set(personIndex);
     liveSlotCount -= getSlotCount(personIndex);
-    liveRowCount -= getRowIds(personIndex).length;
+    liveRowCount -= rowCount;
   }
 
-  MaskedSegment createSnapshot() {
-    return new MaskedSegment(segment, (BitSet) liveMask.clone());
+  BitSet copyMaskedPersons() {
+    return (BitSet) maskedPersons.clone();
+  }
+
+  ShufflerMaskedSegment createSnapshot() {
+    return describeSegment(getDigest(), maskedPersons);
+  }
+
+  static ShufflerMaskedSegment describeSegment(ByteString digest, BitSet maskedPersons) {
+    return ShufflerMaskedSegment.newBuilder()
+        .setDigest(digest)
+        .setMaskedPersons(UnsafeByteOperations.unsafeWrap(maskedPersons.toByteArray()))
+        .build();
+  }
+
+  private int getSlotCount(int personIndex) {
+    return summary.getSlotCounts(Math.abs(Arrays.binarySearch(bucketStarts, personIndex) + 1) - 1);
   }
 }

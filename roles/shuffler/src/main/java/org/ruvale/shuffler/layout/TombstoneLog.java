@@ -4,9 +4,11 @@ import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntConsumer;
 import org.ruvale.protocol.layout.Layout;
 import org.ruvale.protocol.wire.LayoutTombstones;
 import org.ruvale.shuffler.files.ShufflerFiles;
@@ -29,9 +31,19 @@ final class TombstoneLog {
     pendingIndexes.computeIfAbsent(segmentDigest, _ -> new IntArrayList()).add(personIndex);
   }
 
+  /** Returns the persons that the stored tombstones mask out of a segment. */
+  BitSet listMaskedPersons(ByteString segmentDigest) {
+    BitSet maskedPersons = new BitSet();
+    tombstoneFiles.stream()
+        .flatMap(file -> file.content().getEntriesList().stream())
+        .filter(entry -> entry.getSegmentDigest().equals(segmentDigest))
+        .forEach(entry -> decodeEntry(entry, maskedPersons::set));
+    return maskedPersons;
+  }
+
   /** Stores the new tombstones, and returns the files for a layout of {@code segmentDigests}. */
   List<ByteString> writeTombstones(List<ByteString> segmentDigests, ShufflerFiles files)
-      throws IOException {
+      throws IOException, InterruptedException {
     // A later segment can have the content, and thus the digest, of one that left the layout. So
     // the tombstones of a segment must leave with it.
     int firstStaleIndex = 0;
@@ -46,11 +58,7 @@ final class TombstoneLog {
             || countTombstones(tombstoneFiles.getLast()) <= 2 * countPendingTombstones())) {
       for (LayoutTombstones.Entry entry : tombstoneFiles.removeLast().content().getEntriesList()) {
         if (segmentDigests.contains(entry.getSegmentDigest())) {
-          int personIndex = 0;
-          for (int index = 0; index < entry.getPersonIndexDeltasCount(); index++) {
-            personIndex += entry.getPersonIndexDeltas(index);
-            addTombstone(entry.getSegmentDigest(), personIndex);
-          }
+          decodeEntry(entry, personIndex -> addTombstone(entry.getSegmentDigest(), personIndex));
         }
       }
     }
@@ -74,6 +82,14 @@ final class TombstoneLog {
       }
     });
     return content.build();
+  }
+
+  private static void decodeEntry(LayoutTombstones.Entry entry, IntConsumer personIndexes) {
+    int personIndex = 0;
+    for (int index = 0; index < entry.getPersonIndexDeltasCount(); index++) {
+      personIndex += entry.getPersonIndexDeltas(index);
+      personIndexes.accept(personIndex);
+    }
   }
 
   private long countPendingTombstones() {

@@ -136,6 +136,6 @@ public record Generation(ShufflerGeneration state, RecordLedger ledger) {
 
   /** Undoes whatever was added to the ledger after this position. */
   public void rollBackLedger() {
-    ledger.truncateTo(getPosition().getSerialCount(), state.getRemovalCount());
+    ledger.truncateTo(state.getRemovalCount());
   }
 }

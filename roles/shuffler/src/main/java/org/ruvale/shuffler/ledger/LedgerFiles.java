@@ -1,92 +1,135 @@
 package org.ruvale.shuffler.ledger;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Lists;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import org.ruvale.protocol.layout.LayoutFileSource;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.ruvale.protocol.wire.ShufflerLedgerFile;
+import org.ruvale.protocol.wire.ShufflerLedgerPart;
+import org.ruvale.protocol.wire.ShufflerLedgerRequest;
+import org.ruvale.protocol.wire.ShufflerRemovals;
+import org.ruvale.protocol.wire.ShufflerRowIds;
+import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
+import org.ruvale.protocol.wire.ShufflerTokens;
 import org.ruvale.shuffler.files.ShufflerFiles;
+import org.ruvale.shuffler.runtime.OrderedTasks;
+import org.ruvale.shuffler.runtime.ShufflerPool;
 
-/** Stores a {@link RecordLedger} as a short list of immutable files. */
-public final class LedgerFiles {
-  private static final int FORMAT_VERSION = 1;
-  private static final int MAX_FILE_SERIALS = 2 << 20;
-  private static final int SERIAL_BYTES = 3 * Long.BYTES;
+/** The files of one ledger, each of which is read on the shuffler that owns it. Thread-safe. */
+public record LedgerFiles(ShufflerPool pool, List<ShufflerLedgerFile> files) {
+  private static final int CONCURRENT_READS_PER_SHUFFLER = 4;
 
-  private LedgerFiles() {}
-
-  /**
-   * Writes what {@code previousFiles} lack and returns the new list. The new file absorbs its
-   * predecessors while they are of a similar size, so the list's length is logarithmic.
-   */
-  public static List<ShufflerLedgerFile> writeLedger(
-      RecordLedger ledger, List<ShufflerLedgerFile> previousFiles, ShufflerFiles files)
-      throws IOException {
-    List<ShufflerLedgerFile> list = new ArrayList<>(previousFiles);
-    long totalEntryCount = (long) ledger.getSerialCount() + ledger.getRemovalCount();
-    while (!list.isEmpty()) {
-      ShufflerLedgerFile beforeLast = getEnd(list.subList(0, list.size() - 1));
-      long lastEnd = countEntries(list.getLast());
-      if (lastEnd - countEntries(beforeLast) > 2 * (totalEntryCount - lastEnd)
-          || ledger.getSerialCount() - beforeLast.getEndSerial() > MAX_FILE_SERIALS) {
-        break;
-      }
-      list.removeLast();
-    }
-    while (countEntries(getEnd(list)) < totalEntryCount) {
-      list.add(writeFile(ledger, getEnd(list), files));
-    }
-    return list;
-  }
-
-  public static RecordLedger readLedger(List<ShufflerLedgerFile> list, LayoutFileSource files)
-      throws IOException {
+  /** Reads the removals, which verifies every file. */
+  public RecordLedger readLedger() throws IOException, InterruptedException {
     RecordLedger ledger = new RecordLedger();
-    ledger.ensureCapacity(getEnd(list).getEndSerial());
-    for (ShufflerLedgerFile file : list) {
-      ByteBuffer buffer = ByteBuffer.wrap(files.readFile(file.getDigest()));
-      int formatVersion = buffer.getInt();
-      if (formatVersion != FORMAT_VERSION) {
-        throw new IllegalStateException("Unsupported ledger format version " + formatVersion);
+    try (var reads =
+        new OrderedTasks<ShufflerRemovals>(
+            CONCURRENT_READS_PER_SHUFFLER * pool.listLiveShufflers().size(),
+            removals ->
+                removals
+                    .getSerialsList()
+                    .forEach(serial -> ledger.removeSerial(serial, RecordLedger.ABSENT)))) {
+      for (ShufflerLedgerPart part : listParts()) {
+        reads.submitTask(() ->
+            pool.callOwner(
+                getFileName(part), ShufflerTaskServiceGrpc.getReadRemovalsMethod(), part));
       }
-      while (ledger.getSerialCount() < file.getEndSerial()) {
-        ledger.appendRecord(RecordToken.readToken(buffer), buffer.getLong());
-      }
-      while (ledger.getRemovalCount() < file.getEndRemoval()) {
-        ledger.appendRemoval(buffer.getInt());
-      }
+      reads.awaitCompletion();
     }
     return ledger;
   }
 
-  private static ShufflerLedgerFile writeFile(
-      RecordLedger ledger, ShufflerLedgerFile previous, ShufflerFiles files) throws IOException {
-    int serialCount = Math.min(MAX_FILE_SERIALS, ledger.getSerialCount() - previous.getEndSerial());
-    int endSerial = previous.getEndSerial() + serialCount;
-    int[] removals = ledger.getRemovals(previous.getEndRemoval(), ledger.getRemovalCount());
-    ByteBuffer buffer =
-        ByteBuffer.allocate(serialCount * SERIAL_BYTES + (removals.length + 1) * Integer.BYTES);
-    buffer.putInt(FORMAT_VERSION);
-    for (int serial = previous.getEndSerial(); serial < endSerial; serial++) {
-      ledger.getToken(serial).writeTo(buffer);
-      buffer.putLong(ledger.getRowId(serial));
+  /** Returns the row id of the serial that {@code getSerial} returns for each index. */
+  public long[] readRowIds(int serialCount, IntUnaryOperator getSerial)
+      throws IOException, InterruptedException {
+    int[] endSerials =
+        files.stream()
+            .mapToInt(ShufflerLedgerFile::getEndSerial)
+            .filter(end -> end > 0)
+            .distinct()
+            .toArray();
+    List<ShufflerLedgerPart.Builder> parts =
+        listParts().stream()
+            .filter(part -> part.getFirstSerial() < part.getEndSerial())
+            .map(ShufflerLedgerPart::toBuilder)
+            .toList();
+    int[] partIndexes = new int[serialCount];
+    for (int index = 0; index < serialCount; index++) {
+      int serial = getSerial.applyAsInt(index);
+      partIndexes[index] = Math.abs(Arrays.binarySearch(endSerials, serial) + 1);
+      parts.get(partIndexes[index]).addSelectedSerials(serial);
     }
-    for (int serial : removals) {
-      buffer.putInt(serial);
+    ShufflerRowIds[] responses = new ShufflerRowIds[parts.size()];
+    int[] offsets = new int[parts.size()];
+    for (var owner :
+        pool.callOwners(
+            parts.stream()
+                .filter(part -> part.getSelectedSerialsCount() > 0)
+                .map(ShufflerLedgerPart.Builder::build)
+                .toList(),
+            LedgerFiles::getFileName,
+            ShufflerTaskServiceGrpc.getReadRowIdsMethod(),
+            owned -> ShufflerLedgerRequest.newBuilder().addAllFiles(owned).build())) {
+      int offset = 0;
+      for (ShufflerLedgerPart part : owner.files()) {
+        int partIndex = Arrays.binarySearch(endSerials, part.getEndSerial());
+        responses[partIndex] = owner.response();
+        offsets[partIndex] = offset;
+        offset += part.getSelectedSerialsCount();
+      }
     }
-    return ShufflerLedgerFile.newBuilder()
-        .setDigest(files.writeFile(buffer.array()))
-        .setEndSerial(endSerial)
-        .setEndRemoval(ledger.getRemovalCount())
-        .build();
+    long[] rowIds = new long[serialCount];
+    for (int index = 0; index < serialCount; index++) {
+      rowIds[index] = responses[partIndexes[index]].getRowIds(offsets[partIndexes[index]]++);
+    }
+    return rowIds;
   }
 
-  private static ShufflerLedgerFile getEnd(List<ShufflerLedgerFile> list) {
-    return list.isEmpty() ? ShufflerLedgerFile.getDefaultInstance() : list.getLast();
+  /**
+   * Returns all serials, live or removed, whose token has one of {@code tokenLows} as its low half.
+   */
+  public ListMultimap<RecordToken, Integer> findSerials(List<Long> tokenLows)
+      throws IOException, InterruptedException {
+    ListMultimap<RecordToken, Integer> serials = ArrayListMultimap.create(0, 1);
+    for (List<Long> batch : Lists.partition(tokenLows, LedgerWriter.MAX_LOOKUP_TOKENS)) {
+      for (var owner :
+          pool.callOwners(
+              listParts(),
+              LedgerFiles::getFileName,
+              ShufflerTaskServiceGrpc.getFindTokensMethod(),
+              owned ->
+                  ShufflerLedgerRequest.newBuilder()
+                      .addAllFiles(owned)
+                      .addAllTokenLows(batch)
+                      .build())) {
+        ShufflerTokens matches = owner.response();
+        for (int index = 0; index < matches.getSerialsCount(); index++) {
+          serials.put(
+              new RecordToken(matches.getTokenHighs(index), matches.getTokenLows(index)),
+              matches.getSerials(index));
+        }
+      }
+    }
+    return serials;
   }
 
-  private static long countEntries(ShufflerLedgerFile file) {
-    return (long) file.getEndSerial() + file.getEndRemoval();
+  /** Returns each file with its range of serials. */
+  public List<ShufflerLedgerPart> listParts() {
+    return IntStream.range(0, files.size())
+        .mapToObj(index ->
+            ShufflerLedgerPart.newBuilder()
+                .setDigest(files.get(index).getDigest())
+                .setFirstSerial(index == 0 ? 0 : files.get(index - 1).getEndSerial())
+                .setEndSerial(files.get(index).getEndSerial())
+                .build())
+        .toList();
+  }
+
+  private static String getFileName(ShufflerLedgerPart part) {
+    return ShufflerFiles.getFileName(part.getDigest());
   }
 }

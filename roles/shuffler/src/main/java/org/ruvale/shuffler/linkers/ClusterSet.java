@@ -1,39 +1,27 @@
 package org.ruvale.shuffler.linkers;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Iterables;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.IntFunction;
-import java.util.function.IntToLongFunction;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/** Disjoint clusters of serials, in flat arrays. Not thread-safe. */
+/** Disjoint clusters of serials, in one flat array for each cluster size. Not thread-safe. */
 public final class ClusterSet {
-  private final IntArrayList serials = new IntArrayList();
-  private final IntArrayList offsets = IntArrayList.of(0);
+  private final Map<Integer, IntArrayList> serialsBySize = new TreeMap<>(Comparator.reverseOrder());
   private final BitSet members = new BitSet();
   private final BitSet sharedIdentitySerials = new BitSet();
 
-  public int getClusterCount() {
-    return offsets.size() - 1;
-  }
-
-  public int getClusterSize(int index) {
-    return offsets.getInt(index + 1) - offsets.getInt(index);
-  }
-
-  public int[] getCluster(int index) {
-    return Arrays.copyOfRange(serials.elements(), offsets.getInt(index), offsets.getInt(index + 1));
-  }
-
-  /** Maps all members in parallel, and returns each cluster's ascending values by its index. */
-  public IntFunction<long[]> mapClusters(IntToLongFunction getValue) {
-    long[] values = new long[serials.size()];
-    Arrays.parallelSetAll(values, index -> getValue.applyAsLong(serials.getInt(index)));
-    IntStream.range(0, getClusterCount())
-        .parallel()
-        .forEach(index -> Arrays.sort(values, offsets.getInt(index), offsets.getInt(index + 1)));
-    return index -> Arrays.copyOfRange(values, offsets.getInt(index), offsets.getInt(index + 1));
+  /** Returns a view of the clusters, by descending size. */
+  public Iterable<int[]> listLargestFirst() {
+    return Iterables.concat(
+        serialsBySize.entrySet().stream()
+            .map(entry -> splitSerials(entry.getKey(), entry.getValue()))
+            .toList());
   }
 
   /** Returns a record of each component with an identity of too many persons or records. */
@@ -52,8 +40,8 @@ public final class ClusterSet {
   /** Adds a cluster that is disjoint from those in the set, or equal to one of them. */
   void addCluster(int[] cluster) {
     if (!members.get(cluster[0])) {
+      IntArrayList serials = serialsBySize.computeIfAbsent(cluster.length, _ -> new IntArrayList());
       serials.addElements(serials.size(), cluster);
-      offsets.add(serials.size());
       for (int serial : cluster) {
         members.set(serial);
       }
@@ -66,12 +54,18 @@ public final class ClusterSet {
         .streamSharedIdentitySerials()
         .filter(serial -> !members.get(serial) && !removedSerials.get(serial))
         .forEach(sharedIdentitySerials::set);
-    for (int index = 0; index < earlier.getClusterCount(); index++) {
-      int[] cluster = earlier.getCluster(index);
+    for (int[] cluster : earlier.listLargestFirst()) {
       if (Arrays.stream(cluster)
           .noneMatch(serial -> members.get(serial) || removedSerials.get(serial))) {
         addCluster(cluster);
       }
     }
+  }
+
+  private static Iterable<int[]> splitSerials(int clusterSize, IntArrayList serials) {
+    return Iterables.transform(
+        ContiguousSet.closedOpen(0, serials.size() / clusterSize),
+        index ->
+            Arrays.copyOfRange(serials.elements(), index * clusterSize, (index + 1) * clusterSize));
   }
 }

@@ -1,6 +1,5 @@
 package org.ruvale.shuffler.linkers;
 
-import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.grpc.StatusRuntimeException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -162,7 +161,8 @@ public final class LinkJob {
   }
 
   private synchronized void addResponse(LinkerLinkResponse response) {
-    int[] serials = Ints.toArray(response.getSerialsList());
+    int[] serials = new int[response.getSerialsCount()];
+    Arrays.setAll(serials, response::getSerials);
     int offset = 0;
     for (int size : response.getClusterSizesList()) {
       clusters.addCluster(Arrays.copyOfRange(serials, offset, offset + size));

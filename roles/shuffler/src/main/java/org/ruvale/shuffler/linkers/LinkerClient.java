@@ -36,7 +36,7 @@ public record LinkerClient(
   private static final Logger LOGGER = LoggerFactory.getLogger(LinkerClient.class);
 
   /** For a linker that answers pings but makes no progress. */
-  private static final Duration CALL_TIMEOUT = Duration.ofMinutes(5);
+  public static final Duration CALL_TIMEOUT = Duration.ofMinutes(5);
 
   public LinkerClient(Supplier<List<String>> linkerNames, HealthMonitor health, long leaseToken) {
     this(linkerNames, health, leaseToken, 1);
@@ -97,11 +97,10 @@ public record LinkerClient(
     return new TreeMap<>(Maps.transformValues(responses, LinkerShards::getShardMask));
   }
 
+  /** Has {@code linker} read its frames from the source of {@code mix}. */
   public void stageMix(String linker, LinkerMix mix, long shardMask) {
     LinkerMix message = mix.toBuilder().setLeaseToken(leaseToken).setShardMask(shardMask).build();
-    Set<String> requiredLinkers =
-        mix.getSource().isEmpty() ? Set.of(linker) : Set.of(linker, mix.getSource());
-    callLinker(linker, requiredLinkers, stub -> stub.stageMix(message));
+    callLinker(linker, Set.of(linker, mix.getSource()), stub -> stub.stageMix(message));
   }
 
   /** Commits a staged mix, and returns the linker's shards that have it. */

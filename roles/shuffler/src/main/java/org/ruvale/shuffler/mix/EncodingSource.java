@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import org.ruvale.protocol.wire.ShufflerChunk;
 import org.ruvale.protocol.wire.SiteCiphertextRun;
 import org.ruvale.protocol.wire.SiteCollisionCounts;
 import org.ruvale.protocol.wire.SiteCollisionRequest;
@@ -14,6 +15,11 @@ public interface EncodingSource {
   /** Returns the rows that {@code request} selects of a site, in order. */
   List<SiteCiphertextRun> pullRows(int siteIndex, SiteEncodingRequest request)
       throws IOException, InterruptedException;
+
+  /** Returns the stored files with some rows of a site, or none if they come from the site. */
+  default List<ShufflerChunk> listChunks(int siteIndex, long firstRow, long endRow) {
+    return List.of();
+  }
 
   /** Counts a site's collisions in the blocks of a small network. */
   SiteCollisionCounts countCollisions(int siteIndex, SiteCollisionRequest request)

@@ -10,10 +10,14 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.ruvale.protocol.mix.TransportCipher;
 import org.ruvale.protocol.security.SecretKeys;
+import org.ruvale.protocol.wire.ShufflerPreparedMix;
+import org.ruvale.protocol.wire.ShufflerTokens;
 import org.ruvale.shuffler.ledger.RecordLedger;
 import org.ruvale.shuffler.ledger.RecordToken;
 
@@ -22,14 +26,14 @@ import org.ruvale.shuffler.ledger.RecordToken;
  *
  * @param digest a keyed digest of the mix's rows
  * @param rowIds the row of each element of {@code recordTokens} and {@code ciphertexts}
- * @param withdrawals the records whose last row is a withdrawal
+ * @param replacements see {@link ShufflerPreparedMix#getReplacements}
  */
 record Mix(
-    HashCode digest,
+    ByteString digest,
     long[] rowIds,
     ByteString recordTokens,
     ByteString ciphertexts,
-    List<RecordToken> withdrawals) {
+    ShufflerTokens replacements) {
   private static final int TOKEN_BYTES = TransportCipher.RECORD_TOKEN_BYTES;
 
   /**
@@ -39,15 +43,13 @@ record Mix(
    */
   static Mix shuffleRows(List<MixRow> allRows, SecretBytes key) {
     List<MixRow> rows = new ArrayList<>();
-    List<RecordToken> withdrawals = new ArrayList<>();
-    Set<RecordToken> seenTokens = new HashSet<>();
+    Map<RecordToken, Integer> replacingIndexes = new LinkedHashMap<>();
+    Set<RecordToken> seenTokens = HashSet.newHashSet(allRows.size());
     for (MixRow row : allRows.reversed()) {
-      if (!seenTokens.add(row.token())) {
-        continue;
+      if (!row.isAddition()) {
+        replacingIndexes.put(row.token(), RecordLedger.ABSENT);
       }
-      if (row.isWithdrawal()) {
-        withdrawals.add(row.token());
-      } else {
+      if (seenTokens.add(row.token()) && !row.isWithdrawal()) {
         rows.add(row);
       }
     }
@@ -60,10 +62,16 @@ record Mix(
             .hashBytes(key.toByteArray(InsecureSecretKeyAccess.get()))
             .asBytes();
     Collections.shuffle(rows, new KeyedRandom(permutationKey));
-    return packRows(digest, rows, withdrawals);
+    for (int index = 0; index < rows.size(); index++) {
+      replacingIndexes.replace(rows.get(index).token(), index);
+    }
+    ShufflerTokens.Builder replacements = ShufflerTokens.newBuilder();
+    replacingIndexes.forEach((token, index) ->
+        replacements.addTokenHighs(token.high()).addTokenLows(token.low()).addSerials(index));
+    return packRows(digest, rows, replacements.build());
   }
 
-  private static Mix packRows(HashCode digest, List<MixRow> rows, List<RecordToken> withdrawals) {
+  private static Mix packRows(HashCode digest, List<MixRow> rows, ShufflerTokens replacements) {
     int size = rows.isEmpty() ? 0 : rows.getFirst().ciphertext().size();
     ByteBuffer tokens = ByteBuffer.allocate(rows.size() * TOKEN_BYTES);
     ByteBuffer ciphertexts = ByteBuffer.allocate(rows.size() * size);
@@ -77,21 +85,10 @@ record Mix(
       row.ciphertext().copyTo(ciphertexts);
     }
     return new Mix(
-        digest,
+        ByteString.copyFrom(digest.asBytes()),
         rows.stream().mapToLong(MixRow::rowId).toArray(),
         UnsafeByteOperations.unsafeWrap(tokens.array()),
         UnsafeByteOperations.unsafeWrap(ciphertexts.array()),
-        withdrawals);
-  }
-
-  /** Gives the mix's rows their serials, and removes the rows that they replace or withdraw. */
-  void applyTo(RecordLedger ledger) {
-    withdrawals.forEach(ledger::removeRecord);
-    ByteBuffer tokens = recordTokens.asReadOnlyByteBuffer();
-    for (long rowId : rowIds) {
-      RecordToken token = RecordToken.readToken(tokens);
-      ledger.removeRecord(token);
-      ledger.appendRecord(token, rowId);
-    }
+        replacements);
   }
 }

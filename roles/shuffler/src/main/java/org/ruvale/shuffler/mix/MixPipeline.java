@@ -1,14 +1,15 @@
 package org.ruvale.shuffler.mix;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.collect.Maps;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
@@ -31,7 +32,15 @@ import org.slf4j.LoggerFactory;
  */
 final class MixPipeline {
   private static final Logger LOGGER = LoggerFactory.getLogger(MixPipeline.class);
-  private static final int MAX_IN_FLIGHT_MIX_COUNT = 8;
+  private static final int MIN_IN_FLIGHT_MIX_COUNT = 8;
+  private static final int IN_FLIGHT_MIXES_PER_LINKER = 2;
+
+  /** Sends the ciphertexts of one mix. */
+  interface Sender {
+    /** Returns why {@code linker} did not stage the mix, or nothing if it did. */
+    Optional<String> stageMix(String linker, long shardMask)
+        throws IOException, InterruptedException;
+  }
 
   private final LinkerClient linkers;
   private final TaskGroup tasks;
@@ -54,18 +63,20 @@ final class MixPipeline {
     Shards.requireAllShards(initialMasks.values());
   }
 
-  void sendMix(LinkerMix mix) throws IOException, InterruptedException {
-    if (inFlightCommits.size() == MAX_IN_FLIGHT_MIX_COUNT) {
+  void sendMix(LinkerMix header, Sender sender) throws IOException, InterruptedException {
+    if (inFlightCommits.size()
+        == Math.max(MIN_IN_FLIGHT_MIX_COUNT, IN_FLIGHT_MIXES_PER_LINKER * initialMasks.size())) {
       awaitOldestMix();
     }
     Map<String, Future<Long>> previousCommits = lastCommits;
-    Map<String, Future<Boolean>> stagings = startStagings(mix, listCurrentMasks());
+    Map<String, Long> masks = listCurrentMasks();
+    Future<Set<String>> staging = tasks.startTask(() -> stageMix(header, sender, masks));
     lastCommits = new HashMap<>();
-    for (String linker : stagings.keySet()) {
+    for (String linker : masks.keySet()) {
       Future<Long> previousCommit = previousCommits.get(linker);
       lastCommits.put(
           linker,
-          tasks.startTask(() -> commitMix(linker, mix.getPosition(), stagings, previousCommit)));
+          tasks.startTask(() -> commitMix(linker, header.getPosition(), staging, previousCommit)));
     }
     inFlightCommits.add(lastCommits);
   }
@@ -91,36 +102,50 @@ final class MixPipeline {
     return masks;
   }
 
-  /** Returns for each linker of {@code masks} whether it has staged the mix. */
-  private Map<String, Future<Boolean>> startStagings(LinkerMix mix, Map<String, Long> masks) {
-    String source = List.copyOf(masks.keySet()).get(mix.getPosition().getMixCount() % masks.size());
-    LinkerMix reference =
-        LinkerMix.newBuilder()
-            .setPreviousPosition(mix.getPreviousPosition())
-            .setPosition(mix.getPosition())
-            .setSource(source)
-            .build();
-    Future<Boolean> decryption =
-        tasks.startTask(() -> stageMix(source, mix, masks.getOrDefault(source, 0L)));
-    Map<String, Future<Boolean>> stagings = new HashMap<>();
-    // If the source fails, each other linker decrypts the mix itself.
-    masks.forEach((linker, mask) ->
-        stagings.put(
-            linker,
-            linker.equals(source)
-                ? decryption
-                : tasks.startTask(() ->
-                    (TaskGroup.awaitResult(decryption) && stageMix(linker, reference, mask))
-                        || stageMix(linker, mix, mask))));
-    return stagings;
+  /**
+   * Returns the linkers that have staged the mix. If a source fails, the next linker replaces it.
+   */
+  private Set<String> stageMix(LinkerMix header, Sender sender, Map<String, Long> masks)
+      throws IOException, InterruptedException {
+    Set<String> stagedLinkers = new HashSet<>();
+    List<String> pendingLinkers = new ArrayList<>(masks.keySet());
+    while (!pendingLinkers.isEmpty()) {
+      String source =
+          pendingLinkers.remove(header.getPosition().getMixCount() % pendingLinkers.size());
+      Optional<String> failure = sender.stageMix(source, masks.getOrDefault(source, 0L));
+      if (failure.isPresent()) {
+        logFailure(source, header.getPosition(), failure.get());
+        continue;
+      }
+      stagedLinkers.add(source);
+      LinkerMix reference =
+          LinkerMix.newBuilder()
+              .setPreviousPosition(header.getPreviousPosition())
+              .setPosition(header.getPosition())
+              .setSource(source)
+              .build();
+      Map<String, Future<Boolean>> fetches =
+          Maps.toMap(
+              pendingLinkers,
+              linker ->
+                  tasks.startTask(
+                      () -> stageFrames(linker, reference, masks.getOrDefault(linker, 0L))));
+      for (Map.Entry<String, Future<Boolean>> fetch : fetches.entrySet()) {
+        if (TaskGroup.awaitResult(fetch.getValue())) {
+          stagedLinkers.add(fetch.getKey());
+        }
+      }
+      pendingLinkers.removeAll(stagedLinkers);
+    }
+    return stagedLinkers;
   }
 
-  private boolean stageMix(String linker, LinkerMix mix, long mask) {
+  private boolean stageFrames(String linker, LinkerMix reference, long mask) {
     try {
-      linkers.stageMix(linker, mix, mask);
+      linkers.stageMix(linker, reference, mask);
       return true;
     } catch (StatusRuntimeException e) {
-      logFailure(linker, mix.getPosition(), e);
+      logFailure(linker, reference.getPosition(), e.getMessage());
       return false;
     }
   }
@@ -129,18 +154,17 @@ final class MixPipeline {
   private long commitMix(
       String linker,
       LinkerPosition position,
-      Map<String, Future<Boolean>> stagings,
+      Future<Set<String>> staging,
       @Nullable Future<Long> previousCommit)
       throws IOException, InterruptedException {
-    TaskGroup.awaitResults(List.copyOf(stagings.values()));
+    boolean isStaged = TaskGroup.awaitResult(staging).contains(linker);
     long mask = 0;
     try {
-      if (TaskGroup.awaitResult(requireNonNull(stagings.get(linker)))
-          && (previousCommit == null || TaskGroup.awaitResult(previousCommit) != 0)) {
+      if (isStaged && (previousCommit == null || TaskGroup.awaitResult(previousCommit) != 0)) {
         mask = linkers.commitMix(linker, position);
       }
     } catch (StatusRuntimeException e) {
-      logFailure(linker, position, e);
+      logFailure(linker, position, e.getMessage());
     }
     if (mask == 0) {
       failedLinkers.add(linker);
@@ -148,7 +172,7 @@ final class MixPipeline {
     return mask;
   }
 
-  private static void logFailure(String linker, LinkerPosition position, StatusRuntimeException e) {
-    LOGGER.warn("{} failed on mix {}: {}", linker, position.getMixCount(), e.getMessage());
+  private static void logFailure(String linker, LinkerPosition position, @Nullable String cause) {
+    LOGGER.warn("{} failed on mix {}: {}", linker, position.getMixCount(), cause);
   }
 }

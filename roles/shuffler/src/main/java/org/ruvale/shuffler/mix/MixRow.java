@@ -13,8 +13,9 @@ import org.ruvale.shuffler.ledger.RecordToken;
  * A site's row on its way to the linkers.
  *
  * @param ciphertext empty for a withdrawal
+ * @param isAddition whether the site has declared that the record had no live row before this one
  */
-record MixRow(long rowId, RecordToken token, ByteString ciphertext) {
+record MixRow(long rowId, RecordToken token, ByteString ciphertext, boolean isAddition) {
   /** Appends those rows of a site's {@code runs} that {@code isIncluded} selects by row id. */
   static void unpackRuns(
       int siteIndex, List<SiteCiphertextRun> runs, LongPredicate isIncluded, List<MixRow> rows) {
@@ -32,7 +33,8 @@ record MixRow(long rowId, RecordToken token, ByteString ciphertext) {
                   token,
                   withdrawals.get(index)
                       ? ByteString.EMPTY
-                      : run.getCiphertexts().substring(index * size, (index + 1) * size)));
+                      : run.getCiphertexts().substring(index * size, (index + 1) * size),
+                  run.getAdditionsOnly()));
         }
       }
     }

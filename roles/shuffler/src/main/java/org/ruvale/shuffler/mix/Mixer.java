@@ -1,71 +1,81 @@
 package org.ruvale.shuffler.mix;
 
 import com.google.common.hash.Hashing;
-import com.google.crypto.tink.util.SecretBytes;
 import com.google.protobuf.ByteString;
+import io.grpc.StatusRuntimeException;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.security.SecureRandom;
-import java.util.ArrayDeque;
-import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.Future;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Optional;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.node.TaskGroup;
-import org.ruvale.protocol.security.SecretKeys;
 import org.ruvale.protocol.wire.LinkerMix;
 import org.ruvale.protocol.wire.LinkerPosition;
 import org.ruvale.protocol.wire.ShufflerGeneration;
+import org.ruvale.protocol.wire.ShufflerMixRequest;
+import org.ruvale.protocol.wire.ShufflerPreparedMix;
+import org.ruvale.protocol.wire.ShufflerSendRequest;
+import org.ruvale.protocol.wire.ShufflerSendResult;
+import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
 import org.ruvale.shuffler.ledger.Generation;
-import org.ruvale.shuffler.ledger.RecordLedger;
+import org.ruvale.shuffler.ledger.LedgerWriter;
 import org.ruvale.shuffler.linkers.LinkerClient;
+import org.ruvale.shuffler.runtime.OrderedTasks;
+import org.ruvale.shuffler.runtime.ShufflerPool;
 
 /**
- * Moves rows from the sites to the linkers in a pipeline of bounded mixes. Linkers see each
- * record's mix, so it must not depend on the record's site.
+ * Moves rows from the sites to the linkers in a pipeline of bounded mixes, which the shufflers take
+ * turns to carry. Linkers see each record's mix, so it must not depend on the record's site.
  *
- * @param mixKey a secret that all shufflers share
- * @param scratchDirectory for the buckets of {@link #remixRows}
  * @param beforeFirstMix runs once a first mix is pulled, before it is sent
  */
 public record Mixer(
     EncodingSource source,
     LinkerClient linkers,
-    SecretBytes mixKey,
+    ShufflerPool pool,
     int maxMixRows,
-    Path scratchDirectory,
     Runnable beforeFirstMix) {
   /** With ciphertexts of up to 1,000 bytes, a mix fits in one message. */
   public static final int DEFAULT_MAX_MIX_ROWS = 64_000;
 
-  private static final int PREFETCHED_MIX_COUNT = 6;
+  private static final int PREFETCHED_MIXES_PER_SHUFFLER = 3;
 
   /** Of the maximum. At the default, that is 16 standard deviations of a bucket's size below it. */
   private static final double MEAN_BUCKET_FRACTION = 15.0 / 16;
 
-  private interface Producer<T> {
-    T produceItem(int index) throws IOException, InterruptedException;
+  /** The rows of a sequence of mixes. */
+  private interface MixInputs {
+    ShufflerMixRequest describeMix(int index) throws IOException;
+
+    /** Restores the rows that a failed shuffler had, or throws {@code failure}. */
+    default void recoverRows(StatusRuntimeException failure)
+        throws IOException, InterruptedException {
+      throw failure;
+    }
   }
 
-  private interface Sink<T> {
-    void acceptItem(T item) throws IOException, InterruptedException;
-  }
+  private record PreparedMix(int index, ShufflerPreparedMix summary) {}
 
   public Mixer withSource(EncodingSource newSource, Runnable callback) {
-    return new Mixer(newSource, linkers, mixKey, maxMixRows, scratchDirectory, callback);
+    return new Mixer(newSource, linkers, pool, maxMixRows, callback);
   }
 
   /**
    * Mixes the new rows of an epoch. Each mix has the same fraction of every site's rows. The same
-   * arguments give the same mixes, on any shuffler.
+   * arguments give the same mixes, on any shufflers.
    */
   public Generation mixRows(RowRange range, ByteString nonce)
       throws IOException, InterruptedException {
     int mixCount = range.countParts(maxMixRows);
     return sendMixes(
-        range, mixCount, nonce, index -> range.pullPart(source, index, mixCount, _ -> true));
+        range,
+        mixCount,
+        index ->
+            ShufflerMixRequest.newBuilder()
+                .setNonce(nonce)
+                .setPart(range.describePart(source, index, mixCount, _ -> true))
+                .build());
   }
 
   /**
@@ -77,13 +87,31 @@ public record Mixer(
   public Generation remixRows(RowRange range, LongPredicate isIncluded)
       throws IOException, InterruptedException {
     int mixCount = range.countParts((int) Math.ceil(maxMixRows * MEAN_BUCKET_FRACTION));
-    try (TokenBuckets buckets = new TokenBuckets(scratchDirectory, mixCount)) {
-      prefetchItems(
+    ByteString nonce = createNonce();
+    try (var shuffle =
+        new ExternalShuffle(
+            pool, mixCount, index -> range.describePart(source, index, mixCount, isIncluded))) {
+      shuffle.writeAllRuns();
+      return sendMixes(
+          range,
           mixCount,
-          index -> range.pullPart(source, index, mixCount, isIncluded),
-          buckets::appendRows);
-      buckets.finishWriting();
-      return sendMixes(range, mixCount, createNonce(), buckets::takeBucket);
+          new MixInputs() {
+            @Override
+            public ShufflerMixRequest describeMix(int index) throws IOException {
+              return ShufflerMixRequest.newBuilder()
+                  .setNonce(nonce)
+                  .addAllRuns(shuffle.listRuns())
+                  .setBucket(index)
+                  .setStartsGeneration(range.base().getPosition().getSerialCount() == 0)
+                  .build();
+            }
+
+            @Override
+            public void recoverRows(StatusRuntimeException failure)
+                throws IOException, InterruptedException {
+              shuffle.rewriteLostRuns();
+            }
+          });
     }
   }
 
@@ -93,33 +121,39 @@ public record Mixer(
     return ByteString.copyFrom(nonce);
   }
 
-  private Generation sendMixes(
-      RowRange range, int mixCount, ByteString nonce, Producer<List<MixRow>> rowsByMix)
+  private Generation sendMixes(RowRange range, int mixCount, MixInputs inputs)
       throws IOException, InterruptedException {
     Generation base = range.base();
-    SecretBytes key =
-        SecretKeys.createKey(SecretKeys.createHmac(mixKey).hashBytes(nonce.toByteArray()));
-    RecordLedger ledger = base.ledger();
-    base.rollBackLedger();
-    ledger.ensureCapacity(Math.toIntExact(ledger.getSerialCount() + range.countRows()));
     ShufflerGeneration.Builder state = base.state().toBuilder();
-    try (TaskGroup tasks = new TaskGroup()) {
+    try (TaskGroup tasks = new TaskGroup();
+        LedgerWriter ledger = new LedgerWriter(pool, base)) {
       MixPipeline pipeline = new MixPipeline(linkers, base.getPosition(), tasks);
-      AtomicBoolean isFirstMix = new AtomicBoolean(true);
-      prefetchItems(
-          mixCount,
-          index -> Mix.shuffleRows(rowsByMix.produceItem(index), key),
+      OrderedTasks.Sink<PreparedMix> sink =
           mix -> {
-            if (isFirstMix.getAndSet(false)) {
+            if (mix.index() == 0) {
               beforeFirstMix.run();
             }
-            mix.applyTo(ledger);
-            if (mix.rowIds().length > 0) {
-              LinkerMix message = createMessage(mix, state.getPosition(), state.getKeyVersion());
-              pipeline.sendMix(message);
-              state.setPosition(message.getPosition());
+            ledger.appendMix(mix.summary());
+            if (mix.summary().getRowCount() > 0) {
+              LinkerMix header =
+                  createHeader(mix.summary(), state.getPosition(), state.getKeyVersion());
+              pipeline.sendMix(
+                  header,
+                  (linker, shardMask) ->
+                      stageMix(
+                          inputs, mix, linker, header.toBuilder().setShardMask(shardMask).build()));
+              state.setPosition(header.getPosition());
             }
-          });
+          };
+      try (var mixes =
+          new OrderedTasks<>(
+              PREFETCHED_MIXES_PER_SHUFFLER * pool.listLiveShufflers().size(), sink)) {
+        for (int index : IntStream.range(0, mixCount).toArray()) {
+          mixes.submitTask(() -> prepareMix(inputs, index));
+        }
+        mixes.awaitCompletion();
+      }
+      state.clearLedgerFiles().addAllLedgerFiles(ledger.finishLedger());
       pipeline.awaitCompletion();
     }
     Failpoints.hit("shuffler.mixes-sent");
@@ -127,46 +161,74 @@ public record Mixer(
         .clearRowCounts()
         .addAllRowCounts(range.endRows())
         .setNetworkSize(range.networkRowCount())
-        .setRemovalCount(ledger.getRemovalCount());
-    return new Generation(state.build(), ledger);
+        .setRemovalCount(base.ledger().getRemovalCount());
+    return new Generation(state.build(), base.ledger());
   }
 
-  /** Passes {@code count} items to {@code sink} in order, while the next ones are produced. */
-  private static <T> void prefetchItems(int count, Producer<T> producer, Sink<T> sink)
+  private PreparedMix prepareMix(MixInputs inputs, int index)
       throws IOException, InterruptedException {
-    try (TaskGroup tasks = new TaskGroup()) {
-      Queue<Future<T>> items = new ArrayDeque<>();
-      for (int step = 0; step < count + PREFETCHED_MIX_COUNT; step++) {
-        int index = step;
-        if (index < count) {
-          items.add(tasks.startTask(() -> producer.produceItem(index)));
-        }
-        if (step >= PREFETCHED_MIX_COUNT) {
-          sink.acceptItem(TaskGroup.awaitResult(items.remove()));
-        }
-      }
+    return new PreparedMix(
+        index,
+        runWithRecovery(
+            inputs,
+            index,
+            request ->
+                pool.runTask(
+                    pool.selectShuffler(index),
+                    ShufflerTaskServiceGrpc.getPrepareMixMethod(),
+                    request)));
+  }
+
+  /** Has the shuffler of {@code mix} send it, and returns the failure of {@code linker}, if any. */
+  private Optional<String> stageMix(
+      MixInputs inputs, PreparedMix mix, String linker, LinkerMix header)
+      throws IOException, InterruptedException {
+    var task =
+        ShufflerSendRequest.newBuilder()
+            .setDigest(mix.summary().getDigest())
+            .setLinker(linker)
+            .setHeader(header);
+    ShufflerSendResult result =
+        runWithRecovery(
+            inputs,
+            mix.index(),
+            request ->
+                pool.runTask(
+                    mix.summary().getShuffler(),
+                    ShufflerTaskServiceGrpc.getSendMixMethod(),
+                    task.setMix(request).build()));
+    return Optional.of(result.getFailure()).filter(failure -> !failure.isEmpty());
+  }
+
+  private static <R> R runWithRecovery(
+      MixInputs inputs, int index, TaskGroup.Task<ShufflerMixRequest, R> task)
+      throws IOException, InterruptedException {
+    try {
+      return task.runTask(inputs.describeMix(index));
+    } catch (StatusRuntimeException e) {
+      inputs.recoverRows(e);
+      return task.runTask(inputs.describeMix(index));
     }
   }
 
-  private LinkerMix createMessage(Mix mix, LinkerPosition previous, int keyVersion) {
+  private LinkerMix createHeader(ShufflerPreparedMix mix, LinkerPosition previous, int keyVersion) {
     long mixId =
-        Hashing.hmacSha256(mix.digest().asBytes())
+        Hashing.hmacSha256(mix.getDigest().toByteArray())
             .newHasher()
             .putInt(keyVersion)
             .putBytes(previous.toByteArray())
             .hash()
             .asLong();
     return LinkerMix.newBuilder()
+        .setLeaseToken(linkers.leaseToken())
         .setPreviousPosition(previous)
         .setPosition(
             previous.toBuilder()
                 .setMixCount(previous.getMixCount() + 1)
                 .setMixId(mixId)
-                .setSerialCount(previous.getSerialCount() + mix.rowIds().length))
+                .setSerialCount(previous.getSerialCount() + mix.getRowCount()))
         .setKeyVersion(keyVersion)
         .putAllWrappedKeys(source.getWrappedKeys(keyVersion))
-        .setRecordTokens(mix.recordTokens())
-        .setCiphertexts(mix.ciphertexts())
         .build();
   }
 }

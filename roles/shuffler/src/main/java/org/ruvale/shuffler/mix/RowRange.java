@@ -1,6 +1,9 @@
 package org.ruvale.shuffler.mix;
 
-import com.google.common.collect.Streams;
+import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
@@ -12,16 +15,20 @@ import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.ruvale.protocol.layout.RowIds;
 import org.ruvale.protocol.mix.CollisionEstimate;
 import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.protocol.wire.ShufflerPart;
 import org.ruvale.protocol.wire.SiteCiphertextRun;
 import org.ruvale.protocol.wire.SiteCollisionCounts;
 import org.ruvale.protocol.wire.SiteCollisionRequest;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.shuffler.ledger.Generation;
+import org.ruvale.shuffler.ledger.LedgerFiles;
+import org.ruvale.shuffler.ledger.LedgerWriter;
 import org.ruvale.shuffler.ledger.RecordToken;
+import org.ruvale.shuffler.runtime.ShufflerPool;
 
 /**
  * Each site's rows from {@code base} up to {@code endRows}, encoded for that generation.
@@ -55,41 +62,38 @@ public record RowRange(Generation base, List<Integer> endRows, long networkRowCo
         .toList();
   }
 
-  /** Reads the record tokens of all rows. It uses the ledger of {@code base}. */
-  public Composition countRecords(EncodingSource source) throws IOException, InterruptedException {
-    base.rollBackLedger();
+  /** Reads the record tokens of all rows, and looks them up in the ledger of {@code base}. */
+  public Composition countRecords(EncodingSource source, ShufflerPool pool)
+      throws IOException, InterruptedException {
+    LedgerFiles ledger = new LedgerFiles(pool, base.state().getLedgerFilesList());
+    Composition composition = new Composition(new ArrayList<>(), new ArrayList<>());
     // 64 bits of each token. A collision only changes a count by one.
-    List<LongSet> addedTokens =
-        Stream.<LongSet>generate(LongOpenHashSet::new).limit(endRows.size()).toList();
-    List<LongSet> knownTokens =
-        Stream.<LongSet>generate(LongOpenHashSet::new).limit(endRows.size()).toList();
-    int partCount = countParts(MAX_COUNTED_PART_ROWS);
-    for (int index = 0; index < partCount; index++) {
-      for (int site = 0; site < endRows.size(); site++) {
-        for (SiteCiphertextRun run :
-            pullRuns(source, site, createRequest(site, index, partCount).setTokensOnly(true))) {
-          BitSet withdrawals = BitSet.valueOf(run.getWithdrawals().asReadOnlyByteBuffer());
-          ByteBuffer tokens = run.getRecordTokens().asReadOnlyByteBuffer();
-          for (int row = 0; row < run.getRowCount(); row++) {
-            RecordToken token = RecordToken.readToken(tokens);
-            if (base.ledger().containsToken(token)) {
-              knownTokens.get(site).add(token.low());
-            } else if (withdrawals.get(row)) {
-              addedTokens.get(site).remove(token.low());
-            } else {
-              addedTokens.get(site).add(token.low());
-            }
-          }
+    List<Long2ObjectMap<Boolean>> tokensBySite = new ArrayList<>();
+    LongArrayList tokenLows = new LongArrayList();
+    for (int site = 0; site < endRows.size(); site++) {
+      tokensBySite.add(readTokens(source, site));
+      tokenLows.addAll(tokensBySite.getLast().keySet());
+      if (tokenLows.size() >= LedgerWriter.MAX_LOOKUP_TOKENS || site == endRows.size() - 1) {
+        LongSet knownTokens =
+            LongOpenHashSet.toSet(
+                ledger.findSerials(tokenLows).keySet().stream().mapToLong(RecordToken::low));
+        for (Long2ObjectMap<Boolean> tokens : tokensBySite) {
+          long addedCount =
+              tokens
+                  .keySet()
+                  .longStream()
+                  .filter(token -> !knownTokens.contains(token) && !tokens.get(token))
+                  .count();
+          composition.addedCounts().add(addedCount);
+          composition
+              .changedCounts()
+              .add(addedCount + tokens.keySet().longStream().filter(knownTokens::contains).count());
         }
+        tokensBySite.clear();
+        tokenLows.clear();
       }
     }
-    return new Composition(
-        addedTokens.stream().map(tokens -> (long) tokens.size()).toList(),
-        Streams.zip(
-                addedTokens.stream(),
-                knownTokens.stream(),
-                (added, known) -> (long) added.size() + known.size())
-            .toList());
+    return composition;
   }
 
   /**
@@ -115,21 +119,45 @@ public record RowRange(Generation base, List<Integer> endRows, long networkRowCo
   }
 
   /** Returns the same fraction of every site's rows, as far as {@code isIncluded} selects them. */
-  List<MixRow> pullPart(EncodingSource source, int index, int partCount, LongPredicate isIncluded)
-      throws IOException, InterruptedException {
-    try (TaskGroup tasks = new TaskGroup()) {
-      List<Future<List<SiteCiphertextRun>>> pulls =
-          IntStream.range(0, endRows.size())
-              .mapToObj(site ->
-                  tasks.startTask(
-                      () -> pullRuns(source, site, createRequest(site, index, partCount))))
-              .toList();
-      List<MixRow> rows = new ArrayList<>();
-      for (int site = 0; site < pulls.size(); site++) {
-        MixRow.unpackRuns(site, TaskGroup.awaitResult(pulls.get(site)), isIncluded, rows);
+  ShufflerPart describePart(
+      EncodingSource source, int index, int partCount, LongPredicate isIncluded) {
+    ShufflerPart.Builder part = ShufflerPart.newBuilder();
+    for (int site = 0; site < endRows.size(); site++) {
+      SiteEncodingRequest.Builder request = createRequest(site, index, partCount);
+      int firstRow = (int) request.getFirstRow();
+      BitSet excludedRows = new BitSet();
+      for (int row = firstRow; row < request.getEndRow(); row++) {
+        excludedRows.set(row - firstRow, !isIncluded.test(RowIds.packRowId(site, row)));
       }
-      return rows;
+      if (firstRow < request.getEndRow()) {
+        part.addPullsBuilder()
+            .setSiteIndex(site)
+            .setRows(request)
+            .addAllChunks(source.listChunks(site, firstRow, request.getEndRow()))
+            .setExcludedRows(ByteString.copyFrom(excludedRows.toByteArray()));
+      }
     }
+    return part.build();
+  }
+
+  /** Returns for the low half of each of a site's tokens whether its last row is a withdrawal. */
+  private Long2ObjectMap<Boolean> readTokens(EncodingSource source, int site)
+      throws IOException, InterruptedException {
+    Long2ObjectMap<Boolean> withdrawalsByToken = new Long2ObjectOpenHashMap<>();
+    int partCount = Math.ceilDiv(endRows.get(site) - base.getRowCount(site), MAX_COUNTED_PART_ROWS);
+    for (int index = 0; index < partCount; index++) {
+      for (SiteCiphertextRun run :
+          source.pullRows(
+              site, createRequest(site, index, partCount).setTokensOnly(true).build())) {
+        BitSet withdrawals = BitSet.valueOf(run.getWithdrawals().asReadOnlyByteBuffer());
+        ByteBuffer tokens = run.getRecordTokens().asReadOnlyByteBuffer();
+        for (int row = 0; row < run.getRowCount(); row++) {
+          withdrawalsByToken.put(
+              RecordToken.readToken(tokens).low(), Boolean.valueOf(withdrawals.get(row)));
+        }
+      }
+    }
+    return withdrawalsByToken;
   }
 
   private SiteCollisionCounts countCollisions(EncodingSource source, int site)
@@ -159,13 +187,5 @@ public record RowRange(Generation base, List<Integer> endRows, long networkRowCo
         .setSalt(base.state().getSalt())
         .setNetworkRowCount(networkRowCount)
         .setCoarseBlocks(!base.state().getBlocks().getNarrow());
-  }
-
-  private static List<SiteCiphertextRun> pullRuns(
-      EncodingSource source, int site, SiteEncodingRequest.Builder request)
-      throws IOException, InterruptedException {
-    return request.getFirstRow() == request.getEndRow()
-        ? List.of()
-        : source.pullRows(site, request.build());
   }
 }

@@ -2,13 +2,12 @@ package org.ruvale.shuffler.layout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.ruvale.protocol.layout.Segment;
-import org.ruvale.protocol.layout.SegmentBuilder;
+import org.ruvale.protocol.wire.ShufflerSegmentSummary;
 
 class MergePolicyTest {
   private static final MergePolicy POLICY = new MergePolicy(30_000, 100);
@@ -31,19 +30,16 @@ class MergePolicyTest {
   @Test
   void rewritesAFullSegmentOnlyInTheBackgroundAndOnceAFifthIsMasked() {
     StoredSegment full = createSegment(20_000);
-    IntStream.range(0, 3900).forEach(full::maskPerson);
+    IntStream.range(0, 3900).forEach(person -> full.maskPerson(person, 1));
     assertThat(POLICY.selectMerge(List.of(full), 20_000)).isEmpty();
 
-    IntStream.range(3900, 4100).forEach(full::maskPerson);
+    IntStream.range(3900, 4100).forEach(person -> full.maskPerson(person, 1));
     assertThat(POLICY.selectMerge(List.of(full), 0)).containsExactly(full);
     assertThat(POLICY.selectInlineMerge(List.of(full), 10)).isEmpty();
   }
 
   private static StoredSegment createSegment(int personCount) {
-    SegmentBuilder builder = new SegmentBuilder();
-    for (int person = 0; person < personCount; person++) {
-      builder.addPerson(person, new long[] {person});
-    }
-    return new StoredSegment(new Segment(ByteString.EMPTY, builder.buildBuckets()));
+    var summary = ShufflerSegmentSummary.newBuilder().addSlotCounts(1).addPersonCounts(personCount);
+    return new StoredSegment(summary.setLiveRowCount(personCount).build(), new BitSet());
   }
 }

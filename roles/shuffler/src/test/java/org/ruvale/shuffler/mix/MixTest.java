@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.ruvale.protocol.mix.TransportCipher;
 import org.ruvale.protocol.security.SecretKeys;
 import org.ruvale.protocol.wire.SiteCiphertextRun;
+import org.ruvale.shuffler.ledger.RecordLedger;
 import org.ruvale.shuffler.ledger.RecordToken;
 
 class MixTest {
@@ -30,10 +31,26 @@ class MixTest {
 
     assertThat(mix.rowIds())
         .containsExactlyInAnyOrder(packRowId(0, 2), packRowId(0, 4), packRowId(1, 7));
-    assertThat(mix.withdrawals()).containsExactly(new RecordToken(0, 2));
+    assertThat(mix.replacements().getTokenLowsList()).containsExactly(4L, 1L, 2L, 3L);
+    assertThat(mix.replacements().getSerialsList()).containsExactlyInAnyOrder(-1, 0, 1, 2);
+    assertThat(mix.replacements().getSerials(2)).isEqualTo(RecordLedger.ABSENT);
     for (int index = 0; index < mix.rowIds().length; index++) {
       assertThat(mix.ciphertexts().byteAt(index)).isEqualTo((byte) mix.rowIds()[index]);
     }
+  }
+
+  @Test
+  void looksUpAnAddedRecordOnlyIfTheMixAlsoWithdrawsIt() {
+    SiteCiphertextRun withdrawal =
+        createRun(0, 1).toBuilder().setWithdrawals(ByteString.copyFrom(new byte[] {1})).build();
+    SiteCiphertextRun additions = createRun(1, 1, 2).toBuilder().setAdditionsOnly(true).build();
+    List<MixRow> rows = new ArrayList<>();
+    MixRow.unpackRuns(0, List.of(withdrawal, additions), _ -> true, rows);
+
+    Mix mix = Mix.shuffleRows(rows, KEY);
+
+    assertThat(mix.replacements().getTokenLowsList()).containsExactly(1L);
+    assertThat(mix.rowIds()[mix.replacements().getSerials(0)]).isEqualTo(packRowId(0, 1));
   }
 
   @Test

@@ -22,9 +22,10 @@ import org.ruvale.protocol.wire.SiteCiphertextRun;
 import org.ruvale.protocol.wire.SiteCollisionCounts;
 import org.ruvale.protocol.wire.SiteCollisionRequest;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
+import org.ruvale.shuffler.files.ShufflerFiles;
+import org.ruvale.shuffler.files.TestFiles;
 import org.ruvale.shuffler.ledger.RecordToken;
 import org.ruvale.storage.FileStore;
-import org.ruvale.storage.ReplicatedStore;
 
 class StoredCiphertextsTest {
   private static final int MAX_SMALL_ROW_COUNT = 50_000;
@@ -33,6 +34,7 @@ class StoredCiphertextsTest {
   private static final int END_ROW = 40_103;
 
   private final FakeSite site = new FakeSite();
+  private CiphertextTasks tasks;
   @TempDir Path directory;
 
   /**
@@ -112,18 +114,22 @@ class StoredCiphertextsTest {
   @Test
   void pullsACorruptFileAgainAndUsesNoFileOfAnotherSalt() throws Exception {
     FileStore files = FileStore.open(directory);
-    Files.writeString(files.getPath(openStore("").storeFiles(0).getFirst().name()), "corrupt");
+    openStore("").storeFiles(0);
+    Files.writeString(files.getPath(files.listNames().getFirst()), "corrupt");
     SiteEncodingRequest request = SiteEncodingRequest.newBuilder().setEndRow(100).build();
     assertThat(unpackRows(openStore(""), request)).isEqualTo(unpackRows(site, request));
 
     site.isDown = true;
     assertThat(unpackRows(openStore(""), request)).hasSize(100);
-    assertThat(openStore("salt").fetchMissingFiles()).isEqualTo(files.listNames().size());
+    assertThat(openStore("salt").fetchMissingFiles(tasks, _ -> true))
+        .isEqualTo(files.listNames().size());
   }
 
   @Test
   void deletesExactlyTheFilesOfPublishedBatches() throws Exception {
-    String lastName = openStore("").storeFiles(0).getLast().name();
+    openStore("").storeFiles(0);
+    String lastName =
+        StoredCiphertexts.getFileName(openStore("").listChunks(0, 0, END_ROW).getLast());
     FileStore files = FileStore.open(directory);
     ControlEpoch.Builder epoch = ControlEpoch.newBuilder();
     epoch.addWatermarksBuilder().setSite("a").setRowCount(40_100);
@@ -132,8 +138,10 @@ class StoredCiphertextsTest {
   }
 
   private StoredCiphertexts openStore(String salt) throws IOException {
+    ShufflerFiles files = TestFiles.openFiles(directory);
+    tasks = new CiphertextTasks(files, site);
     return new StoredCiphertexts(
-        new ReplicatedStore(FileStore.open(directory), "shuffler", Map::of),
+        files.getPool(),
         site,
         ShufflerGeneration.newBuilder().setSalt(ByteString.copyFromUtf8(salt)).build(),
         List.of(BATCHES));

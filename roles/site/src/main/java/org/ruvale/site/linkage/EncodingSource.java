@@ -9,6 +9,8 @@ import com.google.crypto.tink.util.SecretBytes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -34,6 +36,8 @@ import org.ruvale.site.SiteSecrets;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.RecordIndex;
 import org.ruvale.site.log.RowGroupReference;
+import org.ruvale.site.log.StoredBatch;
+import org.ruvale.site.segment.RowChanges;
 
 /**
  * Encodes and encrypts rows when the shuffler asks for them. Encodings are never stored: they are
@@ -47,6 +51,8 @@ public final class EncodingSource {
   private final NameCountStore nameCountStore;
   private final Cache<Long, NameCounts> nameCountsByHorizon =
       CacheBuilder.newBuilder().maximumSize(2).build();
+  private final Cache<Long, Boolean> additionsOnlyBySequence =
+      CacheBuilder.newBuilder().maximumSize(64).build();
 
   /** The inputs of an encoding, beside the row and the keys. */
   public record Parameters(
@@ -220,8 +226,24 @@ public final class EncodingSource {
     return SiteCiphertextRun.newBuilder()
         .setFirstRow(firstRow)
         .setRowCount(rowCount)
+        .setAdditionsOnly(hasOnlyAdditions(rowGroup.batch()))
         .setRecordTokens(UnsafeByteOperations.unsafeWrap(tokens))
         .setWithdrawals(ByteString.copyFrom(withdrawals.toByteArray()));
+  }
+
+  /** Returns false for a batch of release 0.1.0, which did not count its changes. */
+  private boolean hasOnlyAdditions(StoredBatch batch) {
+    return Caches.getOrLoad(
+        additionsOnlyBySequence,
+        batch.entry().getSequence(),
+        () -> {
+          try {
+            RowChanges changes = batch.segment().readSummary().changes();
+            return changes != null && changes.added() == changes.countStoredRows();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 
   /**

@@ -1,0 +1,67 @@
+package org.ruvale.shuffler.layout;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.ruvale.protocol.wire.ShufflerMaskedSegment;
+import org.ruvale.protocol.wire.ShufflerPersonRequest;
+import org.ruvale.protocol.wire.ShufflerPersons;
+import org.ruvale.protocol.wire.ShufflerRowSets;
+import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
+import org.ruvale.shuffler.files.ShufflerFiles;
+import org.ruvale.shuffler.runtime.OrderedTasks;
+import org.ruvale.shuffler.runtime.ShufflerPool;
+
+/** Reads segments on the shufflers that own them. Thread-safe. */
+record SegmentClient(ShufflerPool pool) {
+  /** Verifies the file of a segment, and returns the segment with the given mask. */
+  StoredSegment openSegment(ByteString digest, BitSet maskedPersons)
+      throws IOException, InterruptedException {
+    return new StoredSegment(
+        pool.callOwner(
+            ShufflerFiles.getFileName(digest),
+            ShufflerTaskServiceGrpc.getSummarizeSegmentMethod(),
+            StoredSegment.describeSegment(digest, maskedPersons)),
+        maskedPersons);
+  }
+
+  /** Returns the rows of the live persons of {@code segments}, by site index. */
+  List<BitSet> listLiveRows(List<ShufflerMaskedSegment> segments)
+      throws IOException, InterruptedException {
+    List<BitSet> liveRows = new ArrayList<>();
+    try (var reads =
+        new OrderedTasks<ShufflerRowSets>(
+            pool.listLiveShufflers().size(), sets -> addRows(sets, liveRows))) {
+      for (ShufflerMaskedSegment segment : segments) {
+        reads.submitTask(() ->
+            pool.callOwner(
+                ShufflerFiles.getFileName(segment.getDigest()),
+                ShufflerTaskServiceGrpc.getListLiveRowsMethod(),
+                segment));
+      }
+      reads.awaitCompletion();
+    }
+    return liveRows;
+  }
+
+  ShufflerPersons findPersons(ShufflerPersonRequest request)
+      throws IOException, InterruptedException {
+    return request.getRowIdsCount() == 0
+        ? ShufflerPersons.getDefaultInstance()
+        : pool.callOwner(
+            ShufflerFiles.getFileName(request.getDigest()),
+            ShufflerTaskServiceGrpc.getFindPersonsMethod(),
+            request);
+  }
+
+  private static void addRows(ShufflerRowSets sets, List<BitSet> rowsBySite) {
+    for (int site = 0; site < sets.getRowsCount(); site++) {
+      if (site == rowsBySite.size()) {
+        rowsBySite.add(new BitSet());
+      }
+      rowsBySite.get(site).or(BitSet.valueOf(sets.getRows(site).asReadOnlyByteBuffer()));
+    }
+  }
+}

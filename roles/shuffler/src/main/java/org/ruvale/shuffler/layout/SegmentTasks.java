@@ -1,0 +1,199 @@
+package org.ruvale.shuffler.layout;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.primitives.Ints;
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.ruvale.protocol.layout.Bucket;
+import org.ruvale.protocol.layout.MaskedSegment;
+import org.ruvale.protocol.layout.RowIds;
+import org.ruvale.protocol.layout.Segment;
+import org.ruvale.protocol.layout.SegmentBuilder;
+import org.ruvale.protocol.node.Failpoints;
+import org.ruvale.protocol.wire.ShufflerClusters;
+import org.ruvale.protocol.wire.ShufflerMaskedSegment;
+import org.ruvale.protocol.wire.ShufflerPersonRequest;
+import org.ruvale.protocol.wire.ShufflerPersons;
+import org.ruvale.protocol.wire.ShufflerRowSets;
+import org.ruvale.protocol.wire.ShufflerSegmentRequest;
+import org.ruvale.protocol.wire.ShufflerSegmentSummary;
+import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
+import org.ruvale.shuffler.files.FileCache;
+import org.ruvale.shuffler.files.KeyIndex;
+import org.ruvale.shuffler.files.ShufflerFiles;
+import org.ruvale.shuffler.ledger.LedgerFiles;
+import org.ruvale.shuffler.runtime.OrderedTasks;
+import org.ruvale.shuffler.runtime.ShufflerPool;
+import org.ruvale.storage.StoredFile;
+
+/** This shuffler's tasks on segments. Thread-safe. */
+public final class SegmentTasks {
+  private static final int PREFETCHED_BATCH_COUNT = 4;
+
+  private final ShufflerFiles files;
+  private final FileCache<Segment> cache;
+
+  /** Clusters with the row id of each of their serials. */
+  private record ResolvedClusters(ShufflerClusters clusters, long[] rowIds) {
+    void addTo(SegmentBuilder builder) {
+      for (int index = 0, offset = 0; index < clusters.getSizesCount(); index++) {
+        long[] personRows = Arrays.copyOfRange(rowIds, offset, offset + clusters.getSizes(index));
+        Arrays.sort(personRows);
+        builder.addPerson(clusters.getPersonIds(index), personRows);
+        offset += personRows.length;
+      }
+    }
+  }
+
+  private SegmentTasks(ShufflerFiles files) {
+    this.files = files;
+    cache = new FileCache<>(files.getPool(), this::readSegment);
+  }
+
+  public static void registerHandlers(ShufflerFiles files) {
+    SegmentTasks tasks = new SegmentTasks(files);
+    ShufflerPool pool = files.getPool();
+    pool.registerHandler(ShufflerTaskServiceGrpc.getWriteSegmentMethod(), tasks::writeSegment);
+    pool.registerHandler(
+        ShufflerTaskServiceGrpc.getSummarizeSegmentMethod(),
+        request ->
+            summarizeSegment(tasks.cache.getContent(request.getDigest()), parseMask(request)));
+    pool.registerHandler(ShufflerTaskServiceGrpc.getListLiveRowsMethod(), tasks::listLiveRows);
+    pool.registerHandler(ShufflerTaskServiceGrpc.getFindPersonsMethod(), tasks::findPersons);
+    pool.registerHandler(
+        ShufflerTaskServiceGrpc.getMatchClustersMethod(),
+        request -> ClusterMatcher.matchClusters(pool, request));
+  }
+
+  private ShufflerSegmentSummary writeSegment(ShufflerSegmentRequest request)
+      throws IOException, InterruptedException {
+    ImmutableList<Bucket> buckets = buildBuckets(request);
+    StoredFile file = files.writeLocalFile(Segment.encodeBuckets(buckets));
+    Failpoints.hit("shuffler.layout-stored");
+    files.copyToOwners(file);
+    return summarizeSegment(new Segment(ShufflerFiles.getDigest(file), buckets), new BitSet());
+  }
+
+  private ImmutableList<Bucket> buildBuckets(ShufflerSegmentRequest request)
+      throws IOException, InterruptedException {
+    SegmentBuilder builder = new SegmentBuilder();
+    LedgerFiles ledger = new LedgerFiles(files.getPool(), request.getLedgerFilesList());
+    try (var batches =
+        new OrderedTasks<ResolvedClusters>(PREFETCHED_BATCH_COUNT, batch -> batch.addTo(builder))) {
+      for (ByteString digest : request.getClusterDigestsList()) {
+        batches.submitTask(
+            () -> resolveRows(ShufflerClusters.parseFrom(files.readFile(digest)), ledger));
+      }
+      batches.submitTask(() -> resolveRows(request.getClusters(), ledger));
+      batches.awaitCompletion();
+    }
+    for (ShufflerMaskedSegment source : request.getMergedSegmentsList()) {
+      applyMask(readSegment(source.getDigest()), source).forEachPerson(builder::addPerson);
+    }
+    return builder.buildBuckets();
+  }
+
+  private static ResolvedClusters resolveRows(ShufflerClusters clusters, LedgerFiles ledger)
+      throws IOException, InterruptedException {
+    return new ResolvedClusters(
+        clusters, ledger.readRowIds(clusters.getSerialsCount(), clusters::getSerials));
+  }
+
+  private static ShufflerSegmentSummary summarizeSegment(Segment segment, BitSet maskedPersons) {
+    var summary = ShufflerSegmentSummary.newBuilder().setDigest(segment.digest());
+    int[] endRows = new int[0];
+    long rowCount = 0;
+    for (Bucket bucket : segment.buckets()) {
+      summary.addSlotCounts(bucket.slotCount()).addPersonCounts(bucket.getPersonCount());
+      for (int element = 0; element < bucket.rowIndexes().length; element++) {
+        int site = bucket.siteIndexes()[element];
+        if (site >= 0) {
+          endRows = site < endRows.length ? endRows : Arrays.copyOf(endRows, site + 1);
+          endRows[site] = Math.max(endRows[site], bucket.rowIndexes()[element] + 1);
+          rowCount++;
+        }
+      }
+      int start = bucket.firstPersonIndex();
+      rowCount -=
+          maskedPersons.get(start, start + bucket.getPersonCount()).stream()
+              .mapToLong(person -> countRows(bucket, person))
+              .sum();
+    }
+    return summary.setLiveRowCount(rowCount).addAllEndRows(Ints.asList(endRows)).build();
+  }
+
+  private ShufflerRowSets listLiveRows(ShufflerMaskedSegment request) throws IOException {
+    List<BitSet> rowsBySite = new ArrayList<>();
+    applyMask(cache.getContent(request.getDigest()), request)
+        .forEachPerson((_, rowIds) -> {
+          for (long rowId : rowIds) {
+            while (rowsBySite.size() <= RowIds.getSiteIndex(rowId)) {
+              rowsBySite.add(new BitSet());
+            }
+            rowsBySite.get(RowIds.getSiteIndex(rowId)).set(RowIds.getRowIndex(rowId));
+          }
+        });
+    ShufflerRowSets.Builder sets = ShufflerRowSets.newBuilder();
+    rowsBySite.forEach(rows -> sets.addRows(UnsafeByteOperations.unsafeWrap(rows.toByteArray())));
+    return sets.build();
+  }
+
+  private ShufflerPersons findPersons(ShufflerPersonRequest request) throws IOException {
+    KeyIndex keys = new KeyIndex(request.getRowIdsCount(), request::getRowIds);
+    ShufflerPersons.Builder persons = ShufflerPersons.newBuilder();
+    for (Bucket bucket : cache.getContent(request.getDigest()).buckets()) {
+      scanBucket(bucket, keys, persons);
+    }
+    return persons.build();
+  }
+
+  private static void scanBucket(Bucket bucket, KeyIndex keys, ShufflerPersons.Builder persons) {
+    short[] siteIndexes = bucket.siteIndexes();
+    int[] rowIndexes = bucket.rowIndexes();
+    for (int element = 0; element < rowIndexes.length; element++) {
+      int requestIndex =
+          keys.findIndex(RowIds.packRowId(siteIndexes[element], rowIndexes[element]));
+      if (requestIndex != KeyIndex.ABSENT) {
+        int person = element % bucket.getPersonCount();
+        persons
+            .addRequestIndexes(requestIndex)
+            .addPersonIndexes(bucket.firstPersonIndex() + person)
+            .addPersonIds(bucket.personIds()[person])
+            .addRowCounts(countRows(bucket, person));
+      }
+    }
+  }
+
+  /** Finds the first padding slot by binary search. */
+  private static int countRows(Bucket bucket, int person) {
+    int minCount = 1;
+    int maxCount = bucket.slotCount();
+    for (int count = maxCount; minCount < maxCount; count = (minCount + maxCount + 1) / 2) {
+      if (bucket.rowIndexes()[(count - 1) * bucket.getPersonCount() + person] >= 0) {
+        minCount = count;
+      } else {
+        maxCount = count - 1;
+      }
+    }
+    return minCount;
+  }
+
+  private Segment readSegment(ByteString digest) throws IOException {
+    return Segment.decodeSegment(digest, files.readFile(digest));
+  }
+
+  private static MaskedSegment applyMask(Segment segment, ShufflerMaskedSegment request) {
+    BitSet liveMask = parseMask(request);
+    liveMask.flip(0, segment.getPersonCount());
+    return new MaskedSegment(segment, liveMask);
+  }
+
+  private static BitSet parseMask(ShufflerMaskedSegment request) {
+    return BitSet.valueOf(request.getMaskedPersons().asReadOnlyByteBuffer());
+  }
+}

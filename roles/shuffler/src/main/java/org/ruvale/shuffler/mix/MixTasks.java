@@ -1,0 +1,187 @@
+package org.ruvale.shuffler.mix;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.crypto.tink.util.SecretBytes;
+import com.google.protobuf.ByteString;
+import io.grpc.StatusRuntimeException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import org.ruvale.protocol.layout.RowIds;
+import org.ruvale.protocol.node.Failpoints;
+import org.ruvale.protocol.node.TaskGroup;
+import org.ruvale.protocol.security.SecretKeys;
+import org.ruvale.protocol.wire.LinkerMix;
+import org.ruvale.protocol.wire.LinkerServiceGrpc;
+import org.ruvale.protocol.wire.ShufflerBucketRequest;
+import org.ruvale.protocol.wire.ShufflerMixRequest;
+import org.ruvale.protocol.wire.ShufflerPart;
+import org.ruvale.protocol.wire.ShufflerPreparedMix;
+import org.ruvale.protocol.wire.ShufflerRunRequest;
+import org.ruvale.protocol.wire.ShufflerRuns;
+import org.ruvale.protocol.wire.ShufflerSendRequest;
+import org.ruvale.protocol.wire.ShufflerSendResult;
+import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
+import org.ruvale.protocol.wire.SiteCiphertextRun;
+import org.ruvale.shuffler.files.ShufflerFiles;
+import org.ruvale.shuffler.ledger.LedgerFile;
+import org.ruvale.shuffler.linkers.LinkerClient;
+import org.ruvale.shuffler.runtime.ShufflerPool;
+
+/** This shuffler's tasks that move ciphertexts from the sites to the linkers. Thread-safe. */
+public final class MixTasks {
+  private static final int MAX_PREPARED_MIX_COUNT = 24;
+  private static final Duration MAX_PREPARED_TIME = Duration.ofMinutes(1);
+
+  private final ShufflerFiles files;
+  private final ShufflerPool pool;
+  private final EncodingSource sites;
+  private final SecretBytes mixKey;
+  private final RunFiles runFiles;
+  private final Cache<ByteString, Mix> preparedMixes;
+
+  private MixTasks(
+      ShufflerFiles files, EncodingSource sites, SecretBytes mixKey, Path scratchDirectory) {
+    this.files = files;
+    this.sites = sites;
+    this.mixKey = mixKey;
+    pool = files.getPool();
+    runFiles = new RunFiles(scratchDirectory, pool);
+    preparedMixes =
+        pool.registerCache(
+            CacheBuilder.newBuilder()
+                .concurrencyLevel(1)
+                .maximumSize(MAX_PREPARED_MIX_COUNT)
+                .expireAfterWrite(MAX_PREPARED_TIME)
+                .build());
+  }
+
+  /** Registers the tasks; {@code mixKey} is a secret that all shufflers share. */
+  public static void registerHandlers(
+      ShufflerFiles files, EncodingSource sites, SecretBytes mixKey, Path scratchDirectory) {
+    MixTasks tasks = new MixTasks(files, sites, mixKey, scratchDirectory);
+    ShufflerPool pool = files.getPool();
+    pool.registerHandler(ShufflerTaskServiceGrpc.getPrepareMixMethod(), tasks::prepareMix);
+    pool.registerHandler(ShufflerTaskServiceGrpc.getSendMixMethod(), tasks::sendMix);
+    pool.registerHandler(ShufflerTaskServiceGrpc.getWriteRunMethod(), tasks::writeRun);
+    pool.registerHandler(ShufflerTaskServiceGrpc.getReadBucketMethod(), tasks.runFiles::readBucket);
+    pool.registerHandler(ShufflerTaskServiceGrpc.getDeleteRunsMethod(), tasks.runFiles::deleteRuns);
+  }
+
+  private ShufflerPreparedMix prepareMix(ShufflerMixRequest request)
+      throws IOException, InterruptedException {
+    Mix mix = createMix(request);
+    var response =
+        ShufflerPreparedMix.newBuilder()
+            .setShuffler(pool.getSelfName())
+            .setDigest(mix.digest())
+            .setRowCount(mix.rowIds().length)
+            .setReplacements(mix.replacements());
+    if (mix.rowIds().length > 0) {
+      response.setLedgerDigest(
+          files.writeFile(LedgerFile.encodeSerials(mix.recordTokens(), mix.rowIds())));
+      preparedMixes.put(mix.digest(), mix);
+    }
+    Failpoints.hit("shuffler.mix-prepared");
+    return response.build();
+  }
+
+  private ShufflerSendResult sendMix(ShufflerSendRequest request)
+      throws IOException, InterruptedException {
+    Mix prepared = preparedMixes.asMap().remove(request.getDigest());
+    Mix mix = prepared != null ? prepared : createMix(request.getMix());
+    if (!mix.digest().equals(request.getDigest())) {
+      throw new IOException(
+          "A repeated mix has another digest; compare the shufflers' organization keys");
+    }
+    LinkerMix message =
+        request.getHeader().toBuilder()
+            .setRecordTokens(mix.recordTokens())
+            .setCiphertexts(mix.ciphertexts())
+            .build();
+    try {
+      pool.callPeer(
+          request.getLinker(),
+          channel ->
+              LinkerServiceGrpc.newBlockingStub(channel)
+                  .withDeadlineAfter(LinkerClient.CALL_TIMEOUT)
+                  .stageMix(message));
+    } catch (StatusRuntimeException e) {
+      return ShufflerSendResult.newBuilder().setFailure(e.toString()).build();
+    }
+    Failpoints.hit("shuffler.mix-sent");
+    return ShufflerSendResult.getDefaultInstance();
+  }
+
+  private ShufflerRuns writeRun(ShufflerRunRequest request)
+      throws IOException, InterruptedException {
+    runFiles.writeRun(
+        request,
+        concatenateRows(
+            request.getPartsList(), part -> concatenateRows(part.getPullsList(), this::pullRows)));
+    return ShufflerRuns.newBuilder()
+        .setShuffler(pool.getSelfName())
+        .setShuffleId(request.getShuffleId())
+        .addRunIndexes(request.getRunIndex())
+        .build();
+  }
+
+  private Mix createMix(ShufflerMixRequest request) throws IOException, InterruptedException {
+    List<MixRow> rows =
+        request.hasPart()
+            ? concatenateRows(request.getPart().getPullsList(), this::pullRows)
+            : concatenateRows(request.getRunsList(), runs -> readBucket(runs, request));
+    rows.sort(Comparator.comparingLong(MixRow::rowId));
+    return Mix.shuffleRows(
+        rows,
+        SecretKeys.createKey(
+            SecretKeys.createHmac(mixKey).hashBytes(request.getNonce().toByteArray())));
+  }
+
+  private List<MixRow> pullRows(ShufflerPart.Pull pull) throws IOException, InterruptedException {
+    List<SiteCiphertextRun> runs =
+        pull.getChunksCount() == 0
+            ? sites.pullRows(pull.getSiteIndex(), pull.getRows())
+            : StoredCiphertexts.readChunks(pool, pull.getChunksList(), pull.getRows());
+    BitSet excludedRows = BitSet.valueOf(pull.getExcludedRows().asReadOnlyByteBuffer());
+    int firstRow = (int) pull.getRows().getFirstRow();
+    List<MixRow> rows = new ArrayList<>();
+    MixRow.unpackRuns(
+        pull.getSiteIndex(),
+        runs,
+        rowId -> !excludedRows.get(RowIds.getRowIndex(rowId) - firstRow),
+        rows);
+    return rows;
+  }
+
+  private List<MixRow> readBucket(ShufflerRuns runs, ShufflerMixRequest request)
+      throws IOException, InterruptedException {
+    return RunFiles.parseRows(
+        pool.callShuffler(
+            runs.getShuffler(),
+            ShufflerTaskServiceGrpc.getReadBucketMethod(),
+            ShufflerBucketRequest.newBuilder()
+                .setRuns(runs)
+                .setBucket(request.getBucket())
+                .build()),
+        request.getStartsGeneration());
+  }
+
+  /** Reads all {@code inputs} concurrently. */
+  private static <I> List<MixRow> concatenateRows(
+      List<I> inputs, TaskGroup.Task<I, List<MixRow>> readRows)
+      throws IOException, InterruptedException {
+    try (TaskGroup tasks = new TaskGroup()) {
+      List<MixRow> rows = new ArrayList<>();
+      TaskGroup.awaitResults(
+              inputs.stream().map(input -> tasks.startTask(() -> readRows.runTask(input))).toList())
+          .forEach(rows::addAll);
+      return rows;
+    }
+  }
+}
