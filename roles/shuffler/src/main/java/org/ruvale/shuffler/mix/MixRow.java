@@ -13,7 +13,7 @@ import org.ruvale.shuffler.ledger.RecordToken;
  * A site's row on its way to the linkers.
  *
  * @param ciphertext empty for a withdrawal
- * @param isAddition whether the site has declared that the record had no live row before this one
+ * @param isAddition whether the record is known to have no earlier serial
  */
 record MixRow(long rowId, RecordToken token, ByteString ciphertext, boolean isAddition) {
   /** Appends those rows of a site's {@code runs} that {@code isIncluded} selects by row id. */

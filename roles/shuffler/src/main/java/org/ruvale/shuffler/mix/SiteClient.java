@@ -117,7 +117,7 @@ public final class SiteClient implements EncodingSource {
         }
       }
       BACKOFF.sleepBeforeRetry(retryCount++);
-    } while (ticker.read() - deadlineNanos < 0);
+    } while (ticker.read() - deadlineNanos < 0 && wasRecentlyLive(site));
     excludedUntilNanos.put(site, ticker.read() + EXCLUSION_PERIOD.toNanos());
     throw new SiteUnavailableException(site, failure);
   }
@@ -139,6 +139,11 @@ public final class SiteClient implements EncodingSource {
       throw Status.DATA_LOSS.withDescription("malformed ciphertext runs").asRuntimeException();
     }
     return runs;
+  }
+
+  private boolean wasRecentlyLive(String site) {
+    return network.get().getNodes(Role.SITE, site).stream()
+        .anyMatch(replica -> health.getDowntime(replica.name()).compareTo(RETRY_PERIOD) < 0);
   }
 
   private List<String> listLiveReplicas(String site) {

@@ -226,24 +226,31 @@ public final class EncodingSource {
     return SiteCiphertextRun.newBuilder()
         .setFirstRow(firstRow)
         .setRowCount(rowCount)
-        .setAdditionsOnly(hasOnlyAdditions(rowGroup.batch()))
+        .setAdditionsOnly(
+            Caches.getOrLoad(
+                additionsOnlyBySequence,
+                rowGroup.batch().entry().getSequence(),
+                () -> hasOnlyAdditions(rowGroup.batch())))
         .setRecordTokens(UnsafeByteOperations.unsafeWrap(tokens))
         .setWithdrawals(ByteString.copyFrom(withdrawals.toByteArray()));
   }
 
-  /** Returns false for a batch of release 0.1.0, which did not count its changes. */
+  /**
+   * Returns whether the log up to {@code batch} has only added records. Release 0.1.0 did not count
+   * a batch's changes.
+   */
   private boolean hasOnlyAdditions(StoredBatch batch) {
-    return Caches.getOrLoad(
-        additionsOnlyBySequence,
-        batch.entry().getSequence(),
-        () -> {
-          try {
-            RowChanges changes = batch.segment().readSummary().changes();
-            return changes != null && changes.added() == changes.countStoredRows();
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-        });
+    try {
+      for (long row = 0; row < batch.getEndRow(); row = log.getBatchOfRow(row).getEndRow()) {
+        RowChanges changes = log.getBatchOfRow(row).segment().readSummary().changes();
+        if (changes == null || changes.added() != changes.countStoredRows()) {
+          return false;
+        }
+      }
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /**
