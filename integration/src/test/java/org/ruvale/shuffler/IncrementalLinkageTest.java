@@ -150,6 +150,21 @@ class IncrementalLinkageTest {
   }
 
   @Test
+  void leaseHolderSendsTheMixesOfAShufflerThatReachesNoLinker() throws Exception {
+    try (TestLinkage linkage = new TestLinkage(directory, sites, 2, 50)) {
+      appendRows(new Random(20), 1000, 600, 0);
+      linkage.disconnectShufflerFromLinkers();
+
+      linkage.publishDraft(linkage.linkNewRows());
+
+      assertThat(linkage.linkerClient.locateShards(linkage.generation.getPosition()).values())
+          .containsExactly(-1L, -1L);
+      assertThat(linkage.readPersons().keySet())
+          .isEqualTo(linkAllPairs(linkage.generation.state().getModel()));
+    }
+  }
+
+  @Test
   void mergesAndSplitsPersonsAndKeepsTheirIds() throws Exception {
     Random random = new Random(1);
     try (TestLinkage linkage = new TestLinkage(directory, sites, 3, 100)) {

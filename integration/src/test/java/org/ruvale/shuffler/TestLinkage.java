@@ -63,6 +63,8 @@ final class TestLinkage implements AutoCloseable {
   private final TestSites sites;
   private final Map<String, ManagedChannel> channels = new ConcurrentHashMap<>();
   private final HealthMonitor health = new HealthMonitor(this::getChannel);
+  private final HealthMonitor healthWithoutLinkers =
+      new HealthMonitor(name -> getChannel(SHUFFLERS.contains(name) ? name : "absent"));
   private final ShufflerFiles files;
   private final MergePolicy mergePolicy;
   private LayoutEditor editor;
@@ -109,6 +111,16 @@ final class TestLinkage implements AutoCloseable {
       channels.get(name).resetConnectBackoff();
       return channels.get(name).getState(true) == ConnectivityState.READY && health.isLive(name);
     });
+  }
+
+  /** Restarts the second shuffler, which gets the first mix, without a link to any linker. */
+  void disconnectShufflerFromLinkers() throws Exception {
+    String name = SHUFFLERS.get(1);
+    shufflers.get(1).close();
+    shufflers.set(
+        1,
+        new InProcessShuffler(
+            name, SHUFFLERS, directory.resolve(name), healthWithoutLinkers, sites));
   }
 
   void stopLinker(String name) throws Exception {
@@ -191,6 +203,8 @@ final class TestLinkage implements AutoCloseable {
   @Override
   public void close() throws Exception {
     health.close();
+    healthWithoutLinkers.close();
+    shufflers.forEach(InProcessShuffler::close);
     channels.values().forEach(ManagedChannel::shutdownNow);
     for (InProcessLinker linker : linkers.values()) {
       linker.close();

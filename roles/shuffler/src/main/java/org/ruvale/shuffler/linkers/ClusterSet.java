@@ -38,7 +38,7 @@ public final class ClusterSet {
   }
 
   /** Adds a cluster that is disjoint from those in the set, or equal to one of them. */
-  void addCluster(int[] cluster) {
+  public void addCluster(int[] cluster) {
     if (!members.get(cluster[0])) {
       IntArrayList serials = serialsBySize.computeIfAbsent(cluster.length, _ -> new IntArrayList());
       serials.addElements(serials.size(), cluster);

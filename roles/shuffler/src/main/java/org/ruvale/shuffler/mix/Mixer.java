@@ -1,5 +1,6 @@
 package org.ruvale.shuffler.mix;
 
+import com.google.common.collect.ImmutableSet;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.grpc.StatusRuntimeException;
@@ -16,7 +17,6 @@ import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.protocol.wire.ShufflerMixRequest;
 import org.ruvale.protocol.wire.ShufflerPreparedMix;
 import org.ruvale.protocol.wire.ShufflerSendRequest;
-import org.ruvale.protocol.wire.ShufflerSendResult;
 import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.LedgerWriter;
@@ -179,7 +179,10 @@ public record Mixer(
                     request)));
   }
 
-  /** Has the shuffler of {@code mix} send it, and returns the failure of {@code linker}, if any. */
+  /**
+   * Has the shuffler of {@code mix} send it, or this one if only that one's link to {@code linker}
+   * has failed. Returns the linker's failure, if any.
+   */
   private Optional<String> stageMix(
       MixInputs inputs, PreparedMix mix, String linker, LinkerMix header)
       throws IOException, InterruptedException {
@@ -188,16 +191,23 @@ public record Mixer(
             .setDigest(mix.summary().getDigest())
             .setLinker(linker)
             .setHeader(header);
-    ShufflerSendResult result =
-        runWithRecovery(
-            inputs,
-            mix.index(),
-            request ->
-                pool.runTask(
-                    mix.summary().getShuffler(),
-                    ShufflerTaskServiceGrpc.getSendMixMethod(),
-                    task.setMix(request).build()));
-    return Optional.of(result.getFailure()).filter(failure -> !failure.isEmpty());
+    String failure = "";
+    for (String shuffler : ImmutableSet.of(mix.summary().getShuffler(), pool.getSelfName())) {
+      failure =
+          runWithRecovery(
+                  inputs,
+                  mix.index(),
+                  request ->
+                      pool.runTask(
+                          shuffler,
+                          ShufflerTaskServiceGrpc.getSendMixMethod(),
+                          task.setMix(request).build()))
+              .getFailure();
+      if (failure.isEmpty() || !linkers.health().isLive(linker)) {
+        break;
+      }
+    }
+    return failure.isEmpty() ? Optional.empty() : Optional.of(failure);
   }
 
   private static <R> R runWithRecovery(
