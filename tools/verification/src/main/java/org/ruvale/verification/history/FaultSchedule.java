@@ -39,6 +39,8 @@ final class FaultSchedule {
           "shuffler.layout-replicated",
           "shuffler.layout-stored",
           "shuffler.linked",
+          "shuffler.mix-prepared",
+          "shuffler.mix-sent",
           "shuffler.mixes-sent",
           "shuffler.plan-recorded",
           "shuffler.relink-mixed",
