@@ -100,9 +100,9 @@ for 1.24 instead of 1.32. `MixSimulation` itself, on seeds 21 to 40, which were 
 I expected a relink under new tokens to hide a backfill almost fully. It does not: a cluster's record counts and
 traits are a fingerprint. For the cancer registry's first load the precision was 37% at 400,000 persons and 32% at
 1M, where 18% of its records are attributed almost certainly. Spreading gives 31% over 7 days, 11% over 30 and 2.6%
-over a year, and nothing certain. The [threat model](../docs/threat-model.md#bulk-batches) has the table.
+over a year, and nothing certain. The [threat model](../docs/threat-model.md#late-first-loads) has the table.
 
-Spreading is the more private from about two weeks on. It was simulated and not built, because it needs one of:
+Spreading is the more private from about two weeks on. At first it was only simulated, because it needs one of:
 
 - epochs with part of a batch, which bias every count of that site for months;
 - rows that linkers have but no layout has, which change the links of published records.
@@ -136,10 +136,56 @@ Both ended with exactly the 50,394 live records of their files.
 
 An earlier run of the acknowledgement benchmark, at a load of over 100, had a p99 of 2.9 s, and up to 9.3 s for 90,000 rows.
 
+## One rule, and deferred batches
+
+The relink was a leak under default settings: 10 to 17 times guessing. No relink can hide new rows from a linker that
+has seen the old ones. It must compute the same clusters again, and their shapes identify them. Only a linker operator
+without the earlier view could take one. So the relinks for bulk batches and for postponed mixes are gone, with the four
+limits by mix type, the exemption of small volumes and the rule for first epochs. A limit on a site's share now both
+postpones acknowledged rows and meters deferred ones.
+
+| seed 3, 1M persons | relinks (a95225a9) | deferred batches |
+|---|---|---|
+| a late first load: precision | 17.1, 15.3, 9.6 | 1.31, 1.30, 1.31 |
+| its time | 2 days, with all sites up | about 1,100 days |
+| a year at 250,000 rows a day | 1.24, 1.24, 1.20, without the backfill's rows | 1.17, 1.30, 1.30, with them |
+| its epochs; mean and maximum wait in days | 41 with 12 relinks; 4.7, 16 | 47; 3.8, 13 |
+| a year at 2,500 rows a day | 3.38, 3.04, 3.18 | 1.22, 1.32, 1.23 |
+| its epochs and waits | 353; 0.3, 13 | 38; 5.3, 18 |
+
+Both objections to spreading had an answer:
+
+| problem | choice, and what was rejected |
+|---|---|
+| an epoch with part of a batch | Its watermark stays at a batch's end and lists the rows that it lacks, so aggregators and standby shares are unchanged. Results name the site. Rows at the linkers but in no layout would need all clusters again at the last part, or linkers would see which rows it publishes |
+| later batches wait behind it | They overtake it. The site then sends each outdated row as a withdrawal of no record. A shuffler cannot tell, because a withdrawal of an unmixed record leaves no serial; it would have to keep and scan years of ciphertexts |
+| its own withdrawals | They are stored first, and each deferred batch gets an equal part of a mix |
+| nothing ends a postponement | The usual share includes the waiting rows, weighted by their intervals. So a lasting composition is accepted after 28 |
+| sites load one after the other | The first epoch waits 7 intervals for a further site. Otherwise the third site would be late |
+
+The constants, from `MixSimulation` at 250,000 rows a day, means of 8 to 20 seeds:
+
+| limit; least limit as a fraction of the share of all records | precision | years over 1.5 | mean wait | backfill's days |
+|---|---|---|---|---|
+| 1.2; 1.2 (NumPy copy) | 1.58, 1.35, 1.44 | 12 of 12 | 2.5 | |
+| 1.2; 1, a window of 14 (NumPy copy) | 1.45, 1.37, 1.50 | 5 of 12 | 2.0 | |
+| 1.2; 1 | 1.36, 1.33, 1.39 | 2 of 10 | 2.8 | 623 |
+| 1.2; 1, a window of 56 | 1.36, 1.29, 1.34 | 1 of 10 | 3.4 | 615 |
+| 1.2; 0.9 | 1.35, 1.35, 1.38 | 0 of 10 | 2.9 | 837 |
+| 1.18; 0.89, seeds 21 to 40 | 1.31, 1.30, 1.37 | 2 of 20 | 3.1 | 885 |
+| **1.15; 0.86**, seeds 41 to 60, not used for tuning | 1.29, 1.27, 1.31 | 0 of 20 | 3.7 | 1,093 |
+
+| wrong guess | finding |
+|---|---|
+| A backfill can have 1.2 times its site's final share | The step in that share identifies patients with several records: the first row |
+| Deferred rows can count towards the usual share up to the limit for acknowledgements | That limit is far too high until the second epoch. A late site got 2.1 times its share at first, and a precision of 1.9 to 3.2. They now count up to 1.3 times the site's mixed rows |
+| Every mix can update the usual shares | In the cluster test, 50 rows that a site published alone by consent postponed the next epoch by 12 intervals. A lone mix is now ignored |
+| One rule makes the code smaller | The package `epoch` stayed at about 2,300 lines; release 0.1.0 had 1,639. The planning of parts took what the relinks freed |
+
 ## Left open
 
-- Spreading without incomplete data, and the relink's leak at 18M persons.
-- A site's backlog after an outage is acknowledged, and postpones the epoch. If another site is down then, no
-  relink can end that; these are the longest waits.
-- A network whose sites send under 2,000 rows an interval stays at about 3 times guessing.
-- If a relink's last mix fails the rule every time, a bulk batch waits. Each attempt costs a relink.
+- A late first load takes years, where 327 days would meet 1.5 under constant volumes. There is no choice between that and one mix.
+- A late site stays at 2.4 to 2.7 for a linker that also uses the earlier mixes.
+- A backfill in files of up to 2,000 rows cannot be told from usual batches, which must be acknowledged.
+- Freshness. Only trimming acknowledged rows could give daily epochs, and the next epoch must have them all.
+- A key rotation is not published during a postponement.

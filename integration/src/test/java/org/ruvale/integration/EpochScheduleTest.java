@@ -12,15 +12,19 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.IngestOptions;
 import org.ruvale.cluster.NodeMonitor;
@@ -29,11 +33,14 @@ import org.ruvale.protocol.config.ConfigFiles;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.node.Failpoints;
+import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.verification.evaluation.LinkReader;
+import org.ruvale.verification.oracle.EpochLinks;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The policy of a real network, with a short interval. Each test leaves no batch unpublished. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class EpochScheduleTest {
   private static final Duration INTERVAL = Duration.ofSeconds(3);
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -64,6 +71,7 @@ class EpochScheduleTest {
     commitBatch("clinic", 15_000);
     commitBatch("registry", 3000);
     cluster.startNodes("shuffler-1", "shuffler-2");
+    waitForPostponement("first_loads_missing");
     cluster.admin.waitUntilPublished(TIMEOUT);
   }
 
@@ -75,14 +83,7 @@ class EpochScheduleTest {
   @AfterEach
   void checkThatEveryRecordIsLinkedOnce() throws Exception {
     long epoch = cluster.admin.waitUntilPublished(TIMEOUT);
-    try (LinkReader links = new LinkReader(cluster.local)) {
-      AtomicInteger rowCount = new AtomicInteger();
-      links
-          .readSnapshot(epoch)
-          .layout()
-          .forEachPerson((_, rowIds) -> rowCount.addAndGet(rowIds.length));
-      assertThat(rowCount).hasValue(liveRecordCount);
-    }
+    assertThat(LongStream.of(countLinkedRows(epoch)).sum()).isEqualTo(liveRecordCount);
     waitUntil("no stored ciphertexts", TIMEOUT, () -> listCiphertextFiles().isEmpty());
   }
 
@@ -127,7 +128,7 @@ class EpochScheduleTest {
     String holder = findLeaseHolder();
     killNodes("hospital-1", "hospital-2", holder);
     try {
-      assertThat(waitForEpoch("clinic", ingestBatch("clinic", 100))).isEqualTo(epoch + 1);
+      assertThat(waitForEpoch("clinic", ingestBatch("clinic", 75))).isEqualTo(epoch + 1);
       assertThat(cluster.admin.getControl().readState().countUnpublishedBatches("hospital"))
           .isZero();
     } finally {
@@ -141,14 +142,9 @@ class EpochScheduleTest {
     Thread.sleep(Duration.ofSeconds(1));
     Instant start = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     commitBatch("hospital", 100);
-    commitBatch("clinic", 100);
+    commitBatch("clinic", 75);
     cluster.admin.waitUntilPublished(TIMEOUT);
-    JsonNode freshness =
-        researcher
-            .runQuery(
-                "{variables: {seen: {aggregate: exists}}, cohort: seen, measure: {type: count}, epsilon: 1}")
-            .parseBody()
-            .path("freshness");
+    JsonNode freshness = runNewQuery().path("freshness");
     Instant cutAt = Instant.parse(freshness.path("cut_at").asString());
     assertThat(cutAt).isBetween(start, Instant.now());
     assertThat(Instant.parse(freshness.at("/last_batch_at/clinic").asString()))
@@ -161,12 +157,13 @@ class EpochScheduleTest {
     long epoch = researcher.fetchLatestEpoch();
     killNodes("shuffler-1", "shuffler-2");
     commitBatch("hospital", 100);
-    commitBatch("registry", 100);
+    commitBatch("clinic", 75);
+    commitBatch("registry", 15);
     NodeProcess shuffler = cluster.local.getNode("shuffler-1");
     shuffler.start(List.of(), List.of("-D" + Failpoints.PROPERTY + "=shuffler.mixes-sent"));
     waitUntil("the failpoint", TIMEOUT, () -> shuffler.findProcess().isEmpty());
     killNodes("registry-1", "registry-2");
-    JsonNode batch = commitBatch("clinic", 100);
+    JsonNode batch = commitBatch("clinic", 75);
     try {
       cluster.startNodes("shuffler-1");
       cluster.createSiteClient("clinic").waitUntilAcknowledged(batch, Instant.now().plus(TIMEOUT));
@@ -182,13 +179,14 @@ class EpochScheduleTest {
 
   @Test
   void lostCiphertextsPostponeTheEpochUntilTheirSiteReturns() throws Exception {
-    JsonNode batch = ingestBatch("registry", 100);
+    JsonNode batch = ingestBatch("registry", 15);
     killNodes("registry-1", "registry-2", "shuffler-1", "shuffler-2");
     for (Path file : listCiphertextFiles()) {
       Files.delete(file);
     }
     cluster.startNodes("shuffler-1", "shuffler-2");
     JsonNode otherBatch = ingestBatch("hospital", 100);
+    ingestBatch("clinic", 75);
     assertThat(waitForPostponement("ciphertexts_unavailable").path("sites"))
         .hasToString("[\"registry\"]");
     // A site learns nothing of another site's batches.
@@ -197,35 +195,77 @@ class EpochScheduleTest {
     assertThat(waitForEpoch("registry", batch)).isEqualTo(waitForEpoch("hospital", otherBatch));
   }
 
+  /** It runs last, because it changes the sites' shares. */
   @Test
-  void bulkBatchesDelayNoOtherSiteAndAreHiddenInARelink() throws Exception {
-    // The relink needs this site, so the bulk batches wait until it returns.
-    killNodes("clinic-1", "clinic-2");
+  @Order(Integer.MAX_VALUE)
+  void backfillAndLateFirstLoadArePublishedInPartsAndDelayNothing() throws Exception {
     JsonNode firstLoad = commitBatch("late", 5000);
-    String withdrawals =
-        IntStream.range(35_000, 35_040)
-            .mapToObj(id -> "r" + id + ",true,,,,,\n")
+    int firstId = nextRecordId;
+    JsonNode backfill = commitRows("registry", createRows(4000) + createWithdrawals(35_000, 40));
+    for (String site : List.of("registry", "late")) {
+      JsonNode batch = site.equals("late") ? firstLoad : backfill;
+      waitUntil("a deferred batch", TIMEOUT, () -> fetchReceipt(site, batch).has("expected_by"));
+      JsonNode status = researcher.fetchDocument("/v1/status").at("/sites/" + SITES.indexOf(site));
+      assertThat(Instant.parse(status.path("expected_by").asString())).isAfter(Instant.now());
+    }
+    assertThat(fetchReceipt("late", firstLoad).path("detail").asString())
+        .contains("--site late --mix-delay 0");
+    long epoch = readLatestEpoch().getNumber();
+    Thread.sleep(INTERVAL.multipliedBy(2));
+    assertThat(readLatestEpoch().getNumber()).isEqualTo(epoch);
+
+    // A later batch overtakes the backfill, and withdraws and corrects records of it.
+    long[] before = countLinkedRows(epoch);
+    String corrections =
+        IntStream.range(firstId + 50, firstId + 100)
+            .mapToObj(id -> "r" + id + ",false,,,,inpatient,2025-03-01\n")
             .collect(Collectors.joining());
-    liveRecordCount -= 40;
-    JsonNode backfill = commitRows("registry", createRows(4000) + withdrawals);
-    waitUntil(
-        "a deferred batch", TIMEOUT, () -> fetchReceipt("registry", backfill).has("expected_by"));
+    JsonNode later = commitRows("registry", createWithdrawals(firstId, 50) + corrections);
+    cluster.createSiteClient("registry").waitUntilAcknowledged(later, Instant.now().plus(TIMEOUT));
+    assertThat(publishUsualBatches())
+        .isEqualTo(epoch + 1)
+        .isEqualTo(waitForEpoch("registry", later));
+    assertThat(countLinkedRows(epoch + 1)[3] - before[3]).isBetween(350L, 550L);
     assertThat(fetchReceipt("registry", backfill).path("status").asString()).isEqualTo("committed");
-    assertThat(researcher.fetchDocument("/v1/status").at("/sites/2/deferred").asBoolean()).isTrue();
-    JsonNode usual = ingestBatch("hospital", 100);
-    assertThat(usual.path("status").asString()).isEqualTo("acknowledged");
+    assertThat(listLinkedRecordIds(epoch + 1))
+        .contains("r35040", "r" + (firstId + 99))
+        .doesNotContainAnyElementsOf(
+            IntStream.range(35_000, 35_040).mapToObj(id -> "r" + id).toList());
+    JsonNode incomplete = runNewQuery().path("incomplete");
+    assertThat(incomplete.path("sites")).hasToString("[\"registry\",\"late\"]");
+    assertThat(incomplete.path("warning").asString()).contains("registry, late");
 
-    long modelVersion = cluster.admin.getControl().readState().latestEpoch().getModelVersion();
-    waitForPostponement("mix_singles_out_site");
-    cluster.startNodes("clinic-1", "clinic-2");
-    assertThat(waitForEpoch("late", firstLoad)).isEqualTo(waitForEpoch("registry", backfill));
-    assertThat(cluster.admin.getControl().readState().latestEpoch().getModelVersion())
-        .isEqualTo(modelVersion + 1);
+    // No epoch needs a site with deferred rows, or the shuffler that published the last part.
+    String holder = findLeaseHolder();
+    killNodes("late-1", "late-2", holder);
+    assertThat(countLinkedRows(publishUsualBatches())[3]).isEqualTo(countLinkedRows(epoch + 1)[3]);
+    cluster.startNodes("late-1", "late-2", holder);
 
-    // Under the new salt, a withdrawal still finds its record.
-    commitRows("hospital", "r0,true,,,,,\n" + createRows(100));
-    liveRecordCount--;
-    commitBatch("clinic", 100);
+    // A key rotation publishes no deferred row.
+    int keyVersion =
+        cluster.createSiteClient("hospital").rotateLinkageKey().path("key_version").asInt();
+    waitUntil("the rotation", TIMEOUT, () -> readLatestEpoch().getKeyVersion() == keyVersion);
+    assertThat(countLinkedRows(epoch + 3)).isEqualTo(countLinkedRows(epoch + 2));
+
+    while (cluster.admin.getControl().readState().countUnpublishedBatches("registry") > 0) {
+      long next = publishUsualBatches();
+      assertThat(next).isLessThan(epoch + 20);
+      long[] previous = countLinkedRows(next - 1);
+      long[] current = countLinkedRows(next);
+      double mixSize = LongStream.of(current).sum() - LongStream.of(previous).sum();
+      // Their shares of all records were 15% and 11% when they committed these batches.
+      assertThat((current[2] - previous[2]) / mixSize).isLessThan(0.15);
+      assertThat((current[3] - previous[3]) / mixSize).isPositive().isLessThan(0.11);
+    }
+    assertThat(waitForEpoch("registry", backfill)).isEqualTo(readLatestEpoch().getNumber());
+
+    // The site's own choice publishes the remainder alone.
+    assertThat(fetchReceipt("late", firstLoad).path("status").asString()).isEqualTo("committed");
+    assertThat(cluster.runCommand("site policy --site late --mix-delay 0").exitStatus()).isZero();
+    assertThat(listLinkedRecordIds(waitForEpoch("late", firstLoad)))
+        .doesNotHaveDuplicates()
+        .doesNotContain("r" + firstId);
+    assertThat(runNewQuery().has("incomplete")).isFalse();
   }
 
   @Test
@@ -237,7 +277,7 @@ class EpochScheduleTest {
     String holder = findLeaseHolder();
     waitUntil("the refit", TIMEOUT, () -> fetchDetail(holder, "relinking").asInt(0) == 1);
     Thread.sleep(INTERVAL.multipliedBy(2));
-    assertThat(waitForEpoch("clinic", ingestBatch("clinic", 100))).isEqualTo(epoch + 1);
+    assertThat(waitForEpoch("clinic", ingestBatch("clinic", 75))).isEqualTo(epoch + 1);
     waitUntil("the refit's epoch", TIMEOUT, () -> researcher.fetchLatestEpoch() == epoch + 2);
     assertThat(Files.readString(cluster.local.getNode(holder).getLogFile()))
         .containsOnlyOnce("Refitting the model");
@@ -254,11 +294,47 @@ class EpochScheduleTest {
     shuffler.start(List.of(), List.of("-D" + Failpoints.PROPERTY + "=shuffler.mixes-sent"));
     waitUntil("the failpoint", TIMEOUT, () -> shuffler.findProcess().isEmpty());
     JsonNode waitingBatch = commitBatch("hospital", 100);
-    commitBatch("clinic", 100);
+    commitBatch("clinic", 75);
     setNetworkField("/privacy", "epoch_interval_seconds", INTERVAL.toSeconds());
     cluster.startNodes("shuffler-1", "shuffler-2");
     assertThat(waitForEpoch("registry", plannedBatch)).isEqualTo(epoch + 1);
     assertThat(waitForEpoch("hospital", waitingBatch)).isEqualTo(epoch + 2);
+  }
+
+  /** Returns the epoch of one batch of each large site. */
+  private static long publishUsualBatches() throws Exception {
+    // Right after a scheduled time, so that the next one finds both batches.
+    Thread.sleep(INTERVAL.toMillis() - Instant.now().toEpochMilli() % INTERVAL.toMillis());
+    commitBatch("clinic", 1500);
+    return waitForEpoch("hospital", commitBatch("hospital", 2000));
+  }
+
+  /** A repeated query would return its stored result, so each epoch gets another epsilon. */
+  private static JsonNode runNewQuery() throws Exception {
+    String query =
+        "{variables: {seen: {aggregate: exists}}, cohort: seen, measure: {type: count}, epsilon: %d}"
+            .formatted(readLatestEpoch().getNumber());
+    return researcher.runQuery(query).parseBody();
+  }
+
+  private static ControlEpoch readLatestEpoch() {
+    return cluster.admin.getControl().readState().latestEpoch();
+  }
+
+  private static long[] countLinkedRows(long epoch) throws IOException {
+    try (LinkReader links = new LinkReader(cluster.local)) {
+      return Arrays.stream(links.readLinks(epoch).personIds())
+          .mapToLong(ids -> LongStream.of(ids).filter(id -> id != EpochLinks.NO_PERSON).count())
+          .toArray();
+    }
+  }
+
+  private static List<String> listLinkedRecordIds(long epoch) throws IOException {
+    try (LinkReader links = new LinkReader(cluster.local)) {
+      List<String> recordIds = new ArrayList<>();
+      links.exportLinks(epoch, (_, recordId, _) -> recordIds.add(recordId));
+      return recordIds;
+    }
   }
 
   private static void setNetworkField(String parentPointer, String name, long value)
@@ -324,6 +400,13 @@ class EpochScheduleTest {
     }
     liveRecordCount += rowCount;
     return rows.toString();
+  }
+
+  private static String createWithdrawals(int firstId, int count) {
+    liveRecordCount -= count;
+    return IntStream.range(firstId, firstId + count)
+        .mapToObj(id -> "r" + id + ",true,,,,,\n")
+        .collect(Collectors.joining());
   }
 
   private static String createName(Random random) {

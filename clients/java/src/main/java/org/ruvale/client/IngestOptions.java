@@ -10,8 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param waitForAcknowledgement whether to wait until the batch is acknowledged or published, or
  *     only until it is durable and committed
- * @param timeout for the upload, and again for the acknowledgement, from the receipt's {@code
- *     expected_by} on
+ * @param timeout for the upload, and again for the acknowledgement
  * @param formatParameters query parameters that override the site's input format, such as {@code
  *     date_format}
  */

@@ -1,7 +1,6 @@
 package org.ruvale.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.net.URI;
@@ -16,9 +15,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -72,7 +69,7 @@ public final class SiteClient {
     }
     JsonNode batch = parseBody(transport.send(path.toString(), request, deadline));
     return options.waitForAcknowledgement()
-        ? waitUntilAcknowledged(batch, options.timeout(), _ -> {})
+        ? waitUntilAcknowledged(batch, Instant.now().plus(options.timeout()))
         : batch;
   }
 
@@ -82,41 +79,24 @@ public final class SiteClient {
    */
   public JsonNode waitUntilAcknowledged(JsonNode batch, Instant deadline)
       throws IOException, InterruptedException {
-    return waitWhileCommitted(batch, _ -> deadline);
+    return waitUntilAcknowledged(batch, deadline, _ -> {});
   }
 
   /**
-   * Waits likewise, for {@code timeout} beyond the time by which a bulk batch is expected.
+   * Waits likewise.
    *
-   * @param onDeferred receives the explanation, once, if the batch waits for a relink
+   * @param onDeferred receives the explanation, once, if the batch is published in parts
    */
   public JsonNode waitUntilAcknowledged(
-      JsonNode batch, Duration timeout, Consumer<String> onDeferred)
-      throws IOException, InterruptedException {
-    Instant start = Instant.now();
-    AtomicReference<Instant> expectedBy = new AtomicReference<>(start);
-    return waitWhileCommitted(
-        batch,
-        receipt -> {
-          if (receipt.has("expected_by")
-              && expectedBy.compareAndSet(
-                  start, Instant.parse(receipt.path("expected_by").asString()))) {
-            onDeferred.accept(receipt.path("detail").asString());
-          }
-          return requireNonNull(expectedBy.get()).plus(timeout);
-        });
-  }
-
-  /** Returns the current receipt of {@code batch}, a document from {@link #ingestBatch}. */
-  public JsonNode fetchReceipt(JsonNode batch) throws IOException, InterruptedException {
-    return updateReceipt(batch, Instant.now());
-  }
-
-  private JsonNode waitWhileCommitted(JsonNode batch, Function<JsonNode, Instant> getDeadline)
+      JsonNode batch, Instant deadline, Consumer<String> onDeferred)
       throws IOException, InterruptedException {
     JsonNode receipt = batch;
+    boolean isDeferred = false;
     while (receipt.path("status").asString("").equals("committed")) {
-      Instant deadline = getDeadline.apply(receipt);
+      if (!isDeferred && receipt.has("expected_by")) {
+        isDeferred = true;
+        onDeferred.accept(receipt.path("detail").asString());
+      }
       if (Instant.now().isAfter(deadline)) {
         throw new IOException(
             "timeout: batch "
@@ -127,6 +107,11 @@ public final class SiteClient {
       receipt = updateReceipt(receipt, deadline);
     }
     return receipt;
+  }
+
+  /** Returns the current receipt of {@code batch}, a document from {@link #ingestBatch}. */
+  public JsonNode fetchReceipt(JsonNode batch) throws IOException, InterruptedException {
+    return updateReceipt(batch, Instant.now());
   }
 
   /** The site holds the request of a committed batch, but not beyond {@code deadline}. */

@@ -21,7 +21,12 @@ final class EpochCommand {
       schedule
           .findPostponement()
           .ifPresent(postponement -> System.err.println(postponement.detail()));
-      // A bulk batch is expected by the second scheduled time.
+      for (String site : schedule.network().sites()) {
+        schedule
+            .findExpectedCompletion(site)
+            .ifPresent(time ->
+                System.err.printf("The deferred batches of %s are expected by %s.%n", site, time));
+      }
       Duration timeout =
           timeoutOption.isExplicit()
               ? timeoutOption.getTimeout()

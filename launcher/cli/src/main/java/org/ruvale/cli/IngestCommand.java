@@ -95,10 +95,10 @@ final class IngestCommand implements Callable<Integer> {
       JsonNode batch = batches.get(index);
       if (!noWait) {
         batch =
-            timeoutOption.isExplicit()
-                ? client.waitUntilAcknowledged(batch, Instant.now().plus(timeout))
-                : client.waitUntilAcknowledged(
-                    batch, timeout, detail -> System.err.println(file + ": " + detail));
+            client.waitUntilAcknowledged(
+                batch,
+                Instant.now().plus(timeout),
+                detail -> System.err.println(file + ": " + detail));
       }
       ObjectNode report = batch.asObject().objectNode().put("file", file.toString());
       output.printDocument(report.setAll(batch.asObject()));

@@ -10,7 +10,7 @@ final class PublicationTimeoutOption {
   @Option(
       names = "--timeout",
       paramLabel = "S",
-      description = "Seconds to wait (default: 3600 beyond the expected time).")
+      description = "Seconds to wait (default: 3600; for an epoch, plus two intervals).")
   @Nullable Long timeoutSeconds;
 
   Duration getTimeout() {
@@ -19,7 +19,7 @@ final class PublicationTimeoutOption {
         : Duration.ofSeconds(timeoutSeconds);
   }
 
-  /** Returns whether the timeout runs from now, not from the expected time. */
+  /** Returns whether {@code --timeout} was given. */
   boolean isExplicit() {
     return timeoutSeconds != null;
   }

@@ -40,8 +40,10 @@ final class ResultText {
         .forEach((name, table) ->
             sections.add(name + ":\n" + formatTable(table).indent(2).stripTrailing()));
     ObjectNode otherFields = result.deepCopy().asObject().remove(SHOWN_FIELDS);
-    if (otherFields.path("linkage") instanceof ObjectNode linkage) {
-      linkage.remove("warning");
+    for (String name : List.of("linkage", "incomplete")) {
+      if (otherFields.path(name) instanceof ObjectNode field) {
+        field.remove("warning");
+      }
     }
     sections.add(
         "epoch %s, %d sites, epsilon %s, delta %s, query %s\n%s"

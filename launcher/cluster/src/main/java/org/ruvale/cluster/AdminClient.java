@@ -100,7 +100,8 @@ public final class AdminClient implements AutoCloseable {
   private static boolean containsHeads(NetworkState state, NetworkState committed) {
     return committed.heads().values().stream()
         .allMatch(head ->
-            NetworkState.getWatermark(state.latestEpoch(), head.getSite()).getBatchCount()
+            NetworkState.findFirstIncompleteBatch(
+                    NetworkState.getWatermark(state.latestEpoch(), head.getSite()))
                 >= head.getBatchCount());
   }
 

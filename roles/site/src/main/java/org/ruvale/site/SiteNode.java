@@ -262,7 +262,7 @@ public final class SiteNode implements RoleServer {
    */
   private long getOverdueSeconds() {
     EpochSchedule schedule = getSchedule();
-    if (schedule.state().countUnpublishedBatches(site) <= 0) {
+    if (schedule.state().getHead(site).getUnpublishedSinceMillis() == 0) {
       return 0;
     }
     Instant committedAt =

@@ -18,6 +18,7 @@ import org.ruvale.protocol.wire.SiteCollisionRequest;
 import org.ruvale.protocol.wire.SiteColumnChunk;
 import org.ruvale.protocol.wire.SiteColumnRequest;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
+import org.ruvale.protocol.wire.SiteRowRange;
 import org.ruvale.protocol.wire.SiteServiceGrpc;
 import org.ruvale.protocol.wire.SiteShareRequest;
 import org.ruvale.protocol.wire.SiteShareResponse;
@@ -75,6 +76,13 @@ final class SiteService extends SiteServiceGrpc.SiteServiceImplBase {
               request.getFirstRow() >= 0 && request.getFirstRow() <= request.getEndRow(),
               "first_row must be from 0 to end_row");
           awaitRows(request.getEndRow());
+          for (SiteRowRange range : request.getLaterLinkedRowsList()) {
+            checkRequest(
+                request.getEndRow() <= range.getFirstRow()
+                    && range.getFirstRow() < range.getEndRow(),
+                "later_linked_rows must be non-empty ranges after end_row");
+            awaitRows(range.getEndRow());
+          }
           encodings.encodeRows(request).forEachOrdered(sink);
           Failpoints.hit("site.encodings-sent");
         });

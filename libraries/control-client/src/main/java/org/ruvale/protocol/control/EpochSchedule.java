@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ControlWatermark;
@@ -42,14 +43,33 @@ public record EpochSchedule(NetworkConfig network, NetworkState state) {
             .findRegister(REGISTER_PREFIX + site)
             .map(EpochSchedule::parseStatus)
             .orElse(ShufflerSiteStatus.getDefaultInstance());
-    long publishedCount = getPublished(site).getBatchCount();
-    return stored.getAcknowledgedBatchCount() > publishedCount
-        ? stored
-        : ShufflerSiteStatus.newBuilder()
-            .setAcknowledgedBatchCount(publishedCount)
-            .setDeferred(
-                stored.getDeferred() && stored.getAcknowledgedBatchCount() == publishedCount)
-            .build();
+    ControlWatermark published = getPublished(site);
+    ShufflerSiteStatus.Builder status =
+        stored.getAcknowledgedBatchCount() > published.getBatchCount()
+            ? stored.toBuilder().clearDeferredSequences()
+            : ShufflerSiteStatus.newBuilder().setAcknowledgedBatchCount(published.getBatchCount());
+    published.getDeferredList().forEach(rows -> status.addDeferredSequences(rows.getSequence()));
+    stored.getDeferredSequencesList().stream()
+        .filter(sequence -> sequence >= published.getBatchCount())
+        .forEach(status::addDeferredSequences);
+    return status
+        .setExpectedByMillis(
+            status.getDeferredSequencesCount() > 0 ? stored.getExpectedByMillis() : 0)
+        .build();
+  }
+
+  /** Returns whether a batch is published or is certain to be in the next epoch. */
+  public boolean isAcknowledged(String site, long sequence) {
+    ShufflerSiteStatus status = getStatus(site);
+    return sequence < status.getAcknowledgedBatchCount()
+        && !status.getDeferredSequencesList().contains(sequence);
+  }
+
+  /** Returns when the site's deferred batches are expected to be published, if it has any. */
+  public Optional<Instant> findExpectedCompletion(String site) {
+    return Optional.of(getStatus(site))
+        .filter(status -> status.getDeferredSequencesCount() > 0)
+        .map(status -> Instant.ofEpochMilli(status.getExpectedByMillis()));
   }
 
   public ControlWatermark getPublished(String site) {
@@ -58,7 +78,10 @@ public record EpochSchedule(NetworkConfig network, NetworkState state) {
 
   /** Returns how many batches of {@code site} are acknowledged and in no epoch. */
   public long countWaitingBatches(String site) {
-    return getStatus(site).getAcknowledgedBatchCount() - getPublished(site).getBatchCount();
+    ShufflerSiteStatus status = getStatus(site);
+    return LongStream.range(getPublished(site).getBatchCount(), status.getAcknowledgedBatchCount())
+        .filter(sequence -> !status.getDeferredSequencesList().contains(sequence))
+        .count();
   }
 
   public List<String> listWaitingSites() {
@@ -102,6 +125,9 @@ public record EpochSchedule(NetworkConfig network, NetworkState state) {
     if (cause == ShufflerPostponement.Cause.CIPHERTEXTS_UNAVAILABLE) {
       return "The epoch is postponed: no running shuffler has the acknowledged ciphertexts of %s, and that site is unreachable. Start the site, or a shuffler that has them."
           .formatted(names);
+    }
+    if (cause == ShufflerPostponement.Cause.FIRST_LOADS_MISSING) {
+      return "The first epoch is postponed: some sites have sent no batch, and a later first load is published only in small parts. It is cut once all sites have one, or 7 intervals after the latest site's. To cut it sooner, each site with a batch runs `ruvale site policy --site NAME --mix-delay 0`.";
     }
     return "The epoch is postponed: its mix would show the linkers which encodings come from %s. It is published once other sites have sent their usual batches. To accept that disclosure instead, the site runs `ruvale site policy --site %s --mix-delay 0`."
         .formatted(names, sites.size() == 1 ? sites.getFirst() : "NAME");

@@ -73,7 +73,21 @@ public record NetworkState(
 
   /** Returns how many committed batches of {@code site} the latest epoch lacks. */
   public long countUnpublishedBatches(String site) {
-    return getHead(site).getBatchCount() - getWatermark(latestEpoch, site).getBatchCount();
+    ControlWatermark published = getWatermark(latestEpoch, site);
+    return getHead(site).getBatchCount() - published.getBatchCount() + published.getDeferredCount();
+  }
+
+  /** Returns whether {@code watermark} has all rows of the batch with {@code sequence}. */
+  public static boolean containsBatch(ControlWatermark watermark, long sequence) {
+    return sequence < watermark.getBatchCount()
+        && watermark.getDeferredList().stream().noneMatch(rows -> rows.getSequence() == sequence);
+  }
+
+  /** Returns the sequence of the first batch of which {@code watermark} lacks a row. */
+  public static long findFirstIncompleteBatch(ControlWatermark watermark) {
+    return watermark.getDeferredCount() > 0
+        ? watermark.getDeferred(0).getSequence()
+        : watermark.getBatchCount();
   }
 
   /** Returns this state with the changes of {@code update}. */

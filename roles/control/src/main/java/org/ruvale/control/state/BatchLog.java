@@ -3,9 +3,12 @@ package org.ruvale.control.state;
 import com.google.protobuf.UInt64Value;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.ruvale.protocol.control.ControlDigests;
+import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.wire.ControlBatch;
+import org.ruvale.protocol.wire.ControlDeferredRows;
 import org.ruvale.protocol.wire.ControlWatermark;
 
 /** Each site's append-only sequence of batches. */
@@ -89,11 +92,43 @@ record BatchLog(Transaction transaction) {
     return watermark.build();
   }
 
-  /** Records {@code epoch} as the first that contains the batches in [from, to). */
-  void markPublished(String site, long fromSequence, long toSequence, long epoch) {
-    for (long sequence = fromSequence; sequence < toSequence; sequence++) {
-      putBatch(getBatch(site, sequence).toBuilder().setEpoch(epoch).build());
+  /** Checks that {@code after} defers only suffixes of batches, and no row of {@code before}. */
+  void checkDeferredRows(ControlWatermark before, ControlWatermark after) {
+    long previousSequence = -1;
+    for (ControlDeferredRows rows : after.getDeferredList()) {
+      ControlBatch batch = getBatch(after.getSite(), rows.getSequence());
+      long firstUnpublishedRow =
+          before.getDeferredList().stream()
+              .filter(earlier -> earlier.getSequence() == rows.getSequence())
+              .mapToLong(ControlDeferredRows::getFirstRow)
+              .findAny()
+              .orElse(Math.max(batch.getFirstRow(), before.getRowCount()));
+      Checks.checkRequest(
+          rows.getSequence() > previousSequence
+              && rows.getSequence() < after.getBatchCount()
+              && rows.getFirstRow() >= firstUnpublishedRow
+              && rows.getFirstRow() < rows.getEndRow()
+              && rows.getEndRow() == batch.getFirstRow() + batch.getRowCount(),
+          "The deferred rows %d to %d of %s are out of order, or no unpublished suffix of batch %d",
+          rows.getFirstRow(),
+          rows.getEndRow(),
+          after.getSite(),
+          rows.getSequence());
+      previousSequence = rows.getSequence();
     }
+  }
+
+  /** Records {@code epoch} as the first that contains the batches that {@code after} completes. */
+  void markPublished(ControlWatermark before, ControlWatermark after, long epoch) {
+    String site = after.getSite();
+    long fromSequence = before.getBatchCount();
+    long toSequence = after.getBatchCount();
+    LongStream.concat(
+            before.getDeferredList().stream().mapToLong(ControlDeferredRows::getSequence),
+            LongStream.range(fromSequence, toSequence))
+        .filter(sequence -> NetworkState.containsBatch(after, sequence))
+        .forEach(
+            sequence -> putBatch(getBatch(site, sequence).toBuilder().setEpoch(epoch).build()));
     if (fromSequence < toSequence) {
       ControlWatermark head = getHead(site);
       boolean published = toSequence == head.getBatchCount();

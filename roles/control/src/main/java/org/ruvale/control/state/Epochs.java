@@ -15,6 +15,7 @@ import org.ruvale.protocol.wire.ControlLogEntry;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ControlUpdate;
 import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.protocol.wire.ShufflerSiteStatus;
 
 /**
  * Published epochs. Admission accepts those from the start of the retention window on. An older one
@@ -61,7 +62,7 @@ record Epochs(Transaction transaction) {
           before.getSite(),
           before.getBatchCount());
     }
-    checkAcknowledgedBatches(proposal);
+    checkAcknowledgedBatches(previous, proposal);
     BatchLog batches = new BatchLog(transaction);
     ControlEpoch.Builder builder = proposal.toBuilder().clearWatermarks();
     Set<String> sites = new HashSet<>();
@@ -75,12 +76,10 @@ record Epochs(Transaction transaction) {
           proposed.getRowCount(),
           site,
           watermark.getRowCount());
-      builder.addWatermarks(watermark);
-      batches.markPublished(
-          site,
-          NetworkState.getWatermark(previous, site).getBatchCount(),
-          watermark.getBatchCount(),
-          proposal.getNumber());
+      ControlWatermark before = NetworkState.getWatermark(previous, site);
+      batches.checkDeferredRows(before, proposed);
+      builder.addWatermarks(watermark.toBuilder().addAllDeferred(proposed.getDeferredList()));
+      batches.markPublished(before, proposed, proposal.getNumber());
     }
     builder.setLayoutDigest(ControlDigests.hashLayout(proposal.getLayout()));
     builder.setContentDigest(ControlDigests.hashEpochContent(builder.build()));
@@ -159,19 +158,23 @@ record Epochs(Transaction transaction) {
     return deleted || start > oldStart;
   }
 
-  private void checkAcknowledgedBatches(ControlEpoch proposal) {
+  private void checkAcknowledgedBatches(ControlEpoch previous, ControlEpoch proposal) {
     for (ControlRegister register :
         new Registers(transaction).listRegisters(EpochSchedule.REGISTER_PREFIX)) {
       String site = register.getKey().substring(EpochSchedule.REGISTER_PREFIX.length());
-      long batchCount = NetworkState.getWatermark(proposal, site).getBatchCount();
-      long acknowledgedCount = EpochSchedule.parseStatus(register).getAcknowledgedBatchCount();
-      Checks.checkState(
-          batchCount >= acknowledgedCount,
-          ErrorCode.CONFLICT,
-          "The epoch has %d batches of %s, but %d are acknowledged",
-          batchCount,
-          site,
-          acknowledgedCount);
+      ControlWatermark proposed = NetworkState.getWatermark(proposal, site);
+      ShufflerSiteStatus status = EpochSchedule.parseStatus(register);
+      for (long sequence = NetworkState.getWatermark(previous, site).getBatchCount();
+          sequence < status.getAcknowledgedBatchCount();
+          sequence++) {
+        Checks.checkState(
+            NetworkState.containsBatch(proposed, sequence)
+                || status.getDeferredSequencesList().contains(sequence),
+            ErrorCode.CONFLICT,
+            "The epoch lacks rows of batch %d of %s, which is acknowledged",
+            sequence,
+            site);
+      }
     }
   }
 

@@ -107,13 +107,12 @@ public record Visibility(Principal caller) {
   private Optional<ControlWatermark> filterWatermark(ControlWatermark watermark) {
     return switch (caller.role()) {
       case SHUFFLER, AGGREGATOR, ADMIN -> Optional.of(watermark);
-      case GATEWAY ->
-          Optional.of(
-              watermark.toBuilder()
-                  .clearRowCount()
-                  .clearReplacingRowCount()
-                  .clearChainedDigest()
-                  .build());
+      case GATEWAY -> {
+        ControlWatermark.Builder filtered =
+            watermark.toBuilder().clearRowCount().clearReplacingRowCount().clearChainedDigest();
+        filtered.getDeferredBuilderList().forEach(rows -> rows.clearFirstRow().clearEndRow());
+        yield Optional.of(filtered.build());
+      }
       case SITE, LINKER, CONTROL ->
           Optional.of(watermark).filter(own -> Permissions.isReplicaOf(caller, own.getSite()));
     };

@@ -20,10 +20,12 @@ import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.security.Principal;
 import org.ruvale.protocol.wire.ControlBatch;
+import org.ruvale.protocol.wire.ControlDeferredRows;
 import org.ruvale.protocol.wire.ControlEmpty;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.ControlLease;
 import org.ruvale.protocol.wire.ControlPosition;
+import org.ruvale.protocol.wire.ControlPublishEpoch;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ControlRequest;
 import org.ruvale.protocol.wire.ControlWatermark;
@@ -97,6 +99,51 @@ class ControlStateTest {
         .extracting(ControlRegister::getKey)
         .containsExactly("linkage/site/a");
     assertThat(readVisibleState(Role.AGGREGATOR).listRegisters("linkage/")).isEmpty();
+  }
+
+  @Test
+  void epochLacksOnlyUnpublishedRowsOfADeferredBatch() {
+    driver.commitBatch("a", 0, "deferred");
+    driver.commitBatch("a", 1, "acknowledged");
+    ControlLease lease = driver.acquireLease("shuffler-1");
+    var write = ControlWriteRegisters.newBuilder().setLeaseToken(lease.getToken());
+    var status =
+        ShufflerSiteStatus.newBuilder().setAcknowledgedBatchCount(2).addDeferredSequences(0);
+    write.addWritesBuilder().setKey("linkage/site/a").setValue(status.build().toByteString());
+    driver.executeRequest("shuffler-1", createRequest().setWriteRegisters(write));
+
+    assertRefused(ErrorCode.CONFLICT, () -> publishWithoutRows(lease, 1, 15));
+    publishWithoutRows(lease, 1, 4);
+    assertThat(driver.commitBatch("a", 0, "deferred").getEpoch()).isZero();
+    assertThat(driver.commitBatch("a", 1, "acknowledged").getEpoch()).isOne();
+    assertThat(driver.getNetwork().countUnpublishedBatches("a")).isOne();
+    assertThat(readVisibleState(Role.GATEWAY).latestEpoch().getWatermarks(0).getDeferredList())
+        .containsExactly(ControlDeferredRows.getDefaultInstance());
+
+    assertRefused(ErrorCode.INVALID_REQUEST, () -> publishWithoutRows(lease, 2, 3));
+    assertRefused(ErrorCode.INVALID_REQUEST, () -> publishWithoutRows(lease, 2, 15));
+    driver.publishEpoch(lease, 2, Map.of("a", 2));
+    assertThat(driver.commitBatch("a", 0, "deferred").getEpoch()).isEqualTo(2);
+    assertThat(driver.commitBatch("a", 1, "acknowledged").getEpoch()).isOne();
+  }
+
+  /**
+   * Publishes two batches of 10 rows, without the rows from {@code firstRow} to its batch's end.
+   */
+  private void publishWithoutRows(ControlLease lease, long number, int firstRow) {
+    var publish = ControlPublishEpoch.newBuilder().setLeaseToken(lease.getToken());
+    long sequence = firstRow / 10;
+    publish
+        .getEpochBuilder()
+        .setNumber(number)
+        .addWatermarksBuilder()
+        .setSite("a")
+        .setBatchCount(2)
+        .addDeferredBuilder()
+        .setSequence(sequence)
+        .setFirstRow(firstRow)
+        .setEndRow(10 * (sequence + 1));
+    driver.executeRequest(lease.getHolder(), createRequest().setPublishEpoch(publish));
   }
 
   @Test

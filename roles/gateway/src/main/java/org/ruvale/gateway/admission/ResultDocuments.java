@@ -32,6 +32,19 @@ final class ResultDocuments {
             .asObject();
     result.set("freshness", describeFreshness(epoch, query.getSitesList()));
     result.set("linkage", LinkageReport.describeLinkage(epoch));
+    List<String> incompleteSites =
+        query.getSitesList().stream()
+            .filter(site -> NetworkState.getWatermark(epoch, site).getDeferredCount() > 0)
+            .toList();
+    if (!incompleteSites.isEmpty()) {
+      result
+          .putObject("incomplete")
+          .putPOJO("sites", incompleteSites)
+          .put(
+              "warning",
+              "this epoch lacks part of a large batch of %s, so counts can be too low; see expected_by in /v1/status"
+                  .formatted(String.join(", ", incompleteSites)));
+    }
     return JSON.writeValueAsBytes(result.putPOJO("sites", query.getSitesList()));
   }
 

@@ -81,7 +81,10 @@ public record NetworkStatus(
           .put("ready_replicas", readyReplicas.count(site))
           .put("unpublished_batches", state.countUnpublishedBatches(site))
           .put("acknowledged_batches", schedule.countWaitingBatches(site))
-          .put("deferred", schedule.getStatus(site).getDeferred())
+          .put("deferred", schedule.findExpectedCompletion(site).isPresent())
+          .put(
+              "expected_by",
+              schedule.findExpectedCompletion(site).map(Instant::toString).orElse(null))
           .put("waiting_queries", waitingCount);
     }
     ArrayNode operators = document.putArray("operators");
@@ -117,11 +120,11 @@ public record NetworkStatus(
                         ::add));
   }
 
-  /** Returns the age of the oldest batch that is committed and in no epoch. */
+  /** Returns the age of the oldest batch after the latest epoch's watermarks. */
   private long computeLagMillis(NetworkState state) {
     long now = context.clock().millis();
     return state.heads().keySet().stream()
-        .filter(site -> state.countUnpublishedBatches(site) > 0)
+        .filter(site -> state.getHead(site).getUnpublishedSinceMillis() > 0)
         .mapToLong(site -> Math.max(0, now - state.getHead(site).getUnpublishedSinceMillis()))
         .max()
         .orElse(0);

@@ -28,9 +28,10 @@ import org.slf4j.LoggerFactory;
 final class Acknowledger implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Acknowledger.class);
 
-  /**
-   * A task that stores a site's batches before {@code endSequence}, under the given key and salt.
-   */
+  /** Bounds the size of the registers. A site's further batches stay committed meanwhile. */
+  private static final int MAX_DEFERRED_COUNT = 100;
+
+  /** A task that stores a site's batches before {@code endSequence}, under a key and salt. */
   private record Transfer(
       long endSequence, int keyVersion, ByteString salt, Future<Boolean> task) {}
 
@@ -51,29 +52,41 @@ final class Acknowledger implements AutoCloseable {
     return !transfers.isEmpty();
   }
 
-  /** Records the finished transfers in control, and starts those of new batches. */
+  /**
+   * Records the finished transfers in control, and transfers or defers each site's next batches.
+   */
   void acknowledgeBatches(Backlog backlog, ShufflerGeneration generation)
       throws IOException, InterruptedException {
+    MixPolicy policy = backlog.createPolicy();
+    long intervalMillis = backlog.schedule().network().getEpochInterval().toMillis();
     Map<String, ShufflerSiteStatus> statuses = new HashMap<>();
     for (String site : backlog.listSites()) {
       ShufflerSiteStatus.Builder status = backlog.schedule().getStatus(site).toBuilder();
-      long usualCount = backlog.getUsualEnd(backlog.getAcknowledged(site)).getBatchCount();
-      // A first load becomes a bulk batch if the first epoch is cut during its transfer.
-      long storedCount = Math.min(usualCount, takeStoredCount(site, generation));
-      if (storedCount > status.getAcknowledgedBatchCount()) {
+      long nextSequence = backlog.getAcknowledged(site).getBatchCount();
+      List<ControlBatch> batches =
+          backlog.listBatches(site, nextSequence, backlog.getHead(site).getBatchCount());
+      int usualCount = countUsualBatches(backlog, policy, site, batches);
+      // A first load is deferred if the first epoch is cut during its transfer.
+      long storedCount = Math.min(nextSequence + usualCount, takeStoredCount(site, generation));
+      long deferredRowCount = backlog.countDeferredRows(site);
+      if (storedCount > nextSequence) {
         if (backlog.schedule().countWaitingBatches(site) == 0) {
           status.setAcknowledgedAtMillis(backlog.nowMillis());
           backlog.schedule().findStoredPostponement().ifPresent(status::setPostponement);
         }
         status.setAcknowledgedBatchCount(storedCount);
+      } else if (usualCount > 0) {
+        startTransfer(backlog, generation, site, batches.subList(0, usualCount));
+      } else if (!batches.isEmpty() && status.getDeferredSequencesCount() < MAX_DEFERRED_COUNT) {
+        status.addDeferredSequences(nextSequence);
+        deferredRowCount += batches.getFirst().getRowCount();
       }
-
-      boolean hasUsualBatches = usualCount > status.getAcknowledgedBatchCount();
-      if (hasUsualBatches && !transfers.containsKey(site) && context.sites().isAvailable(site)) {
-        startTransfer(backlog, generation, site, status.getAcknowledgedBatchCount(), usualCount);
+      if (deferredRowCount > 0) {
+        long count =
+            policy.estimateIntervalCount(backlog.listSites().indexOf(site), deferredRowCount);
+        status.setExpectedByMillis((backlog.nowMillis() / intervalMillis + count) * intervalMillis);
       }
-      statuses.put(
-          site, status.setDeferred(!hasUsualBatches && backlog.hasBulkBatch(site)).build());
+      statuses.put(site, status.build());
     }
     writeStatuses(backlog, statuses);
     if (storageFailure != null && isTransferring()) {
@@ -111,16 +124,31 @@ final class Acknowledger implements AutoCloseable {
     tasks.close();
   }
 
+  /** Returns how many of {@code batches} precede the first that is too large for the next mix. */
+  private static int countUsualBatches(
+      Backlog backlog, MixPolicy policy, String site, List<ControlBatch> batches) {
+    if (batches.isEmpty() || backlog.isFirstEpoch() || backlog.hasConsented(site)) {
+      return batches.size();
+    }
+    int siteIndex = backlog.listSites().indexOf(site);
+    long waitingRowCount =
+        backlog.listNewParts(backlog.getAcknowledged(site)).stream()
+            .mapToLong(ControlBatch::getRowCount)
+            .sum();
+    int count = 0;
+    while (count < batches.size()
+        && policy.isUsualBatch(siteIndex, batches.get(count).getRowCount(), waitingRowCount)) {
+      waitingRowCount += batches.get(count++).getRowCount();
+    }
+    return count;
+  }
+
   private void startTransfer(
-      Backlog backlog,
-      ShufflerGeneration generation,
-      String site,
-      long firstSequence,
-      long endSequence) {
-    List<ControlBatch> batches =
-        backlog.listBatches(site, endSequence).stream()
-            .filter(batch -> batch.getSequence() >= firstSequence)
-            .toList();
+      Backlog backlog, ShufflerGeneration generation, String site, List<ControlBatch> batches) {
+    if (transfers.containsKey(site) || !context.sites().isAvailable(site)) {
+      return;
+    }
+    long endSequence = batches.getLast().getSequence() + 1;
     StoredCiphertexts ciphertexts =
         context.openCiphertexts(generation, name -> name.equals(site) ? batches : List.of());
     Future<Boolean> task =

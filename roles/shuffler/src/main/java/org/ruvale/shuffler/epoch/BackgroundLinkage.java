@@ -12,9 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.layout.RowIds;
 import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.wire.ControlWatermark;
-import org.ruvale.protocol.wire.ShufflerPostponement;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
-import org.ruvale.shuffler.epoch.MixPolicy.MixType;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.mix.Mixer;
 import org.ruvale.shuffler.mix.RowRange;
@@ -47,10 +45,8 @@ final class BackgroundLinkage implements AutoCloseable {
   private @Nullable Future<Draft> task;
   private Set<Long> unpublishedGenerations = Set.of();
 
-  /** The batches of the current relink. */
+  /** The rows of the current relink; empty for a refit. */
   private List<ControlWatermark> relinkedWatermarks = List.of();
-
-  private boolean hidesBatches;
 
   private long nextStartNanos = System.nanoTime();
 
@@ -81,62 +77,19 @@ final class BackgroundLinkage implements AutoCloseable {
       nextStartNanos = System.nanoTime() + RETRY_INTERVAL.toNanos();
     }
     Draft draft = TaskGroup.awaitResult(finishedTask);
-    return hidesBatches
-        ? takeHidingRelink(draft, planner, usable)
-        : takeOtherResult(draft, planner, usable);
-  }
-
-  /**
-   * Without new rows, a result waits until a scheduled epoch has taken the acknowledged batches.
-   */
-  private Optional<Result> takeOtherResult(Draft draft, EpochPlanner planner, boolean usable)
-      throws IOException {
     Backlog backlog = planner.backlog();
-    List<ControlWatermark> watermarks = backlog.listWatermarks(backlog::getPublished);
-    if (backlog.hasAllAcknowledged(watermarks) && canCatchUp(draft, planner, watermarks)) {
+    boolean hasNewBatches = backlog.hasNewBatches(relinkedWatermarks);
+    List<ControlWatermark> watermarks =
+        hasNewBatches ? relinkedWatermarks : backlog.listWatermarks(backlog::getPublished);
+    boolean isNext = backlog.hasAllAcknowledged(watermarks);
+    if (usable ? hasNewBatches : !isNext) {
+      // The linkage state was recovered, or lost, after the task's start.
+      endTask();
+    } else if (isNext && canCatchUp(draft, planner, watermarks)) {
       endTask();
       return Optional.of(new Result(draft, watermarks));
     }
-    if (!backlog.hasAllAcknowledged(watermarks)
-        && (!usable || isPostponedWithDueRelink(planner.base(), backlog))) {
-      endTask();
-    }
     return Optional.empty();
-  }
-
-  /**
-   * The rows that came during the relink form one more mix, to which the schedule and the policy
-   * apply.
-   */
-  private Optional<Result> takeHidingRelink(Draft draft, EpochPlanner planner, boolean usable)
-      throws IOException, InterruptedException {
-    Backlog backlog = planner.backlog();
-    if (backlog.hasAllAcknowledged(relinkedWatermarks)) {
-      endTask();
-      return Optional.of(new Result(draft, relinkedWatermarks));
-    }
-    List<ControlWatermark> watermarks =
-        backlog.listWatermarks(site -> {
-          ControlWatermark end =
-              Backlog.getLater(
-                  Backlog.findWatermark(relinkedWatermarks, site), backlog.getAcknowledged(site));
-          return sites.isAvailable(site) ? backlog.getUsualEnd(end) : end;
-        });
-    boolean isEarly =
-        usable && !backlog.schedule().listWaitingSites().isEmpty() && !planner.isCutDue();
-    if (isEarly || !canCatchUp(draft, planner, watermarks)) {
-      return Optional.empty();
-    }
-    endTask();
-    MixType type = backlog.hasAnyBulkBatch() ? MixType.AFTER_BULK_RELINK : MixType.AFTER_RELINK;
-    List<String> singledOutSites =
-        planner.listSingledOutSites(type, new RowRange(draft.generation(), watermarks), sites);
-    if (!singledOutSites.isEmpty()) {
-      LOGGER.info(
-          "Repeating the relink, because the rows since its start single out {}", singledOutSites);
-      return Optional.empty();
-    }
-    return Optional.of(new Result(draft, watermarks));
   }
 
   private boolean canCatchUp(Draft draft, EpochPlanner planner, List<ControlWatermark> watermarks) {
@@ -148,7 +101,7 @@ final class BackgroundLinkage implements AutoCloseable {
 
   private void endTask() {
     task = null;
-    hidesBatches = false;
+    relinkedWatermarks = List.of();
     unpublishedGenerations = Set.of();
     context.status().setValue("relinking", 0);
   }
@@ -162,44 +115,19 @@ final class BackgroundLinkage implements AutoCloseable {
     Generation generation = published.generation();
     int modelRevision = context.getSettings().modelRevision();
     Optional<String> reason =
-        usable ? findRelinkReason(generation, backlog) : Optional.of("the linkage state is lost");
+        usable ? findRelinkReason(generation) : Optional.of("the linkage state is lost");
     if (reason.isPresent()) {
       startRelink(published, backlog, usable, reason.get());
     }
-    if (task != null || !usable) {
-      return;
-    }
-    if (modelRevision > generation.state().getModelRevision()
-        && !isPostponedWithDueRelink(generation, backlog)) {
+    if (task == null && usable && modelRevision > generation.state().getModelRevision()) {
       LOGGER.info("Refitting the model for model_revision {}", modelRevision);
       startLinkage(builder.prepareRefit(generation, modelRevision));
     }
   }
 
-  /** Returns whether a relink is to take the acknowledged batches. It preempts any other task. */
-  private boolean isPostponedWithDueRelink(Generation generation, Backlog backlog)
-      throws IOException {
-    return backlog.schedule().findStoredPostponement().isPresent()
-        && findRelinkReason(generation, backlog).isPresent();
-  }
-
-  private Optional<String> findRelinkReason(Generation generation, Backlog backlog)
-      throws IOException {
+  private Optional<String> findRelinkReason(Generation generation) {
     if (sites.getNewestKeyVersion() > generation.state().getKeyVersion()) {
       return Optional.of("a site has rotated the keys");
-    }
-    if (backlog.listSites().stream()
-        .anyMatch(site -> backlog.hasBulkBatch(site) && sites.isLive(site))) {
-      return Optional.of("a bulk batch needs to be hidden");
-    }
-    Optional<ShufflerPostponement> postponement = backlog.schedule().findStoredPostponement();
-    if (postponement.isPresent() && backlog.isScheduled()) {
-      long intervalCount =
-          (backlog.nowMillis() - postponement.get().getSinceMillis())
-              / backlog.schedule().network().getEpochInterval().toMillis();
-      if (backlog.getPolicy().isRelinkDue(backlog.listWaitingRowCounts(), intervalCount)) {
-        return Optional.of("a postponed mix needs to be hidden");
-      }
     }
     if (generation.hasObsoleteEncodings(generation.getNetworkSize())) {
       return Optional.of("the network now uses other blocks");
@@ -212,20 +140,14 @@ final class BackgroundLinkage implements AutoCloseable {
   }
 
   /**
-   * Starts a relink, if all sites with rows in it are live. It hides the batches that no scheduled
-   * epoch will take. For those, and for a new key, it gets a new salt: linkers then recognize no
-   * record.
+   * Starts a relink of the published rows, if all their sites are live. After a loss it also has
+   * the acknowledged ones, which no other epoch can take. For those, or a new key, it gets a new
+   * salt.
    */
   private void startRelink(PublishedState published, Backlog backlog, boolean usable, String reason)
       throws IOException, InterruptedException {
-    boolean takesAcknowledged = !usable || backlog.schedule().findStoredPostponement().isPresent();
     List<ControlWatermark> watermarks =
-        backlog.listWatermarks(site -> {
-          if (backlog.hasBulkBatch(site) && sites.isLive(site)) {
-            return backlog.getHead(site);
-          }
-          return takesAcknowledged ? backlog.getAcknowledged(site) : backlog.getPublished(site);
-        });
+        backlog.listWatermarks(usable ? backlog::getPublished : backlog::getAcknowledged);
     Generation old = published.generation();
     boolean hasNewBatches = backlog.hasNewBatches(watermarks);
     int keyVersion = sites.getNewestKeyVersion();
@@ -248,7 +170,6 @@ final class BackgroundLinkage implements AutoCloseable {
         rowId -> RowIds.getRowIndex(rowId) >= old.getRowCount(RowIds.getSiteIndex(rowId));
     unpublishedGenerations = Set.of(empty.getPosition().getGeneration());
     relinkedWatermarks = watermarks;
-    hidesBatches = hasNewBatches;
     startLinkage(() -> {
       Generation base =
           hasNewBatches ? EpochBuilder.selectBlocks(new RowRange(empty, watermarks), sites) : empty;

@@ -1,17 +1,26 @@
 package org.ruvale.shuffler.epoch;
 
+import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.PriorityQueue;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.ruvale.protocol.control.EpochSchedule;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.control.SitePolicies;
 import org.ruvale.protocol.control.StandbySites;
 import org.ruvale.protocol.wire.ControlBatch;
+import org.ruvale.protocol.wire.ControlDeferredRows;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.protocol.wire.ShufflerSiteStatus;
 import org.ruvale.protocol.wire.SitePolicy;
-import org.ruvale.shuffler.ledger.Generation;
+import org.ruvale.shuffler.mix.RowRange;
 import org.ruvale.shuffler.mix.StoredCiphertexts;
 
 /** The batches that are in no epoch, in one state of control. Lists are by site index. */
@@ -28,85 +37,139 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
     return schedule.network().getEpochInterval().isPositive();
   }
 
+  boolean isFirstEpoch() {
+    return getState().latestEpoch().getNumber() == 0;
+  }
+
+  /** Returns the scheduled times between {@code timeMillis} and now, even if a clock was ahead. */
+  long countIntervalsSince(long timeMillis) {
+    long intervalMillis = Math.max(1, schedule.network().getEpochInterval().toMillis());
+    return Math.abs(nowMillis / intervalMillis - timeMillis / intervalMillis);
+  }
+
   List<ControlWatermark> listWatermarks(Function<String, ControlWatermark> getWatermark) {
-    return listSites().stream()
-        .map(getWatermark)
-        .map(watermark ->
-            createWatermark(
-                watermark.getSite(),
-                watermark.getBatchCount(),
-                watermark.getRowCount(),
-                watermark.getReplacingRowCount()))
-        .toList();
+    return listSites().stream().map(getWatermark).toList();
+  }
+
+  long[] mapSites(ToLongFunction<String> getCount) {
+    return listSites().stream().mapToLong(getCount).toArray();
   }
 
   ControlWatermark getPublished(String site) {
     return schedule.getPublished(site);
   }
 
+  /** Returns the watermark with all acknowledged batches, and no further row of a deferred one. */
   ControlWatermark getAcknowledged(String site) {
-    List<ControlBatch> waiting =
-        listBatches(site, schedule.getStatus(site).getAcknowledgedBatchCount());
-    return waiting.isEmpty() ? getPublished(site) : getEnd(waiting.getLast());
+    ShufflerSiteStatus status = schedule.getStatus(site);
+    List<Long> deferred = status.getDeferredSequencesList();
+    long endSequence =
+        Math.max(
+            status.getAcknowledgedBatchCount(), deferred.isEmpty() ? 0 : deferred.getLast() + 1);
+    ControlWatermark.Builder end = getPublished(site).toBuilder();
+    for (ControlBatch batch : listBatches(site, end.getBatchCount(), endSequence)) {
+      end.setBatchCount(batch.getSequence() + 1)
+          .setRowCount(StoredCiphertexts.getBatchEnd(batch))
+          .setReplacingRowCount(batch.getReplacingRowCount());
+      if (deferred.contains(batch.getSequence())) {
+        end.addDeferredBuilder()
+            .setSequence(batch.getSequence())
+            .setFirstRow(batch.getFirstRow())
+            .setEndRow(end.getRowCount());
+      }
+    }
+    return end.build();
+  }
+
+  /** Returns the end of the site's log, as far as it has the standby shares that it needs. */
+  ControlWatermark getHead(String site) {
+    return StandbySites.getPublishableHead(getState(), site).toBuilder().clearDeferred().build();
+  }
+
+  long countDeferredRows(String site) {
+    return getAcknowledged(site).getDeferredList().stream().mapToLong(Backlog::countRows).sum();
   }
 
   /**
-   * Returns the end of the site's log, or as much of it as has the standby shares that it needs.
+   * Returns the acknowledged watermark with {@code rowCount} deferred rows. Each batch gets an
+   * equal part, so that neither a short batch nor any batch's withdrawals wait for a long one.
    */
-  ControlWatermark getHead(String site) {
-    return getLater(StandbySites.getPublishableHead(getState(), site), getAcknowledged(site));
-  }
-
-  /** Returns the watermark before the first bulk batch after {@code start}, or else the head. */
-  ControlWatermark getUsualEnd(ControlWatermark start) {
-    String site = start.getSite();
-    // The first epoch mixes the initial loads of all sites, so none is a bulk batch.
-    boolean acceptsBulk = getState().latestEpoch().getNumber() == 0 || hasConsented(site);
-    ControlWatermark end = start;
-    for (ControlBatch batch : listBatches(site, getHead(site).getBatchCount())) {
-      if (batch.getSequence() >= start.getBatchCount()) {
-        if (!acceptsBulk && MixPolicy.isBulkBatch(batch.getRowCount(), batch.getFirstRow())) {
-          break;
-        }
-        end = getEnd(batch);
+  ControlWatermark takeDeferredRows(String site, long rowCount) {
+    ControlWatermark end = getAcknowledged(site);
+    var queue =
+        new PriorityQueue<ControlDeferredRows>(Comparator.comparingLong(Backlog::countRows));
+    queue.addAll(end.getDeferredList());
+    var remainders = new TreeMap<Long, ControlDeferredRows>();
+    for (long remainingCount = rowCount; !queue.isEmpty(); ) {
+      ControlDeferredRows rows = queue.remove();
+      long count = Math.min(countRows(rows), remainingCount / (queue.size() + 1));
+      remainingCount -= count;
+      if (count < countRows(rows)) {
+        remainders.put(
+            rows.getSequence(), rows.toBuilder().setFirstRow(rows.getFirstRow() + count).build());
       }
     }
-    return end;
+    return end.toBuilder().clearDeferred().addAllDeferred(remainders.values()).build();
   }
 
-  boolean hasAnyBulkBatch() {
-    return listSites().stream().anyMatch(this::hasBulkBatch);
-  }
-
-  boolean hasBulkBatch(String site) {
-    return isScheduled()
-        && getUsualEnd(getAcknowledged(site)).getBatchCount() < getHead(site).getBatchCount();
+  /** Returns the batches, and the parts of deferred ones, that {@code end} adds to the epoch. */
+  List<ControlBatch> listNewParts(ControlWatermark end) {
+    ControlWatermark published = getPublished(end.getSite());
+    List<ControlBatch> parts = new ArrayList<>();
+    for (ControlBatch batch : listBatches(end.getSite(), 0, end.getBatchCount())) {
+      long firstRow = findDeferredRow(published, batch).orElse(batch.getFirstRow());
+      long endRow = findDeferredRow(end, batch).orElse(StoredCiphertexts.getBatchEnd(batch));
+      ControlBatch.Builder part =
+          batch.toBuilder().setFirstRow(firstRow).setRowCount(endRow - firstRow);
+      if (!schedule.isAcknowledged(end.getSite(), batch.getSequence())) {
+        // The digest names the part's files, whose outdated rows depend on the latest epoch.
+        String suffix = getState().latestEpoch().getNumber() + "/" + endRow;
+        part.setChainedDigest(batch.getChainedDigest().concat(ByteString.copyFromUtf8(suffix)));
+      }
+      parts.add(part.build());
+    }
+    return parts;
   }
 
   /** Returns whether the site's mix delay is over, or there is no other site to hide among. */
   boolean hasConsented(String site) {
     SitePolicy policy = SitePolicies.getPolicy(getState(), site);
-    long waitMillis = Math.max(0, nowMillis - getState().getHead(site).getUnpublishedSinceMillis());
     return listSites().size() == 1
-        || (policy.hasMixDelayMillis() && waitMillis >= policy.getMixDelayMillis());
+        || (policy.hasMixDelayMillis()
+            && listBatches(site, 0, getState().getHead(site).getBatchCount()).stream()
+                .anyMatch(batch ->
+                    Math.max(0, nowMillis - batch.getCommittedAtMillis())
+                        >= policy.getMixDelayMillis()));
   }
 
-  /** Returns each site's acknowledged rows that are in no epoch. */
-  List<Long> listWaitingRowCounts() {
-    return listSites().stream()
-        .map(site -> getAcknowledged(site).getRowCount() - getPublished(site).getRowCount())
+  /** Returns the batches in a range of sequences of which the latest epoch lacks a row. */
+  List<ControlBatch> listBatches(String site, long firstSequence, long endSequence) {
+    return batches.listBatches(getPublished(site), endSequence).stream()
+        .filter(batch -> batch.getSequence() >= firstSequence)
         .toList();
   }
 
-  /** Returns the unpublished batches before {@code endSequence}. */
-  List<ControlBatch> listBatches(String site, long endSequence) {
-    return batches.listBatches(getPublished(site), endSequence);
+  MixPolicy createPolicy() throws IOException {
+    return new MixPolicy(
+        mapSites(site -> getHead(site).getRowCount() - getHead(site).getReplacingRowCount()),
+        LinkageRegisters.parseState(getState()).getRecentRowCountsList(),
+        isFirstEpoch()
+            ? MixPolicy.WINDOW_INTERVAL_COUNT
+            : Math.max(1, countIntervalsSince(getState().latestEpoch().getCutAtMillis())));
   }
 
-  MixPolicy getPolicy() throws IOException {
-    return new MixPolicy(
-        Generation.listRowCounts(listWatermarks(this::getPublished)),
-        LinkageRegisters.parseState(getState()).getRecentRowCountsList());
+  /** Returns the policy's state after {@code range}. It ignores first loads and lone sites. */
+  List<Double> computeRecentRowCounts(RowRange range) throws IOException {
+    if (isFirstEpoch() || !isScheduled() || range.filterSites(listSites()).size() < 2) {
+      return LinkageRegisters.parseState(getState()).getRecentRowCountsList();
+    }
+    long[] committed = new long[listSites().size()];
+    long[] mix = new long[committed.length];
+    for (int site = 0; site < range.endRows().size(); site++) {
+      mix[site] = range.countRows(site);
+      committed[site] = (long) range.endRows().get(site) - range.base().getRowCount(site);
+    }
+    return createPolicy().addMix(committed, mix);
   }
 
   /** Returns whether {@code watermarks} have a batch that is in no epoch. */
@@ -128,25 +191,14 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
         ControlEpoch.newBuilder().addAllWatermarks(watermarks).build(), site);
   }
 
-  static ControlWatermark getLater(ControlWatermark first, ControlWatermark second) {
-    return first.getBatchCount() > second.getBatchCount() ? first : second;
+  private static OptionalLong findDeferredRow(ControlWatermark watermark, ControlBatch batch) {
+    return watermark.getDeferredList().stream()
+        .filter(rows -> rows.getSequence() == batch.getSequence())
+        .mapToLong(ControlDeferredRows::getFirstRow)
+        .findAny();
   }
 
-  private static ControlWatermark getEnd(ControlBatch batch) {
-    return createWatermark(
-        batch.getSite(),
-        batch.getSequence() + 1,
-        StoredCiphertexts.getBatchEnd(batch),
-        batch.getReplacingRowCount());
-  }
-
-  private static ControlWatermark createWatermark(
-      String site, long batchCount, long rowCount, long replacingRowCount) {
-    return ControlWatermark.newBuilder()
-        .setSite(site)
-        .setBatchCount(batchCount)
-        .setRowCount(rowCount)
-        .setReplacingRowCount(replacingRowCount)
-        .build();
+  private static long countRows(ControlDeferredRows rows) {
+    return rows.getEndRow() - rows.getFirstRow();
   }
 }

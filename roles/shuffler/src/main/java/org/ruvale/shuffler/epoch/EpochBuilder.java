@@ -54,7 +54,12 @@ public record EpochBuilder(
             .withBlocks(small.state().getBlocks())
             .withSalt(small.state().getSalt());
     return mixer.remixRows(
-        new RowRange(empty, small.state().getRowCountsList(), networkRowCount), isIncluded);
+        new RowRange(
+            empty,
+            small.state().getRowCountsList(),
+            networkRowCount,
+            small.state().getDeferredRowsList()),
+        isIncluded);
   }
 
   /** Returns the base of {@code range}, with the blocks that a small network needs at its end. */

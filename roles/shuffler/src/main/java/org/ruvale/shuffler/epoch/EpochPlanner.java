@@ -1,37 +1,36 @@
 package org.ruvale.shuffler.epoch;
 
+import com.google.common.primitives.Longs;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
-import java.time.Instant;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.LongSummaryStatistics;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.ruvale.protocol.control.EpochSchedule;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.ShufflerPlan;
 import org.ruvale.protocol.wire.ShufflerPostponement;
-import org.ruvale.shuffler.epoch.MixPolicy.MixType;
+import org.ruvale.protocol.wire.ShufflerPostponement.Cause;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.mix.EncodingSource;
 import org.ruvale.shuffler.mix.Mixer;
 import org.ruvale.shuffler.mix.RowRange;
-import org.ruvale.shuffler.mix.SiteClient;
 import org.ruvale.shuffler.mix.SiteUnavailableException;
-import org.ruvale.shuffler.runtime.ShufflerPool;
+import org.ruvale.shuffler.mix.StoredCiphertexts;
 
 /**
- * Decides when an epoch is cut, and which batches it has. It keeps no state, so a successor decides
+ * Decides when an epoch is cut, and which rows it has. It keeps no state, so a successor decides
  * the same.
  *
  * @param base the published generation
- * @param acknowledgedRows has the rows of the acknowledged batches
  */
-record EpochPlanner(
-    Backlog backlog,
-    Generation base,
-    SiteClient sites,
-    EncodingSource acknowledgedRows,
-    ShufflerPool pool) {
+record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
+  /** How long the first epoch waits for another site, whose load would otherwise be deferred. */
+  private static final int FIRST_LOAD_INTERVAL_COUNT = 7;
+
   /** What the lease holder does next. */
   sealed interface Decision {}
 
@@ -40,137 +39,210 @@ record EpochPlanner(
   /** Builds an epoch from the rows of {@code source}. */
   record Cut(ShufflerPlan plan, EncodingSource source) implements Decision {}
 
-  record Postpone(ShufflerPostponement.Cause cause, List<String> sites) implements Decision {}
+  record Postpone(Cause cause, List<String> sites) implements Decision {}
 
-  Decision planEpoch() throws IOException, InterruptedException {
-    Optional<Cut> unfinished = findUnfinishedEpoch();
-    if (unfinished.isPresent()) {
-      return unfinished.get();
+  /** Returns the next step; {@code previousMillis} is the time of this holder's previous call. */
+  Decision planEpoch(long previousMillis) throws IOException, InterruptedException {
+    // A recorded plan is repeated, because a linker could compare two mixes of the same rows.
+    ShufflerPlan recorded = LinkageRegisters.parsePlan(backlog.getState());
+    if (hasUnfinishedPlan() && areAvailable(recorded.getWatermarksList())) {
+      return new Cut(
+          recorded, isDirect() ? context.sites() : openRows(recorded.getWatermarksList()));
     }
-    if (!backlog.schedule().listWaitingSites().isEmpty()) {
-      return isCutDue() ? planScheduledEpoch() : new Wait();
+    if (!isDirect()) {
+      try {
+        return isCutDue(previousMillis) ? planScheduledEpoch() : new Wait();
+      } catch (SiteUnavailableException e) {
+        return new Postpone(Cause.CIPHERTEXTS_UNAVAILABLE, List.of(e.getSite()));
+      }
     }
     List<ControlWatermark> heads =
-        backlog.listWatermarks(
-            site -> sites.isAvailable(site) ? backlog.getHead(site) : backlog.getPublished(site));
-    return !backlog.isScheduled() && backlog.hasNewBatches(heads)
-        ? new Cut(createPlan(heads), sites)
+        backlog.listWatermarks(site ->
+            context.sites().isAvailable(site) ? backlog.getHead(site) : backlog.getPublished(site));
+    return new RowRange(base, heads).countRows() > 0
+        ? new Cut(createPlan(heads), context.sites())
         : new Wait();
   }
 
   /** Returns whether linkers may have the mixes of a recorded plan that is still the next epoch. */
   boolean hasUnfinishedPlan() throws IOException {
-    List<ControlWatermark> watermarks =
-        LinkageRegisters.parsePlan(backlog.getState()).getWatermarksList();
-    return backlog.hasNewBatches(watermarks) && backlog.hasAllAcknowledged(watermarks);
+    ShufflerPlan plan = LinkageRegisters.parsePlan(backlog.getState());
+    return backlog.hasAllAcknowledged(plan.getWatermarksList())
+        && (plan.getEpochNumber() > backlog.getState().latestEpoch().getNumber()
+            || backlog.hasNewBatches(plan.getWatermarksList()));
+  }
+
+  /** Returns whether the epoch starts at once, and pulls its rows without storing them. */
+  private boolean isDirect() {
+    return !backlog.isScheduled() && backlog.schedule().listWaitingSites().isEmpty();
   }
 
   /**
    * Returns whether a scheduled time has passed since the first acknowledgement or last attempt.
    */
-  boolean isCutDue() {
-    if (!backlog.isScheduled()) {
-      return true;
-    }
+  private boolean isCutDue(long previousMillis) {
     EpochSchedule schedule = backlog.schedule();
-    List<String> waitingSites = schedule.listWaitingSites();
-    List<Long> acknowledgedTimes =
-        waitingSites.stream()
-            .map(site -> schedule.getStatus(site).getAcknowledgedAtMillis())
-            .toList();
-    // The first epoch gains nothing by waiting once it has every site.
-    boolean isFirstLoadComplete =
-        backlog.getState().latestEpoch().getNumber() == 0
-            && waitingSites.equals(backlog.listSites())
-            && waitingSites.stream()
-                .allMatch(site ->
-                    schedule.countWaitingBatches(site)
-                        == backlog.getState().countUnpublishedBatches(site));
-    ShufflerPostponement postponement = schedule.findStoredPostponement().orElse(null);
-    if (postponement == null) {
-      return isFirstLoadComplete || acknowledgedTimes.stream().anyMatch(this::isInOtherInterval);
+    LongSummaryStatistics times = summarizeAcknowledgementTimes();
+    if (times.getCount() == 0) {
+      return backlog.countIntervalsSince(previousMillis) > 0;
     }
-    return isInOtherInterval(postponement.getAttemptedAtMillis())
-        || (isFirstLoadComplete
-            && Collections.max(acknowledgedTimes) > postponement.getAttemptedAtMillis()
-            && Collections.max(acknowledgedTimes) < backlog.nowMillis())
-        || (postponement.getCause() == ShufflerPostponement.Cause.MIX_SINGLES_OUT_SITE
-            && waitingSites.stream()
+    ShufflerPostponement postponement =
+        schedule.findStoredPostponement().orElse(ShufflerPostponement.getDefaultInstance());
+    long attemptMillis = postponement.getAttemptedAtMillis();
+    return !backlog.isScheduled()
+        || backlog.countIntervalsSince(attemptMillis > 0 ? attemptMillis : times.getMin()) > 0
+        || (hasAllFirstLoads()
+            && attemptMillis < times.getMax()
+            && times.getMax() < backlog.nowMillis())
+        || (attemptMillis > 0
+            && postponement.getCause() != Cause.CIPHERTEXTS_UNAVAILABLE
+            && schedule.listWaitingSites().stream()
                 .filter(site -> schedule.getStatus(site).getCausesPostponement())
                 .allMatch(backlog::hasConsented));
   }
 
-  /** Returns the sites that a mix of {@code range} would single out against their policy. */
-  List<String> listSingledOutSites(MixType type, RowRange range, EncodingSource source)
-      throws IOException, InterruptedException {
-    RowRange.Composition composition = range.countRecords(source, pool);
-    List<String> names = backlog.listSites();
-    MixPolicy policy = backlog.getPolicy();
-    return Stream.of(composition.addedCounts(), composition.changedCounts())
-        .flatMap(counts ->
-            policy
-                .listSingledOutSites(type, counts, index -> sites.isLive(names.get(index)))
-                .stream())
-        .distinct()
-        .sorted()
-        .map(names::get)
-        .filter(site -> backlog.isScheduled() && !backlog.hasConsented(site))
-        .toList();
-  }
-
+  /** Takes all acknowledged rows, and as many deferred ones as the policy allows beside them. */
   private Decision planScheduledEpoch() throws IOException, InterruptedException {
-    List<ControlWatermark> watermarks = backlog.listWatermarks(backlog::getAcknowledged);
-    MixType type = MixType.selectScheduledType(backlog.schedule().network().getEpochInterval());
-    try {
-      // This also stores any lost ciphertexts again, so that a recorded plan needs no site.
-      List<String> singledOutSites =
-          listSingledOutSites(type, new RowRange(base, watermarks), acknowledgedRows);
-      return singledOutSites.isEmpty()
-          ? new Cut(createPlan(watermarks), acknowledgedRows)
-          : new Postpone(ShufflerPostponement.Cause.MIX_SINGLES_OUT_SITE, singledOutSites);
-    } catch (SiteUnavailableException e) {
-      return new Postpone(ShufflerPostponement.Cause.CIPHERTEXTS_UNAVAILABLE, List.of(e.getSite()));
+    List<String> sites = backlog.listSites();
+    MixPolicy policy = backlog.createPolicy();
+    List<long[]> required = countRecords(backlog.listWatermarks(backlog::getAcknowledged));
+    long[] takenCounts =
+        backlog.mapSites(
+            site -> context.sites().isAvailable(site) ? backlog.countDeferredRows(site) : 0);
+    List<long[]> mixes = fitDeferredRows(policy, required, takenCounts);
+
+    SortedSet<String> singledOutSites = new TreeSet<>();
+    for (int view = 0; view < mixes.size(); view++) {
+      policy
+          .listSingledOutSites(
+              required.get(view), mixes.get(view), site -> context.sites().isLive(sites.get(site)))
+          .forEach(site -> singledOutSites.add(sites.get(site)));
     }
+    List<String> waitingSites = backlog.schedule().listWaitingSites();
+    boolean awaitsFirstLoads =
+        backlog.isFirstEpoch()
+            && !waitingSites.equals(sites)
+            && backlog.countIntervalsSince(summarizeAcknowledgementTimes().getMax())
+                < FIRST_LOAD_INTERVAL_COUNT;
+    List<String> objectingSites =
+        (awaitsFirstLoads ? waitingSites : singledOutSites)
+            .stream().filter(site -> !backlog.hasConsented(site)).toList();
+    if (!objectingSites.isEmpty()) {
+      return new Postpone(
+          awaitsFirstLoads ? Cause.FIRST_LOADS_MISSING : Cause.MIX_SINGLES_OUT_SITE,
+          objectingSites);
+    }
+    List<ControlWatermark> watermarks = listWatermarks(takenCounts);
+    StoredCiphertexts rows = openRows(watermarks);
+    for (int site = 0; site < takenCounts.length; site++) {
+      if (takenCounts[site] > 0) {
+        rows.storeFiles(site);
+      }
+    }
+    return new RowRange(base, watermarks).countRows() > 0
+        ? new Cut(createPlan(watermarks), rows)
+        : new Wait();
   }
 
   /**
-   * Returns the recorded plan, unless it is published or its rows are unavailable. It is repeated
-   * because a linker could compare two different mixes of the same rows.
+   * Reduces {@code takenCounts}, each site's deferred rows, to what the policy allows, and returns
+   * the mix's records. At first each row counts as a new record, so that only a part is pulled.
    */
-  private Optional<Cut> findUnfinishedEpoch() throws IOException, InterruptedException {
-    if (!hasUnfinishedPlan()) {
-      return Optional.empty();
+  private List<long[]> fitDeferredRows(MixPolicy policy, List<long[]> required, long[] takenCounts)
+      throws IOException, InterruptedException {
+    for (long[] counts : required) {
+      long[] mix = new long[counts.length];
+      Arrays.setAll(mix, site -> counts[site] + takenCounts[site]);
+      reduceRows(policy, counts, mix, takenCounts);
     }
-    ShufflerPlan plan = LinkageRegisters.parsePlan(backlog.getState());
-    List<ControlWatermark> watermarks = plan.getWatermarksList();
-    RowRange range = new RowRange(base, watermarks);
-    List<String> planSites = range.filterSites(backlog.listSites());
-    boolean isAcknowledged =
-        planSites.stream()
-            .allMatch(site ->
-                Backlog.findWatermark(watermarks, site).getBatchCount()
-                    == backlog.getAcknowledged(site).getBatchCount());
-    if (isAcknowledged ? !areStored(range) : !planSites.stream().allMatch(sites::isAvailable)) {
-      return Optional.empty();
+    while (Arrays.stream(takenCounts).sum() > 0) {
+      try {
+        List<long[]> mixes = countRecords(listWatermarks(takenCounts));
+        if (IntStream.range(0, mixes.size())
+            .noneMatch(
+                view -> reduceRows(policy, required.get(view), mixes.get(view), takenCounts))) {
+          return mixes;
+        }
+      } catch (SiteUnavailableException e) {
+        int site = backlog.listSites().indexOf(e.getSite());
+        if (takenCounts[site] == 0) {
+          throw e;
+        }
+        takenCounts[site] = 0;
+      }
     }
-    return Optional.of(new Cut(plan, isAcknowledged ? acknowledgedRows : sites));
+    return required;
   }
 
-  private boolean areStored(RowRange range) throws IOException, InterruptedException {
+  /**
+   * Scales down the deferred rows of each site that has too much of {@code mix}, if there is one.
+   */
+  @CanIgnoreReturnValue
+  private boolean reduceRows(MixPolicy policy, long[] required, long[] mix, long[] takenCounts) {
+    long[] minimum = new long[mix.length];
+    Arrays.setAll(
+        minimum,
+        site -> backlog.hasConsented(backlog.listSites().get(site)) ? mix[site] : required[site]);
+    long[] allowed = policy.fillMix(minimum, mix);
+    boolean isReduced = false;
+    for (int site = 0; site < mix.length; site++) {
+      if (allowed[site] < mix[site]) {
+        takenCounts[site] =
+            takenCounts[site] * (allowed[site] - minimum[site]) / (mix[site] - minimum[site]);
+        isReduced = true;
+      }
+    }
+    return isReduced;
+  }
+
+  /**
+   * Returns the two views that linkers have of a mix: its added records, and all its records. This
+   * stores any missing ciphertexts, so that a recorded plan needs no site.
+   */
+  private List<long[]> countRecords(List<ControlWatermark> watermarks)
+      throws IOException, InterruptedException {
+    RowRange.Composition counts =
+        new RowRange(base, watermarks)
+            .countRecords(openRows(watermarks), context.files().getPool());
+    return List.of(Longs.toArray(counts.addedCounts()), Longs.toArray(counts.changedCounts()));
+  }
+
+  private boolean areAvailable(List<ControlWatermark> watermarks)
+      throws IOException, InterruptedException {
+    if (isDirect()) {
+      return new RowRange(base, watermarks)
+          .filterSites(backlog.listSites()).stream().allMatch(context.sites()::isAvailable);
+    }
     try {
-      var _ = range.countRecords(acknowledgedRows, pool);
+      var _ = countRecords(watermarks);
       return true;
     } catch (SiteUnavailableException e) {
       return false;
     }
   }
 
-  /** A time from a clock that was ahead is in another interval too, and so delays nothing. */
-  private boolean isInOtherInterval(long timeMillis) {
-    EpochSchedule schedule = backlog.schedule();
-    return !schedule
-        .findNextCut(Instant.ofEpochMilli(timeMillis))
-        .equals(schedule.findNextCut(Instant.ofEpochMilli(backlog.nowMillis())));
+  private boolean hasAllFirstLoads() {
+    return backlog.isFirstEpoch()
+        && backlog.listSites().stream()
+            .allMatch(site ->
+                backlog.schedule().countWaitingBatches(site)
+                    == Math.max(1, backlog.getState().countUnpublishedBatches(site)));
+  }
+
+  private LongSummaryStatistics summarizeAcknowledgementTimes() {
+    return backlog.schedule().listWaitingSites().stream()
+        .mapToLong(site -> backlog.schedule().getStatus(site).getAcknowledgedAtMillis())
+        .summaryStatistics();
+  }
+
+  private List<ControlWatermark> listWatermarks(long[] takenCounts) {
+    return backlog.listWatermarks(
+        site -> backlog.takeDeferredRows(site, takenCounts[backlog.listSites().indexOf(site)]));
+  }
+
+  private StoredCiphertexts openRows(List<ControlWatermark> watermarks) {
+    return context.openCiphertexts(
+        base.state(), site -> backlog.listNewParts(Backlog.findWatermark(watermarks, site)));
   }
 
   private ShufflerPlan createPlan(List<ControlWatermark> watermarks) {

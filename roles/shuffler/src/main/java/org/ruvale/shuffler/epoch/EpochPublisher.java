@@ -50,6 +50,7 @@ public final class EpochPublisher {
   private final BackgroundLinkage background;
 
   private @Nullable PublishedState published;
+  private long previousPlanMillis;
   private boolean clustersInconsistent;
   private boolean shardsAvailable = true;
   private long shardsSeenNanos = System.nanoTime();
@@ -60,6 +61,7 @@ public final class EpochPublisher {
     this.leaseToken = leaseToken;
     control = context.control();
     sites = context.sites();
+    previousPlanMillis = context.node().clock().millis();
     acknowledger = new Acknowledger(context, leaseToken);
     LinkerClient linkers =
         new LinkerClient(() -> context.listNodes(Role.LINKER), context.health(), leaseToken);
@@ -126,13 +128,7 @@ public final class EpochPublisher {
     NetworkState state = control.getState();
     Backlog backlog = context.createBacklog(state);
     Generation base = current.generation().withInitialKey(sites.getNewestKeyVersion());
-    EpochPlanner planner =
-        new EpochPlanner(
-            backlog,
-            base,
-            sites,
-            context.openAcknowledgedCiphertexts(base.state(), backlog),
-            context.files().getPool());
+    EpochPlanner planner = new EpochPlanner(context, backlog, base);
     context.status().reportSchedule(backlog.schedule(), context.node().clock().instant());
 
     Optional<BackgroundLinkage.Result> result = background.takeResult(planner, usable);
@@ -140,18 +136,17 @@ public final class EpochPublisher {
       publishRelink(current, result.get(), backlog);
       return;
     }
-    switch (usable && shardsAvailable ? planner.planEpoch() : new EpochPlanner.Wait()) {
-      case EpochPlanner.Cut cut -> {
-        // Epochs that start at once can follow each other without a pause.
-        if (!backlog.isScheduled()) {
-          startBackgroundTask(current, backlog, usable);
-        }
-        buildEpoch(current, planner, cut);
-      }
+    if (!usable || (shardsAvailable && base.getPosition().getMixCount() > 0)) {
+      background.startDueTask(current, backlog, usable);
+    }
+    EpochPlanner.Decision decision =
+        usable && shardsAvailable ? planner.planEpoch(previousPlanMillis) : new EpochPlanner.Wait();
+    previousPlanMillis = backlog.nowMillis();
+    switch (decision) {
+      case EpochPlanner.Cut cut -> buildEpoch(current, planner, cut);
       case EpochPlanner.Postpone postponement ->
           acknowledger.recordPostponement(backlog, postponement);
       case EpochPlanner.Wait _ -> {
-        startBackgroundTask(current, backlog, usable);
         // Without linkers, an unfinished epoch is still the next one, and takes no more batches.
         if (backlog.isScheduled()
             && usable
@@ -166,15 +161,6 @@ public final class EpochPublisher {
           throw new InterruptedException();
         }
       }
-    }
-  }
-
-  private void startBackgroundTask(PublishedState current, Backlog backlog, boolean usable)
-      throws IOException, InterruptedException {
-    boolean hasRecords =
-        current.generation().getPosition().getMixCount() > 0 || backlog.hasAnyBulkBatch();
-    if (!usable || (shardsAvailable && hasRecords)) {
-      background.startDueTask(current, backlog, usable);
     }
   }
 
@@ -256,7 +242,9 @@ public final class EpochPublisher {
     Draft assessed =
         QualityMonitor.assessDraft(draft, current.generation().state(), builder.models());
     published = null;
-    List<Double> recentRowCounts = backlog.getPolicy().addMix(backlog.listWaitingRowCounts());
+    List<Double> recentRowCounts =
+        backlog.computeRecentRowCounts(
+            new RowRange(current.generation(), plan.getWatermarksList()));
     try {
       setPublished(committer.publishDraft(current, assessed, plan, recentRowCounts));
     } catch (EpochCommitter.InconsistentClustersException e) {

@@ -102,10 +102,11 @@ public final class FileReconciler {
         context.files().getStore().getLocalStore(), state.latestEpoch());
     Generation published =
         new Generation(LinkageRegisters.parseState(state).getGeneration(), new RecordLedger());
+    Backlog backlog = context.createBacklog(state);
     StoredCiphertexts ciphertexts =
-        context.openAcknowledgedCiphertexts(
+        context.openCiphertexts(
             published.withInitialKey(context.sites().getNewestKeyVersion()).state(),
-            context.createBacklog(state));
+            site -> backlog.listNewParts(backlog.getAcknowledged(site)));
     missingFileCount =
         reconcileFiles(digests) + ciphertexts.fetchMissingFiles(ciphertextTasks, this::isOwned);
     checkedEpoch = state.latestEpoch().getNumber();

@@ -10,7 +10,7 @@ import org.ruvale.protocol.wire.ShufflerState;
 
 /** The registers in which the lease holder keeps what a successor needs. */
 public final class LinkageRegisters {
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
   static final String STATE_KEY = "linkage/state";
   static final String PLAN_KEY = "linkage/plan";
 

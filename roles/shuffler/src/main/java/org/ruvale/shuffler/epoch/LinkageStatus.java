@@ -68,7 +68,7 @@ public final class LinkageStatus {
     setValue("acknowledged_batches", sites.stream().mapToLong(schedule::countWaitingBatches).sum());
     setValue(
         "deferred_sites",
-        sites.stream().filter(site -> schedule.getStatus(site).getDeferred()).count());
+        sites.stream().filter(site -> schedule.findExpectedCompletion(site).isPresent()).count());
   }
 
   /** Records the time since {@code startNanos}, and returns it in milliseconds. */

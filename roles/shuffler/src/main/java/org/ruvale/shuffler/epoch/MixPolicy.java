@@ -1,172 +1,145 @@
 package org.ruvale.shuffler.epoch;
 
 import com.google.common.primitives.Doubles;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
-import org.ruvale.shuffler.ledger.Generation;
 
 /**
- * Which mixes are safe. A linker who knows a mix's composition guesses a record's site with a
- * precision of that site's share, so a mix must have about the network's usual composition. See
- * journal/epoch-schedule.md.
- *
- * @param publishedRowCounts each site's rows in the latest epoch
- * @param recentRowCounts each site's rows in the recent mixes; see {@link #addMix}
+ * The rule for mixes: <b>a site has at most 1.15 times its usual share of a mix</b>, because a
+ * linker guesses a record's site with that precision. The usual share is that of the last 28
+ * intervals, and at least 3/4 of the share of all records. Acknowledged rows wait until they
+ * satisfy the rule, and deferred rows fill a mix up to it. Arrays are by site index. See
+ * journal/epoch-schedule.md for the constants.
  */
-public record MixPolicy(List<Integer> publishedRowCounts, List<Double> recentRowCounts) {
-  /** Selects the limit of a site's share of a mix, as a multiple of its usual share. */
-  public enum MixType {
-    /** The acknowledged rows at a scheduled time. A rejected mix grows until it is accepted. */
-    SCHEDULED(1.2),
-    /**
-     * The same at an interval of a week, whose volumes vary less and whose postponement is long.
-     */
-    WEEKLY(1.5),
-    /** The rows since the start of a relink: at most one interval's. A rejection repeats it. */
-    AFTER_RELINK(1.5),
-    /** The same while a bulk batch waits, which is rare and is due within two intervals. */
-    AFTER_BULK_RELINK(2);
+public final class MixPolicy {
+  static final int WINDOW_INTERVAL_COUNT = 28;
+  private static final double MAX_SHARE_RATIO = 1.15;
+  private static final double MIN_TOTAL_FRACTION = 0.75;
 
-    private final double maxShareRatio;
-
-    MixType(double maxShareRatio) {
-      this.maxShareRatio = maxShareRatio;
-    }
-
-    /** Returns the type of the scheduled mixes at {@code epochInterval}. */
-    public static MixType selectScheduledType(Duration epochInterval) {
-      return epochInterval.toDays() < 7 ? SCHEDULED : WEEKLY;
-    }
-  }
-
-  /** Volumes up to this vary too much for {@code maxShareRatio}, and are never a bulk batch. */
+  /** A batch of up to this many rows is always acknowledged. */
   private static final int SMALL_ROW_COUNT = 2000;
 
-  /** The usual share that the sites of a mix must have together, for any relaxed limit. */
-  private static final double MIN_PRESENT_SHARE = 0.25;
+  private final double[] totalShares;
+  private final double[] recentShares;
+  private final boolean hasRecentRows;
+  private final double rowsPerInterval;
+  private final long intervalCount;
+
+  /** The fraction of the window since the latest epoch. At 1, any composition is the usual one. */
+  private final double mixWeight;
 
   /**
-   * In a first epoch with all sites, each other site takes this from a site's usual share at least.
+   * Creates the policy of the next epoch.
+   *
+   * @param recordCounts the records that each site has committed, deferred ones too
+   * @param recentRowCounts from {@link #addMix}; without any, all records count as one window's
+   * @param intervalCount the intervals since the latest epoch, at least 1
    */
-  private static final double MIN_FIRST_SHARE = 0.015;
-
-  private static final double DECAY_PER_EPOCH = 3.0 / 4;
-
-  /** The fraction of the first epoch's rows that counts as recent. */
-  private static final double INITIAL_RECENT_FRACTION = 1.0 / 16;
-
-  /** A postponed mix is hidden in a relink after so many intervals, or once it has so many rows. */
-  private static final int MAX_POSTPONED_INTERVAL_COUNT = 10;
-
-  private static final double MAX_POSTPONED_ROW_FRACTION = 0.07;
-
-  /** Returns whether a batch is too large for a scheduled mix: a backfill or a late first load. */
-  public static boolean isBulkBatch(long rowCount, long earlierRowCount) {
-    return rowCount > Math.max(SMALL_ROW_COUNT, earlierRowCount / 10);
+  public MixPolicy(long[] recordCounts, List<Double> recentRowCounts, long intervalCount) {
+    double[] totals = Arrays.stream(recordCounts).asDoubleStream().toArray();
+    double[] recent = Arrays.copyOf(Doubles.toArray(recentRowCounts), totals.length);
+    this.intervalCount = intervalCount;
+    hasRecentRows = Arrays.stream(recent).sum() > 0;
+    totalShares = computeShares(totals);
+    recentShares = hasRecentRows ? computeShares(recent) : totalShares;
+    rowsPerInterval = Arrays.stream(hasRecentRows ? recent : totals).sum() / WINDOW_INTERVAL_COUNT;
+    mixWeight = Math.min(1, (double) intervalCount / WINDOW_INTERVAL_COUNT);
   }
 
-  /**
-   * Returns the indexes of the sites that have a larger share of a mix than {@code type} allows, or
-   * leave the others less than a third of theirs. A small volume is subject to the second limit
-   * only.
-   *
-   * @param recordCounts each site's records in the mix
-   * @param isLive selects the sites that could have sent rows; the others have no usual share
-   */
-  public List<Integer> listSingledOutSites(
-      MixType type, List<Long> recordCounts, IntPredicate isLive) {
-    double mixSize = recordCounts.stream().mapToLong(Long::longValue).sum();
-    IntPredicate isPresent = site -> recordCounts.get(site) > 0;
-    double[] shares = computeUsualShares(recordCounts, mixSize);
-    double liveShare =
-        Math.clamp(1 - sumShares(shares, isLive.or(isPresent).negate()), MIN_PRESENT_SHARE, 1);
-    boolean hasEnoughSites = sumShares(shares, isPresent) >= MIN_PRESENT_SHARE;
-    return IntStream.range(0, shares.length)
-        .filter(site -> {
-          long count = recordCounts.get(site);
-          double usualShare = Math.min(1, shares[site] / liveShare);
-          boolean isExempt = isFirstMix() || (count <= SMALL_ROW_COUNT && hasEnoughSites);
-          return count > 0
-              && (count == mixSize
-                  || mixSize - count < mixSize * (1 - usualShare) / 3
-                  || (!isExempt && count > mixSize * usualShare * type.maxShareRatio));
-        })
+  /** Returns whether to acknowledge a batch after the site's waiting rows, or else to defer it. */
+  public boolean isUsualBatch(int site, long rowCount, long waitingRowCount) {
+    return rowCount <= SMALL_ROW_COUNT || waitingRowCount + rowCount <= getMaxUsualRows(site);
+  }
+
+  /** Returns the largest mix from {@code required} up to {@code available} that the rule allows. */
+  public long[] fillMix(long[] required, long[] available) {
+    double[] maxShares = computeMaxShares(required, _ -> true);
+    long[] mix = available.clone();
+    while (true) {
+      long size = Arrays.stream(mix).sum();
+      Arrays.setAll(
+          mix,
+          site -> Math.max(required[site], Math.min(mix[site], (long) (maxShares[site] * size))));
+      if (Arrays.stream(mix).sum() == size) {
+        return mix;
+      }
+    }
+  }
+
+  /** Returns the sites whose {@code required} records break the rule in {@code mix}. */
+  public List<Integer> listSingledOutSites(long[] required, long[] mix, IntPredicate isLive) {
+    double[] maxShares = computeMaxShares(required, isLive);
+    long size = Arrays.stream(mix).sum();
+    return IntStream.range(0, mix.length)
+        .filter(site -> required[site] > maxShares[site] * size)
         .boxed()
         .toList();
   }
 
-  /**
-   * Returns whether a postponed mix is to be hidden in a relink instead of waiting for more rows.
-   * The rows of a single site always wait.
-   */
-  public boolean isRelinkDue(List<Long> rowCounts, long postponedIntervalCount) {
-    return !isFirstMix()
-        && rowCounts.stream().filter(count -> count > 0).count() > 1
-        && (postponedIntervalCount >= MAX_POSTPONED_INTERVAL_COUNT
-            || rowCounts.stream().mapToLong(Long::longValue).sum()
-                >= MAX_POSTPONED_ROW_FRACTION * Generation.sumRowCounts(publishedRowCounts));
-  }
-
-  /** Returns the recent row counts after an epoch with these acknowledged rows. */
-  public List<Double> addMix(List<Long> rowCounts) {
-    double[] recent = estimateRecentRowCounts();
-    return IntStream.range(0, rowCounts.size())
-        .mapToObj(site ->
-            publishedRowCounts.get(site) == 0
-                ? 0
-                : DECAY_PER_EPOCH * recent[site] + rowCounts.get(site))
-        .toList();
+  /** Estimates the intervals that deferred rows take, beside every site's usual rows. */
+  public long estimateIntervalCount(int site, long deferredRowCount) {
+    double share = Math.max(recentShares[site], MIN_TOTAL_FRACTION * totalShares[site]);
+    double maxShare = computeMaxShare(share, totalShares[site]);
+    double spareRows = rowsPerInterval * (maxShare - share) / (1 - maxShare);
+    return (long) Math.ceil(deferredRowCount / Math.max(1, spareRows));
   }
 
   /**
-   * A site's usual share is its share of the recent rows, but at least half of its share of all
-   * rows.
+   * Returns the window's rows after {@code mix}, given each site's rows committed since the last
+   * one. Deferred rows count only a little: a lasting rise changes the shares, and a backfill not.
    */
-  private double[] computeUsualShares(List<Long> recordCounts, double mixSize) {
-    if (isFirstMix()) {
-      boolean hasAllSites = !recordCounts.contains(0L);
-      double maxShare = Math.max(0.5, 1 - MIN_FIRST_SHARE * (recordCounts.size() - 1));
-      return recordCounts.stream()
-          .mapToDouble(count -> hasAllSites ? Math.min(maxShare, count / mixSize) : 0)
-          .toArray();
-    }
-    double publishedTotal = Generation.sumRowCounts(publishedRowCounts);
-    double[] recent = estimateRecentRowCounts();
-    double recentTotal = Arrays.stream(recent).sum();
-    return IntStream.range(0, recordCounts.size())
-        .mapToDouble(site ->
-            Math.max(recent[site] / recentTotal, publishedRowCounts.get(site) / publishedTotal / 2))
-        .toArray();
+  public List<Double> addMix(long[] committed, long[] mix) {
+    long mixSize = Arrays.stream(mix).sum();
+    double[] shares =
+        computeWindowShares(
+            mapSites(site ->
+                Doubles.min((double) committed[site], getMaxUsualRows(site), 1.3 * mix[site])));
+    double weight = hasRecentRows ? mixWeight : 1;
+    double volume = (1 - weight) * rowsPerInterval + weight * mixSize / intervalCount;
+    return Doubles.asList(mapSites(site -> shares[site] * volume * WINDOW_INTERVAL_COUNT));
   }
 
-  /**
-   * A site without recent rows, as after its first load, gets them in proportion to all its rows.
-   */
-  private double[] estimateRecentRowCounts() {
-    double[] recent = Arrays.copyOf(Doubles.toArray(recentRowCounts), publishedRowCounts.size());
-    double knownRowCount =
-        IntStream.range(0, recent.length)
-            .filter(site -> recent[site] > 0)
-            .mapToDouble(publishedRowCounts::get)
-            .sum();
-    double scale =
-        knownRowCount == 0 ? INITIAL_RECENT_FRACTION : Arrays.stream(recent).sum() / knownRowCount;
-    Arrays.setAll(
-        recent, site -> recent[site] > 0 ? recent[site] : scale * publishedRowCounts.get(site));
-    return recent;
+  /** Allows for daily variation, but not for a backlog, which would postpone everybody's epoch. */
+  private double getMaxUsualRows(int site) {
+    return Math.max(recentShares[site], totalShares[site])
+        * rowsPerInterval
+        * (1.2 * intervalCount + 2.5);
   }
 
-  private boolean isFirstMix() {
-    return Generation.sumRowCounts(publishedRowCounts) == 0;
+  /** The missing share of dead sites goes to the others, so that a failure postpones nothing. */
+  private double[] computeMaxShares(long[] required, IntPredicate isLive) {
+    double[] mixShares = computeShares(mapSites(site -> required[site]));
+    double[] shares = computeWindowShares(mixShares);
+    double liveShare =
+        IntStream.range(0, shares.length).filter(isLive).mapToDouble(site -> shares[site]).sum();
+    double liveMixShare =
+        IntStream.range(0, shares.length).filter(isLive).mapToDouble(site -> mixShares[site]).sum();
+    double scale = liveMixShare > liveShare ? Math.min(4, liveMixShare / liveShare) : 1;
+    return mapSites(site -> computeMaxShare(scale * shares[site], scale * totalShares[site]));
   }
 
-  private static double sumShares(double[] shares, IntPredicate isSelected) {
-    return IntStream.range(0, shares.length)
-        .filter(isSelected)
-        .mapToDouble(site -> shares[site])
-        .sum();
+  /** The other sites keep a tenth of their share of all records, and 0.5%: no site is alone. */
+  private static double computeMaxShare(double recentShare, double totalShare) {
+    return Math.min(
+        MAX_SHARE_RATIO * Math.max(recentShare, MIN_TOTAL_FRACTION * totalShare),
+        1 - Math.max(0.005, (1 - totalShare) / 10));
+  }
+
+  private double[] computeWindowShares(double[] mix) {
+    double[] mixShares = computeShares(mix);
+    double weight = Arrays.stream(mix).sum() > 0 ? mixWeight : 0;
+    return mapSites(site -> (1 - weight) * recentShares[site] + weight * mixShares[site]);
+  }
+
+  private double[] mapSites(IntToDoubleFunction getValue) {
+    return IntStream.range(0, totalShares.length).mapToDouble(getValue).toArray();
+  }
+
+  private static double[] computeShares(double[] counts) {
+    double sum = Arrays.stream(counts).sum();
+    return Arrays.stream(counts).map(count -> sum == 0 ? 0 : count / sum).toArray();
   }
 }

@@ -66,14 +66,6 @@ public record ShufflerContext(
         node.network().sites().stream().map(listBatches).toList());
   }
 
-  StoredCiphertexts openAcknowledgedCiphertexts(ShufflerGeneration generation, Backlog backlog) {
-    return openCiphertexts(
-        generation,
-        site ->
-            backlog.listBatches(
-                site, backlog.schedule().getStatus(site).getAcknowledgedBatchCount()));
-  }
-
   /** Returns whether state that the nodes of a role have lacked for so long counts as lost. */
   boolean isLost(Role role, long missingSinceNanos) {
     Duration timeout =

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.protocol.wire.ControlWatermark;
 
@@ -22,21 +23,23 @@ public final class UnpublishedBatches {
     this.lister = lister;
   }
 
-  /** Returns the batches after {@code start}, a published watermark, up to {@code endSequence}. */
-  synchronized List<ControlBatch> listBatches(ControlWatermark start, long endSequence) {
-    long firstSequence = start.getBatchCount();
+  /** Returns the batches before {@code endSequence} of which {@code published} lacks a row. */
+  synchronized List<ControlBatch> listBatches(ControlWatermark published, long endSequence) {
+    long firstSequence = NetworkState.findFirstIncompleteBatch(published);
     if (endSequence <= firstSequence) {
       return List.of();
     }
     NavigableMap<Long, ControlBatch> batches =
-        batchesBySite.computeIfAbsent(start.getSite(), _ -> new TreeMap<>());
+        batchesBySite.computeIfAbsent(published.getSite(), _ -> new TreeMap<>());
     batches.headMap(firstSequence).clear();
     long nextSequence = batches.containsKey(firstSequence) ? batches.lastKey() + 1 : firstSequence;
     if (nextSequence < endSequence) {
       lister
-          .listBatches(start.getSite(), nextSequence)
+          .listBatches(published.getSite(), nextSequence)
           .forEach(batch -> batches.put(batch.getSequence(), batch));
     }
-    return List.copyOf(batches.headMap(endSequence).values());
+    return batches.headMap(endSequence).values().stream()
+        .filter(batch -> !NetworkState.containsBatch(published, batch.getSequence()))
+        .toList();
   }
 }

@@ -1,5 +1,8 @@
 package org.ruvale.shuffler.ledger;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.ByteString;
 import java.util.List;
 import org.ruvale.protocol.mix.CollisionEstimate;
@@ -7,6 +10,7 @@ import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.LinkerPosition;
 import org.ruvale.protocol.wire.ShufflerBlocks;
 import org.ruvale.protocol.wire.ShufflerGeneration;
+import org.ruvale.protocol.wire.SiteEncodingRequest;
 
 /**
  * A generation at one position. Its positions share one ledger, which can thus be longer than
@@ -48,7 +52,35 @@ public record Generation(ShufflerGeneration state, RecordLedger ledger) {
     return siteIndex < state.getRowCountsCount() ? state.getRowCounts(siteIndex) : 0;
   }
 
-  /** Returns the mixed rows of all sites, replaced and withdrawn ones too. */
+  /** Returns the indexes of a site's mixed rows. */
+  public RangeSet<Long> getMixedRows(int siteIndex) {
+    RangeSet<Long> rows = TreeRangeSet.create();
+    rows.add(Range.closedOpen(0L, (long) getRowCount(siteIndex)));
+    state.getDeferredRowsList().stream()
+        .filter(deferred -> deferred.getSiteIndex() == siteIndex)
+        .forEach(deferred ->
+            rows.remove(Range.closedOpen(deferred.getFirstRow(), deferred.getEndRow())));
+    return rows;
+  }
+
+  /** Returns a request for consecutive rows that this generation lacks, under its key and salt. */
+  public SiteEncodingRequest.Builder createRequest(int siteIndex, long firstRow, long endRow) {
+    SiteEncodingRequest.Builder request =
+        SiteEncodingRequest.newBuilder()
+            .setFirstRow(firstRow)
+            .setEndRow(endRow)
+            .setKeyVersion(state.getKeyVersion())
+            .setSalt(state.getSalt());
+    for (Range<Long> rows : getMixedRows(siteIndex).subRangeSet(Range.atLeast(endRow)).asRanges()) {
+      request
+          .addLaterLinkedRowsBuilder()
+          .setFirstRow(rows.lowerEndpoint())
+          .setEndRow(rows.upperEndpoint());
+    }
+    return request;
+  }
+
+  /** Returns the rows below all sites' watermarks, replaced, withdrawn and deferred ones too. */
   public long countRows() {
     return sumRowCounts(state.getRowCountsList());
   }

@@ -156,11 +156,8 @@ public final class CiphertextTasks {
     long minNetworkRowCount =
         Math.max(published.getNetworkSize(), batchEnd - chunk.getBatch().getReplacingRowCount());
     SiteEncodingRequest.Builder request =
-        SiteEncodingRequest.newBuilder()
-            .setFirstRow(chunk.getFirstRow())
-            .setEndRow(StoredCiphertexts.getEndRow(chunk))
-            .setKeyVersion(generation.getKeyVersion())
-            .setSalt(generation.getSalt())
+        published
+            .createRequest(site, chunk.getFirstRow(), StoredCiphertexts.getEndRow(chunk))
             .setNetworkRowCount(minNetworkRowCount);
     List<SiteCiphertextRun> runs = sites.pullRows(site, request.build());
     ShufflerCiphertexts.Builder file = ShufflerCiphertexts.newBuilder();

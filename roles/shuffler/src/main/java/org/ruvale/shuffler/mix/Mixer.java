@@ -157,9 +157,8 @@ public record Mixer(
       pipeline.awaitCompletion();
     }
     Failpoints.hit("shuffler.mixes-sent");
-    state
-        .clearRowCounts()
-        .addAllRowCounts(range.endRows())
+    range
+        .setEndRows(state)
         .setNetworkSize(range.networkRowCount())
         .setRemovalCount(base.ledger().getRemovalCount());
     return new Generation(state.build(), base.ledger());

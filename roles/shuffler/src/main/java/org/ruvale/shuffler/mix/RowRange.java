@@ -1,5 +1,8 @@
 package org.ruvale.shuffler.mix;
 
+import com.google.common.collect.DiscreteDomain;
+import com.google.common.collect.ImmutableRangeSet;
+import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -18,7 +21,10 @@ import java.util.stream.IntStream;
 import org.ruvale.protocol.layout.RowIds;
 import org.ruvale.protocol.mix.CollisionEstimate;
 import org.ruvale.protocol.node.TaskGroup;
+import org.ruvale.protocol.wire.ControlDeferredRows;
 import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.protocol.wire.ShufflerDeferredRows;
+import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.protocol.wire.ShufflerPart;
 import org.ruvale.protocol.wire.SiteCiphertextRun;
 import org.ruvale.protocol.wire.SiteCollisionCounts;
@@ -34,8 +40,13 @@ import org.ruvale.shuffler.runtime.ShufflerPool;
  * Each site's rows from {@code base} up to {@code endRows}, encoded for that generation.
  *
  * @param networkRowCount the size of the network for which the sites encode the rows
+ * @param deferredRows the rows below {@code endRows} that are left out
  */
-public record RowRange(Generation base, List<Integer> endRows, long networkRowCount) {
+public record RowRange(
+    Generation base,
+    List<Integer> endRows,
+    long networkRowCount,
+    List<ShufflerDeferredRows> deferredRows) {
   private static final int MAX_COUNTED_PART_ROWS = 1 << 18;
 
   /**
@@ -47,17 +58,29 @@ public record RowRange(Generation base, List<Integer> endRows, long networkRowCo
   public record Composition(List<Long> addedCounts, List<Long> changedCounts) {}
 
   public RowRange(Generation base, List<ControlWatermark> end) {
-    this(base, Generation.listRowCounts(end), Generation.computeNetworkSize(end));
+    this(
+        base,
+        Generation.listRowCounts(end),
+        Generation.computeNetworkSize(end),
+        listDeferredRows(end));
+  }
+
+  public RowRange(Generation base, List<Integer> endRows, long networkRowCount) {
+    this(base, endRows, networkRowCount, List.of());
   }
 
   public long countRows() {
-    return Generation.sumRowCounts(endRows) - base.countRows();
+    return IntStream.range(0, endRows.size()).mapToLong(this::countRows).sum();
+  }
+
+  public long countRows(int site) {
+    return getRows(site).asSet(DiscreteDomain.longs()).size();
   }
 
   /** Returns those of {@code sites}, the network's, that have rows in this range. */
   public List<String> filterSites(List<String> sites) {
     return IntStream.range(0, endRows.size())
-        .filter(index -> endRows.get(index) > base.getRowCount(index))
+        .filter(index -> !getRows(index).isEmpty())
         .mapToObj(sites::get)
         .toList();
   }
@@ -97,8 +120,8 @@ public record RowRange(Generation base, List<Integer> endRows, long networkRowCo
   }
 
   /**
-   * Counts the collisions of the sites up to the end of this range. It needs each site with rows in
-   * the range, and leaves out any other that fails.
+   * Counts the collisions of the sites up to the end of this range. It needs each site whose last
+   * row is in the range, and leaves out any other that fails.
    *
    * @return nothing unless the network is small
    */
@@ -123,13 +146,12 @@ public record RowRange(Generation base, List<Integer> endRows, long networkRowCo
       EncodingSource source, int index, int partCount, LongPredicate isIncluded) {
     ShufflerPart.Builder part = ShufflerPart.newBuilder();
     for (int site = 0; site < endRows.size(); site++) {
-      SiteEncodingRequest.Builder request = createRequest(site, index, partCount);
-      int firstRow = (int) request.getFirstRow();
-      BitSet excludedRows = new BitSet();
-      for (int row = firstRow; row < request.getEndRow(); row++) {
-        excludedRows.set(row - firstRow, !isIncluded.test(RowIds.packRowId(site, row)));
-      }
-      if (firstRow < request.getEndRow()) {
+      for (SiteEncodingRequest.Builder request : createRequests(site, index, partCount)) {
+        int firstRow = (int) request.getFirstRow();
+        BitSet excludedRows = new BitSet();
+        for (int row = firstRow; row < request.getEndRow(); row++) {
+          excludedRows.set(row - firstRow, !isIncluded.test(RowIds.packRowId(site, row)));
+        }
         part.addPullsBuilder()
             .setSiteIndex(site)
             .setRows(request)
@@ -144,11 +166,13 @@ public record RowRange(Generation base, List<Integer> endRows, long networkRowCo
   private Long2ObjectMap<Boolean> readTokens(EncodingSource source, int site)
       throws IOException, InterruptedException {
     Long2ObjectMap<Boolean> withdrawalsByToken = new Long2ObjectOpenHashMap<>();
-    int partCount = Math.ceilDiv(endRows.get(site) - base.getRowCount(site), MAX_COUNTED_PART_ROWS);
+    int partCount = Math.ceilDiv((int) countRows(site), MAX_COUNTED_PART_ROWS);
     for (int index = 0; index < partCount; index++) {
-      for (SiteCiphertextRun run :
-          source.pullRows(
-              site, createRequest(site, index, partCount).setTokensOnly(true).build())) {
+      List<SiteCiphertextRun> runs = new ArrayList<>();
+      for (SiteEncodingRequest.Builder request : createRequests(site, index, partCount)) {
+        runs.addAll(source.pullRows(site, request.setTokensOnly(true).build()));
+      }
+      for (SiteCiphertextRun run : runs) {
         BitSet withdrawals = BitSet.valueOf(run.getWithdrawals().asReadOnlyByteBuffer());
         ByteBuffer tokens = run.getRecordTokens().asReadOnlyByteBuffer();
         for (int row = 0; row < run.getRowCount(); row++) {
@@ -170,22 +194,60 @@ public record RowRange(Generation base, List<Integer> endRows, long networkRowCo
               .setNetworkRowCount(networkRowCount)
               .build());
     } catch (SiteUnavailableException e) {
-      if (endRows.get(site) > base.getRowCount(site)) {
+      if (getRows(site).contains(endRows.get(site) - 1L)) {
         throw e;
       }
       return SiteCollisionCounts.getDefaultInstance();
     }
   }
 
-  private SiteEncodingRequest.Builder createRequest(int site, int index, int partCount) {
-    long firstRow = base.getRowCount(site);
-    long rowCount = endRows.get(site) - firstRow;
-    return SiteEncodingRequest.newBuilder()
-        .setFirstRow(firstRow + rowCount * index / partCount)
-        .setEndRow(firstRow + rowCount * (index + 1) / partCount)
-        .setKeyVersion(base.state().getKeyVersion())
-        .setSalt(base.state().getSalt())
-        .setNetworkRowCount(networkRowCount)
-        .setCoarseBlocks(!base.state().getBlocks().getNarrow());
+  /** Returns {@code state} with the rows at the end of this range. */
+  ShufflerGeneration.Builder setEndRows(ShufflerGeneration.Builder state) {
+    return state
+        .clearRowCounts()
+        .addAllRowCounts(endRows)
+        .clearDeferredRows()
+        .addAllDeferredRows(deferredRows);
+  }
+
+  private ImmutableRangeSet<Long> getRows(int site) {
+    Generation end =
+        new Generation(setEndRows(ShufflerGeneration.newBuilder()).build(), base.ledger());
+    return ImmutableRangeSet.copyOf(end.getMixedRows(site)).difference(base.getMixedRows(site));
+  }
+
+  /** Returns a request for each range of consecutive rows in one part of a site's rows. */
+  private List<SiteEncodingRequest.Builder> createRequests(int site, int index, int partCount) {
+    long rowCount = countRows(site);
+    List<SiteEncodingRequest.Builder> requests = new ArrayList<>();
+    long earlierRowCount = 0;
+    for (Range<Long> range : getRows(site).asRanges()) {
+      long offset = range.lowerEndpoint() - earlierRowCount;
+      long firstRow = Math.max(range.lowerEndpoint(), offset + rowCount * index / partCount);
+      long endRow = Math.min(range.upperEndpoint(), offset + rowCount * (index + 1) / partCount);
+      if (firstRow < endRow) {
+        requests.add(
+            base.createRequest(site, firstRow, endRow)
+                .setNetworkRowCount(networkRowCount)
+                .setCoarseBlocks(!base.state().getBlocks().getNarrow()));
+      }
+      earlierRowCount += range.upperEndpoint() - range.lowerEndpoint();
+    }
+    return requests;
+  }
+
+  private static List<ShufflerDeferredRows> listDeferredRows(List<ControlWatermark> watermarks) {
+    List<ShufflerDeferredRows> deferredRows = new ArrayList<>();
+    for (int site = 0; site < watermarks.size(); site++) {
+      for (ControlDeferredRows rows : watermarks.get(site).getDeferredList()) {
+        deferredRows.add(
+            ShufflerDeferredRows.newBuilder()
+                .setSiteIndex(site)
+                .setFirstRow(rows.getFirstRow())
+                .setEndRow(rows.getEndRow())
+                .build());
+      }
+    }
+    return deferredRows;
   }
 }

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.protocol.wire.ControlEpoch;
+import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.ShufflerChunk;
 import org.ruvale.protocol.wire.ShufflerChunkRequest;
 import org.ruvale.protocol.wire.ShufflerChunkRows;
@@ -48,7 +49,7 @@ public final class StoredCiphertexts implements EncodingSource {
    * Opens the files of some batches.
    *
    * @param generation the published one, whose key and salt the ciphertexts have
-   * @param batchesBySite consecutive batches after that generation, by site index
+   * @param batchesBySite batches, or parts of them, that this generation lacks, by site index
    */
   public StoredCiphertexts(
       ShufflerPool pool,
@@ -62,6 +63,8 @@ public final class StoredCiphertexts implements EncodingSource {
             .setKeyVersion(generation.getKeyVersion())
             .setSalt(generation.getSalt())
             .setBlocks(generation.getBlocks())
+            .addAllRowCounts(generation.getRowCountsList())
+            .addAllDeferredRows(generation.getDeferredRowsList())
             .setNetworkSize(new Generation(generation, new RecordLedger()).getNetworkSize())
             .build();
     this.batchesBySite = batchesBySite;
@@ -71,13 +74,16 @@ public final class StoredCiphertexts implements EncodingSource {
     return batch.getFirstRow() + batch.getRowCount();
   }
 
-  /** Deletes the files of the batches that {@code epoch} contains. */
+  /** Deletes the files whose first row {@code epoch} contains. */
   public static void deletePublishedFiles(FileStore files, ControlEpoch epoch) throws IOException {
     for (String name : files.listNames()) {
       if (name.startsWith(ShufflerFiles.CIPHERTEXTS_PREFIX)) {
         List<String> parts = Splitter.on('.').splitToList(name);
-        if (Long.parseLong(parts.get(2))
-            < NetworkState.getWatermark(epoch, parts.get(1)).getRowCount()) {
+        long firstRow = Long.parseLong(parts.get(2));
+        ControlWatermark published = NetworkState.getWatermark(epoch, parts.get(1));
+        if (firstRow < published.getRowCount()
+            && published.getDeferredList().stream()
+                .noneMatch(rows -> rows.getFirstRow() <= firstRow && firstRow < rows.getEndRow())) {
           files.delete(name);
         }
       }

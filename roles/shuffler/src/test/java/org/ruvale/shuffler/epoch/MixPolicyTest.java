@@ -2,116 +2,119 @@ package org.ruvale.shuffler.epoch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
-import java.time.Duration;
+import com.google.common.base.Strings;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ruvale.shuffler.epoch.MixPolicy.MixType;
 
 class MixPolicyTest {
+  /** 1,000 rows an interval, in the proportions 60, 38 and 2. */
+  private static final List<Double> RECENT_ROW_COUNTS = List.of(16_800.0, 10_640.0, 560.0);
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       textBlock =
           """
-          # published rows      | records in the mix   | dead site | singled out
-          600000 380000 20000   | 60000 38000 2400     | -1 |
-          600000 380000 20000   | 60000 38000 2900     | -1 | 2
-          600000 380000 20000   | 60000 38000 4000     | -1 | 2
-          600000 380000 20000   | 0 0 1                | -1 | 2
-          600000 380000 20000   | 5000 0 0             | -1 | 0
-          600000 380000 20000   | 1000 0 1000          | -1 |
-          600000 380000 20000   | 400 0 1000           | -1 | 2
+          # all records         | records in the mix   | intervals | dead site | singled out
+          600000 380000 20000   | 60000 38000 2300     | 1  | -1 |
+          600000 380000 20000   | 60000 38000 2400     | 1  | -1 | 2
+          600000 380000 20000   | 0 0 1                | 1  | -1 | 2
+          600000 380000 20000   | 5000 0 0             | 1  | -1 | 0
+          # The rule is the same at any volume.
+          600000 380000 20000   | 60 38 2              | 1  | -1 |
+          600000 380000 20000   | 60 38 4              | 1  | -1 | 2
+          # A lasting composition becomes the usual one, unless a site is nearly alone.
+          600000 380000 20000   | 60000 38000 4000     | 14 | -1 | 2
+          600000 380000 20000   | 60000 38000 4000     | 22 | -1 |
+          600000 380000 20000   | 1000 0 1000          | 28 | -1 |
+          600000 380000 20000   | 100 0 1000           | 99 | -1 | 2
           # A dead site's share is not expected; an idle one's is.
-          600000 380000 20000   | 0 38000 2100         | 0  |
-          600000 380000 20000   | 0 38000 2100         | -1 | 1 2
-          # Small sites do not hide each other, whatever the volume.
-          960000 20000 20000    | 0 100 100            | -1 | 1 2
-          960000 20000 20000    | 0 100 100            | 0  | 1 2
+          600000 380000 20000   | 0 38000 2100         | 1  | 0  |
+          600000 380000 20000   | 0 38000 2100         | 1  | -1 | 1 2
+          600000 380000 20000   | 10000 38000 2100     | 1  | 0  |
+          600000 380000 20000   | 60000 38000 4000     | 1  | 0  | 2
+          # Small sites do not hide each other.
+          960000 20000 20000    | 0 100 100            | 1  | -1 | 1 2
+          960000 20000 20000    | 0 100 100            | 1  | 0  | 1 2
           # Two very unequal sites.
-          990000 10000          | 99000 1000           | -1 |
-          990000 10000          | 99000 100            | -1 | 0
-          990000 10000          | 99000 0              | 1  | 0
+          990000 10000          | 99000 1000           | 1  | -1 |
+          990000 10000          | 99000 100            | 1  | -1 | 0
+          990000 10000          | 99000 0              | 1  | 1  | 0
           # A first epoch.
-          0 0 0                 | 950000 30000 20000   | -1 |
-          0 0 0                 | 750000 100 100       | -1 | 0
-          0 0 0                 | 60000 40000 0        | -1 |
-          0 0 0                 | 90000 10000 0        | -1 | 0
+          950000 30000 20000    | 950000 30000 20000   | 28 | -1 |
+          750000 100 100        | 750000 100 100       | 28 | -1 | 0
+          60000 40000 0         | 60000 40000 0        | 28 | -1 |
           """)
   void listsTheSitesThatAMixSinglesOut(
-      String published, String mix, int deadSite, @Nullable String expected) {
-    MixPolicy policy = new MixPolicy(parseNumbers(published), List.of());
-    List<Long> recordCounts = parseNumbers(mix).stream().map(Long::valueOf).toList();
-    assertThat(
-            policy.listSingledOutSites(MixType.SCHEDULED, recordCounts, site -> site != deadSite))
-        .isEqualTo(expected == null ? List.of() : parseNumbers(expected));
+      String records, String mix, int intervalCount, int deadSite, @Nullable String expected) {
+    MixPolicy policy = new MixPolicy(parseNumbers(records), List.of(), intervalCount);
+    List<Integer> sites =
+        policy.listSingledOutSites(parseNumbers(mix), parseNumbers(mix), site -> site != deadSite);
+    assertThat(Joiner.on(' ').join(sites)).isEqualTo(Strings.nullToEmpty(expected));
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "SCHEDULED, 12000",
-    "WEEKLY, 15000",
-    "AFTER_RELINK, 15000",
-    "AFTER_BULK_RELINK, 20000"
-  })
-  void mixTypeSelectsTheLimitOfASitesShare(MixType type, long maxCount) {
-    MixPolicy policy = new MixPolicy(List.of(9_000_000, 1_000_000), List.of());
-    long otherCount = 100_000 - maxCount;
-    assertThat(policy.listSingledOutSites(type, List.of(otherCount, maxCount - 1), _ -> true))
-        .isEmpty();
-    assertThat(policy.listSingledOutSites(type, List.of(otherCount, maxCount + 1), _ -> true))
-        .containsExactly(1);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"PT5S, SCHEDULED", "P1D, SCHEDULED", "P7D, WEEKLY"})
-  void epochIntervalSelectsTheMixType(Duration interval, MixType expected) {
-    assertThat(MixType.selectScheduledType(interval)).isEqualTo(expected);
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          # all records             | acknowledged    | with the deferred     | mix
+          # A backlog's limit follows the recent share; a backfill's or late site's, its final share.
+          600000 380000 20000       | 6000 3800 200   | 6000 3800 2000        | 6000 3800 230
+          600000 380000 40000       | 6000 3800 200   | 6000 3800 20200       | 6000 3800 343
+          600000 380000 20000 50050 | 6000 3800 200 0 | 6000 3800 200 50050   | 6000 3800 200 428
+          # Nothing is mixed alone, but the batches of all sites hide each other.
+          600000 380000 40000       | 0 0 0           | 0 0 20000             | 0 0 0
+          600000 380000 20000       | 0 0 0           | 310000 180000 11000   | 310000 180000 11000
+          """)
+  void fillsAMixWithDeferredRowsUpToTheLimit(
+      String records, String required, String available, String expected) {
+    MixPolicy policy = new MixPolicy(parseNumbers(records), RECENT_ROW_COUNTS, 1);
+    assertThat(policy.fillMix(parseNumbers(required), parseNumbers(available)))
+        .isEqualTo(parseNumbers(expected));
   }
 
   @Test
-  void learnsAVolumeThatDiffersFromTheShareOfAllRows() {
-    List<Integer> published = List.of(9_000_000, 1_000_000);
-    List<Long> mix = List.of(30_000L, 20_000L);
-    MixPolicy policy = new MixPolicy(published, List.of());
-    assertThat(policy.listSingledOutSites(MixType.SCHEDULED, mix, _ -> true)).containsExactly(1);
-    for (int epoch = 0; epoch < 14; epoch++) {
-      policy = new MixPolicy(published, policy.addMix(mix));
+  void defersABacklogEvenInSeveralBatchesButNoSmallBatch() {
+    MixPolicy policy =
+        new MixPolicy(parseNumbers("9000000 1000000"), List.of(2_520_000.0, 280_000.0), 1);
+    assertThat(policy.isUsualBatch(1, 25_000, 0)).isTrue();
+    assertThat(policy.isUsualBatch(1, 70_000, 0)).isFalse();
+    assertThat(policy.isUsualBatch(1, 10_000, 40_000)).isFalse();
+    assertThat(policy.isUsualBatch(1, 2000, 40_000)).isTrue();
+  }
+
+  @Test
+  void acknowledgesThreeDaysOfTheStandardNetworkAtItsLargestSiteAfterTheFirstEpoch() {
+    MixPolicy policy = new MixPolicy(parseNumbers("7450000 750000 34550000"), List.of(), 1);
+    assertThat(policy.isUsualBatch(0, 250_000, 510_000)).isTrue();
+    assertThat(policy.isUsualBatch(1, 250_000, 0)).isFalse();
+  }
+
+  @Test
+  void learnsALastingRiseOfASitesVolumeButNotOneBackfill() {
+    long[] records = parseNumbers("9000000 1000000");
+    List<Double> recent = List.of(2_520_000.0, 280_000.0);
+    assertThat(addDeferredRows(records, recent, 900_000).get(1)).isLessThan(1.05 * recent.get(1));
+    assertThat(new MixPolicy(records, recent, 1).isUsualBatch(1, 60_000, 0)).isFalse();
+    for (int epoch = 0; epoch < 42; epoch++) {
+      recent = addDeferredRows(records, recent, 60_000);
     }
-    assertThat(policy.listSingledOutSites(MixType.SCHEDULED, mix, _ -> true)).isEmpty();
+    assertThat(new MixPolicy(records, recent, 1).isUsualBatch(1, 60_000, 0)).isTrue();
   }
 
-  @Test
-  void lateSiteHasItsShareOfAllRowsAtOnce() {
-    MixPolicy policy = new MixPolicy(List.of(4_000_000, 4_000_000, 2_000_000), List.of(9e5, 9e5));
-    assertThat(
-            policy.listSingledOutSites(
-                MixType.SCHEDULED, List.of(40_000L, 40_000L, 25_000L), _ -> true))
-        .isEmpty();
+  private static List<Double> addDeferredRows(long[] records, List<Double> recent, long rowCount) {
+    MixPolicy policy = new MixPolicy(records, recent, 1);
+    long[] committed = {90_000, rowCount};
+    return policy.addMix(committed, policy.fillMix(new long[] {90_000, 0}, committed));
   }
 
-  @Test
-  void postponedMixOfSeveralSitesGetsARelinkInTenIntervals() {
-    MixPolicy policy = new MixPolicy(List.of(9_000_000, 1_000_000), List.of());
-    assertThat(policy.isRelinkDue(List.of(1L, 9000L), 9)).isFalse();
-    assertThat(policy.isRelinkDue(List.of(1L, 9000L), 10)).isTrue();
-    assertThat(policy.isRelinkDue(List.of(400_000L, 290_000L), 0)).isFalse();
-    assertThat(policy.isRelinkDue(List.of(400_000L, 310_000L), 0)).isTrue();
-    assertThat(policy.isRelinkDue(List.of(0L, 9000L), 100)).isFalse();
-  }
-
-  @Test
-  void dayOfTheStandardNetworkIsNoBulkBatchAtItsLargestSite() {
-    assertThat(MixPolicy.isBulkBatch(250_000, 6_700_000)).isFalse();
-    assertThat(MixPolicy.isBulkBatch(250_000, 750_000)).isTrue();
-    assertThat(MixPolicy.isBulkBatch(1000, 0)).isFalse();
-    assertThat(MixPolicy.isBulkBatch(5000, 0)).isTrue();
-  }
-
-  private static List<Integer> parseNumbers(String text) {
-    return Splitter.on(' ').splitToStream(text).map(Integer::valueOf).toList();
+  private static long[] parseNumbers(String text) {
+    return Splitter.on(' ').splitToStream(text).mapToLong(Long::parseLong).toArray();
   }
 }

@@ -11,7 +11,7 @@ import org.ruvale.protocol.wire.ShufflerSiteStatus;
  *
  * @param epoch the first epoch that contains the batch, once it is published
  * @param nextEpochAt the next scheduled time; null if epochs start at once
- * @param expectedBy when a batch that waits for a relink is expected to be published
+ * @param expectedBy the estimated publication of the last part of the site's deferred batches
  * @param detail explains a wait of more than a few seconds to a person
  */
 public record BatchProgress(
@@ -43,7 +43,7 @@ public record BatchProgress(
   static BatchProgress createUnpublished(ControlBatch batch, EpochSchedule schedule, Instant now) {
     ShufflerSiteStatus site = schedule.getStatus(batch.getSite());
     Instant nextCut = schedule.findNextCut(now).orElse(null);
-    if (batch.getSequence() < site.getAcknowledgedBatchCount()) {
+    if (schedule.isAcknowledged(batch.getSite(), batch.getSequence())) {
       EpochSchedule.Postponement postponement = schedule.findPostponement().orElse(null);
       return new BatchProgress(
           Status.ACKNOWLEDGED,
@@ -53,17 +53,17 @@ public record BatchProgress(
           postponement,
           postponement == null ? null : postponement.detail());
     }
-    if (nextCut == null || !site.getDeferred()) {
+    if (nextCut == null || !site.getDeferredSequencesList().contains(batch.getSequence())) {
       return new BatchProgress(Status.COMMITTED, null, nextCut, null, null, null);
     }
-    Instant expectedBy = nextCut.plus(schedule.network().getEpochInterval());
+    Instant expectedBy = Instant.ofEpochMilli(site.getExpectedByMillis());
     return new BatchProgress(
         Status.COMMITTED,
         null,
         nextCut,
         expectedBy,
         null,
-        "The batch is durable. It is, or follows, a batch that is too large to hide in a scheduled mix, so it is published through a relink of the whole network, by %s if all sites are reachable. It is safe to stop waiting."
-            .formatted(expectedBy));
+        "The batch is durable, and it is safe to stop waiting. One mix with all of it would show the linkers which encodings come from this site, so each epoch publishes a part, withdrawals first. The last part is expected by %s, if the other sites keep their volumes. Later batches do not wait for it. To accept that disclosure and publish it in the next epoch, run `ruvale site policy --site %s --mix-delay 0`."
+            .formatted(expectedBy, batch.getSite()));
   }
 }

@@ -56,6 +56,7 @@ final class ChangeSet {
     this.batch = batch;
     rows = batch.rows();
     boolean hasWithdrawals = batch.quality().withdrawals() > 0;
+    IntArrayList withdrawnIndexes = new IntArrayList();
     for (int index = 0; index < rows.getRowCount(); index++) {
       Version version = versions.getVersion(index);
       if (!version.isLive() && !versions.getOtherIds(index).isEmpty()) {
@@ -64,9 +65,11 @@ final class ChangeSet {
       Effect effect = classifyRow(hasWithdrawals && rows.getRow(index).isWithdrawal(), version);
       effects.add(effect);
       if (effect != Effect.UNCHANGED && effect != Effect.UNKNOWN_WITHDRAWAL) {
-        changedIndexes.add(index);
+        (effect == Effect.WITHDRAWN ? withdrawnIndexes : changedIndexes).add(index);
       }
     }
+    // A batch that is published in parts has its withdrawals in the first.
+    changedIndexes.addAll(0, withdrawnIndexes);
     errors.checkErrors();
   }
 

@@ -110,13 +110,12 @@ public final class Ingester {
               .awaitState(
                   newer ->
                       new EpochSchedule(network, newer)
-                              .getStatus(entry.getSite())
-                              .getAcknowledgedBatchCount()
-                          > entry.getSequence(),
+                          .isAcknowledged(entry.getSite(), entry.getSequence()),
                   timeout)
               .orElseGet(control::getState);
       EpochSchedule schedule = new EpochSchedule(network, state);
-      if (schedule.getPublished(entry.getSite()).getBatchCount() <= entry.getSequence()) {
+      if (!NetworkState.containsBatch(
+          schedule.getPublished(entry.getSite()), entry.getSequence())) {
         return BatchProgress.createUnpublished(entry, schedule, environment.clock().instant());
       }
       epoch = getEntry(entry.getIdempotencyKey()).getEpoch();

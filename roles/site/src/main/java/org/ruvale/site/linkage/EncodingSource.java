@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.IntPredicate;
 import java.util.stream.Gatherers;
@@ -93,6 +94,9 @@ public final class EncodingSource {
             .settings()
             .withNetworkRowCount(request.getNetworkRowCount())
             .withCoarseBlocks(request.getCoarseBlocks());
+    Set<String> outdatedIds =
+        recordIndex.findLaterRecordIds(
+            request.getFirstRow(), request.getEndRow(), request.getLaterLinkedRowsList());
     Queue<Worker> idleWorkers = new ConcurrentLinkedQueue<>();
     return log.listRowGroups(request.getFirstRow(), request.getEndRow())
         .gather(
@@ -101,12 +105,16 @@ public final class EncodingSource {
                 rowGroup -> {
                   if (request.getTokensOnly()) {
                     return createTokenRowGroup(
-                            rowGroup, request, Identities.readRecordIds(log.readRowGroup(rowGroup)))
+                            rowGroup,
+                            request,
+                            Identities.readRecordIds(log.readRowGroup(rowGroup)),
+                            outdatedIds)
                         .build();
                   }
                   Worker worker =
                       acquireWorker(idleWorkers, rowGroup, versionKeys, settings, request);
-                  SiteCiphertextRun encoded = encodeRowGroup(rowGroup, request, worker);
+                  SiteCiphertextRun encoded =
+                      encodeRowGroup(rowGroup, request, worker, outdatedIds);
                   idleWorkers.add(worker);
                   return settings.smallNetwork()
                       ? encoded.toBuilder()
@@ -174,18 +182,23 @@ public final class EncodingSource {
   }
 
   private SiteCiphertextRun encodeRowGroup(
-      RowGroupReference rowGroup, SiteEncodingRequest request, Worker worker) {
+      RowGroupReference rowGroup,
+      SiteEncodingRequest request,
+      Worker worker,
+      Set<String> outdatedIds) {
     long startIndex = request.getFirstRow() - rowGroup.getFirstRow();
     long endIndex = request.getEndRow() - rowGroup.getFirstRow();
     Identities identities = readIdentities(rowGroup, row -> row >= startIndex && row < endIndex);
-    SiteCiphertextRun.Builder result = createTokenRowGroup(rowGroup, request, identities);
+    SiteCiphertextRun.Builder result =
+        createTokenRowGroup(rowGroup, request, identities, outdatedIds);
+    BitSet withdrawals = BitSet.valueOf(result.getWithdrawals().asReadOnlyByteBuffer());
     byte[] tokens = result.getRecordTokens().toByteArray();
     byte[] encoding = new byte[worker.encoder().getEncodingBytes()];
     int ciphertextSize = encoding.length + TransportCipher.OVERHEAD_BYTES;
     byte[] ciphertexts = new byte[result.getRowCount() * ciphertextSize];
     for (int index = 0; index < result.getRowCount(); index++) {
       int row = (int) Math.max(0, startIndex) + index;
-      if (!identities.isWithdrawal(row)) {
+      if (!withdrawals.get(index)) {
         worker.encoder().encode(identities.getIdentity(row), encoding, 0);
         worker
             .cipher()
@@ -201,7 +214,10 @@ public final class EncodingSource {
 
   /** Returns the requested rows of {@code rowGroup}, without ciphertexts. */
   private SiteCiphertextRun.Builder createTokenRowGroup(
-      RowGroupReference rowGroup, SiteEncodingRequest request, Identities identities) {
+      RowGroupReference rowGroup,
+      SiteEncodingRequest request,
+      Identities identities,
+      Set<String> outdatedIds) {
     long firstRow = Math.max(request.getFirstRow(), rowGroup.getFirstRow());
     int rowCount = (int) (Math.min(request.getEndRow(), rowGroup.getEndRow()) - firstRow);
     byte[] tokens = new byte[rowCount * RECORD_TOKEN_BYTES];
@@ -216,6 +232,10 @@ public final class EncodingSource {
                 + "/";
     for (int index = 0; index < rowCount; index++) {
       int row = (int) (firstRow - rowGroup.getFirstRow()) + index;
+      if (outdatedIds.contains(identities.getRecordId(row))) {
+        withdrawals.set(index);
+        continue;
+      }
       parameters
           .secrets()
           .recordTokens()

@@ -1,14 +1,19 @@
 package org.ruvale.site.log;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.ruvale.protocol.wire.SiteRowRange;
 import org.ruvale.site.input.Header;
 import org.ruvale.site.segment.RowGroup;
 
@@ -56,6 +61,35 @@ public final class RecordIndex {
       }
     }
     return liveRows;
+  }
+
+  /**
+   * Returns the ids in {@code laterRanges} that have the key of a row from {@code firstRow} to
+   * before {@code endRow}. They include every such record that has a row in those ranges.
+   */
+  public Set<String> findLaterRecordIds(
+      long firstRow, long endRow, List<SiteRowRange> laterRanges) {
+    if (laterRanges.isEmpty()) {
+      return Set.of();
+    }
+    var keys = new LongOpenHashSet();
+    listRowGroups(firstRow, endRow).forEach(group -> keys.addAll(LongArrayList.wrap(group.keys())));
+    Set<String> recordIds = new HashSet<>();
+    for (SiteRowRange range : laterRanges) {
+      for (IndexedRowGroup group :
+          findRowGroups(range.getFirstRow(), range.getEndRow(), keys::contains).toList()) {
+        String[] ids = log.readRowGroup(group.reference()).readTexts(Header.RECORD_ID);
+        for (int index = 0; index < ids.length; index++) {
+          long row = group.reference().getFirstRow() + index;
+          if (row >= range.getFirstRow()
+              && row < range.getEndRow()
+              && keys.contains(group.keys()[index])) {
+            recordIds.add(ids[index]);
+          }
+        }
+      }
+    }
+    return recordIds;
   }
 
   private Stream<IndexedRowGroup> listRowGroups(long firstRow, long endRow) {

@@ -20,6 +20,7 @@ import org.ruvale.protocol.layout.Layout;
 import org.ruvale.protocol.layout.LayoutReader;
 import org.ruvale.protocol.layout.MaskedSegment;
 import org.ruvale.protocol.layout.ShufflerFileClient;
+import org.ruvale.protocol.wire.ControlDeferredRows;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.site.SiteDirectory;
 import org.ruvale.site.SiteDirectory.StoredRow;
@@ -65,7 +66,13 @@ public final class LinkReader implements AutoCloseable {
             .buckets()
             .forEach(bucket -> addLinks(segment, bucket, isSelected, personIds));
       }
-      return new EpochLinks(epoch.getNumber(), personIds);
+      EpochLinks links = new EpochLinks(epoch.getNumber(), personIds);
+      for (String name : selectedSites) {
+        for (ControlDeferredRows rows : NetworkState.getWatermark(epoch, name).getDeferredList()) {
+          links = links.withDeferredRows(sites.indexOf(name), rows.getFirstRow(), rows.getEndRow());
+        }
+      }
+      return links;
     }
 
     private void addLinks(

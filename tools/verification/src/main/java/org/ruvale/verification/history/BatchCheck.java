@@ -2,6 +2,8 @@ package org.ruvale.verification.history;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Multimaps;
 import com.google.errorprone.annotations.FormatMethod;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,20 +11,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 
 /**
- * Checks that epochs consist of whole uploaded batches, that the next epoch has every acknowledged
- * one, and that no site is mixed alone.
+ * Checks that epochs consist of whole uploaded batches, except for the rows that they name as
+ * deferred, that the next epoch has every acknowledged one, and that no site is mixed alone.
  */
 final class BatchCheck {
   private final History history;
   private final NavigableMap<Long, Event.Publication> publications;
+  private final Multimap<Long, Event.DeferredRows> deferredRowsByEpoch;
   private final List<Violation> violations = new ArrayList<>();
 
   private BatchCheck(History history) {
     this.history = history;
     publications = history.indexPublications();
+    deferredRowsByEpoch =
+        Multimaps.index(history.listEvents(Event.DeferredRows.class), Event.DeferredRows::epoch);
   }
 
   static List<Violation> findViolations(History history) {
@@ -44,13 +50,24 @@ final class BatchCheck {
   }
 
   private void checkMix(Event.ScheduledEpoch event) {
-    List<Long> after = requireNonNull(publications.get(event.epoch())).rowCounts();
-    List<Long> before = requireNonNull(publications.get(event.epoch() - 1)).rowCounts();
-    if (IntStream.range(0, after.size()).filter(site -> after.get(site) > before.get(site)).count()
+    if (history.getHeader().sites().stream()
+            .filter(site -> countRows(event.epoch(), site) > countRows(event.epoch() - 1, site))
+            .count()
         == 1) {
       reportViolation(
           "epoch %d has new rows of only one site, which has no mix delay", event.epoch());
     }
+  }
+
+  private long countRows(long epoch, String site) {
+    return requireNonNull(publications.get(epoch))
+            .rowCounts()
+            .get(history.getHeader().sites().indexOf(site))
+        - listDeferredRows(epoch, site).mapToLong(rows -> rows.endRow() - rows.firstRow()).sum();
+  }
+
+  private Stream<Event.DeferredRows> listDeferredRows(long epoch, String site) {
+    return deferredRowsByEpoch.get(epoch).stream().filter(rows -> rows.site().equals(site));
   }
 
   private void checkSite(String site) {
@@ -75,9 +92,13 @@ final class BatchCheck {
       batchCounts.put(publication.epoch(), batchCount);
     }
 
+    BiPredicate<Long, Integer> containsBatch =
+        (epoch, index) ->
+            batchCounts.getOrDefault(epoch, 0) > index
+                && listDeferredRows(epoch, site).noneMatch(rows -> rows.index() == index);
     for (Event.Acknowledgement event : history.listEvents(Event.Acknowledgement.class)) {
       if (event.site().equals(site)
-          && batchCounts.floorEntry(event.latestEpoch() + 1).getValue() <= event.index()) {
+          && !containsBatch.test(batchCounts.floorKey(event.latestEpoch() + 1), event.index())) {
         reportViolation("the next epoch lacks the batch of %s", event);
       }
     }
@@ -92,11 +113,11 @@ final class BatchCheck {
               .equals(batchIds.computeIfAbsent(receipt.index(), _ -> receipt.batchId()))) {
         reportViolation("%s differs from its upload or from an earlier receipt", receipt);
       }
-      if (batchCounts.lastEntry().getValue() <= receipt.index()) {
+      if (!containsBatch.test(batchCounts.lastKey(), receipt.index())) {
         reportViolation("the last epoch lacks the batch of %s", receipt);
       } else if ((receipt.hasOutcome(Event.Receipt.PUBLISHED) || receipt.epoch() > 0)
-          && (batchCounts.getOrDefault(receipt.epoch(), 0) <= receipt.index()
-              || batchCounts.getOrDefault(receipt.epoch() - 1, 0) > receipt.index())) {
+          && (!containsBatch.test(receipt.epoch(), receipt.index())
+              || containsBatch.test(receipt.epoch() - 1, receipt.index()))) {
         reportViolation("%s does not name the first epoch that has the batch", receipt);
       }
     }

@@ -7,7 +7,9 @@ import java.util.List;
 import org.ruvale.cluster.AdminClient;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.wire.ControlDeferredRows;
 import org.ruvale.protocol.wire.ControlEpoch;
+import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.verification.evaluation.LinkReader;
 
 /** Records every published epoch with its links, before it leaves the retention window. */
@@ -36,6 +38,17 @@ final class EpochObserver implements AutoCloseable {
         LinkReader.Snapshot snapshot = links.readSnapshot(recordedEpoch + 1);
         files.writeLinks(snapshot.expandLinks());
         recordPublication(snapshot.epoch());
+        for (ControlWatermark watermark : snapshot.epoch().getWatermarksList()) {
+          for (ControlDeferredRows rows : watermark.getDeferredList()) {
+            history.appendEvent(
+                new Event.DeferredRows(
+                    recordedEpoch + 1,
+                    watermark.getSite(),
+                    (int) rows.getSequence(),
+                    rows.getFirstRow(),
+                    rows.getEndRow()));
+          }
+        }
         // A relink raises the model version.
         if (checksMixes && snapshot.epoch().getModelVersion() == modelVersion) {
           history.appendEvent(new Event.ScheduledEpoch(snapshot.epoch().getNumber()));

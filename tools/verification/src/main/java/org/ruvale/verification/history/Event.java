@@ -60,6 +60,10 @@ sealed interface Event {
   /** A published epoch as control reports it. Its links are in a {@link LinkFiles link file}. */
   record Publication(long end, long epoch, List<Long> rowCounts, String digest) implements Event {}
 
+  /** The rows of a site's deferred batch that an epoch lacks; {@code endRow} is exclusive. */
+  record DeferredRows(long epoch, String site, int index, long firstRow, long endRow)
+      implements Event {}
+
   /** A project with its budget. */
   record Grant(String project, BigDecimal epsilon, BigDecimal delta) implements Event {}
 

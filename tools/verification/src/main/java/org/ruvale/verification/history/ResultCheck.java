@@ -106,6 +106,12 @@ final class ResultCheck {
     LinkFiles files = new LinkFiles(history.directory(), sites.size());
     for (long epoch : history.indexPublications().keySet()) {
       EpochLinks links = files.readLinks(epoch);
+      for (Event.DeferredRows rows : history.listEvents(Event.DeferredRows.class)) {
+        if (rows.epoch() == epoch) {
+          links =
+              links.withDeferredRows(sites.indexOf(rows.site()), rows.firstRow(), rows.endRow());
+        }
+      }
       try {
         oracle.addEpoch(links);
       } catch (IllegalStateException e) {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
@@ -29,7 +30,7 @@ final class SiteUploader {
   static final Duration LOAD_TIMEOUT = Duration.ofMinutes(20);
   private static final int MAX_ROW_COUNT = 400;
 
-  /** One batch in so many is a backfill, which a small network publishes through a relink. */
+  /** One batch in so many is a backfill, which a small network publishes in parts. */
   private static final int BACKFILL_PERIOD = 30;
 
   private static final int BACKFILL_ROW_COUNT = 4000;
@@ -41,6 +42,7 @@ final class SiteUploader {
   private final RandomGenerator random;
   private final List<Event.Upload> uploads = new ArrayList<>();
   private final Map<String, HashCode> liveRecords = new HashMap<>();
+  private volatile boolean hasMixDelay;
 
   SiteUploader(Clients clients, Population population, String site) {
     this.clients = clients;
@@ -80,6 +82,7 @@ final class SiteUploader {
 
   /** Sets the site's mix delay to 0, since its last batch may find no other site's rows. */
   void acceptLoneMixes(Duration timeout) throws InterruptedException {
+    hasMixDelay = true;
     JsonNode policy = History.JSON.createObjectNode().put("mix_delay_seconds", 0);
     if (!Retries.waitUntil(
         timeout, () -> clients.connectSite(site).replacePolicy(policy).isObject())) {
@@ -87,16 +90,27 @@ final class SiteUploader {
     }
   }
 
-  /** Sends every batch but the population again, once the faults have ended. */
+  /**
+   * Sends every batch but the population again, once the faults have ended. Each must be
+   * acknowledged, or else deferred while the site has no mix delay.
+   */
   void finishUploads(Duration timeout) throws InterruptedException {
     for (Event.Upload upload : uploads.subList(1, uploads.size())) {
-      if (!Retries.waitUntil(timeout, () -> sendBatch(upload, true, ATTEMPT_TIMEOUT))) {
+      if (!Retries.waitUntil(timeout, () -> isSettled(upload))) {
         history.appendFailure(
             "batch %d of %s is not acknowledged %d s after the last fault"
                 .formatted(upload.index(), site, timeout.toSeconds()));
         return;
       }
     }
+  }
+
+  private boolean isSettled(Event.Upload upload) throws IOException, InterruptedException {
+    return submitBatch(upload, hasMixDelay, ATTEMPT_TIMEOUT)
+        .filter(receipt ->
+            receipt.has("expected_by")
+                || !receipt.path("status").asString().equals(Event.Receipt.COMMITTED))
+        .isPresent();
   }
 
   private boolean repeatBatch(
@@ -164,6 +178,12 @@ final class SiteUploader {
   /** Records one attempt, and returns whether the site answered with a receipt. */
   private boolean sendBatch(Event.Upload upload, boolean waitForAcknowledgement, Duration timeout)
       throws IOException, InterruptedException {
+    return submitBatch(upload, waitForAcknowledgement, timeout).isPresent();
+  }
+
+  private Optional<JsonNode> submitBatch(
+      Event.Upload upload, boolean waitForAcknowledgement, Duration timeout)
+      throws IOException, InterruptedException {
     var body = HttpRequest.BodyPublishers.ofFile(history.getDirectory().resolve(upload.file()));
     var options =
         new IngestOptions(
@@ -186,12 +206,12 @@ final class SiteUploader {
       if (receipt.path("status").asString().equals(Event.Receipt.ACKNOWLEDGED)) {
         recordAcknowledgement(upload);
       }
-      return true;
+      return Optional.of(receipt);
     } catch (IOException e) {
       history.appendEvent(
           new Event.Receipt(
               start, history.getTime(), site, upload.index(), Clients.getOutcome(e), "", 0, 0));
-      return false;
+      return Optional.empty();
     }
   }
 }

@@ -4,12 +4,15 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static org.ruvale.verification.oracle.EpochLinks.NO_PERSON;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Range;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.duckdb.DuckDBAppender;
 import org.jspecify.annotations.Nullable;
@@ -25,10 +28,10 @@ final class LinkHistory {
   private final IngestedRows rows;
   private final List<Long> epochs = new ArrayList<>();
   private long[][] previousPersonIds = new long[0][];
-  private volatile @Nullable List<DeadRow> deadRows;
+  private volatile @Nullable Map<Long, DeadRow> deadRows;
 
-  /** A row that is in no person once the site's watermark exceeds {@code causeKey}'s row. */
-  private record DeadRow(long rowKey, long causeKey) {}
+  /** A withdrawal, or a row that is in no person once an epoch has a later row of its record. */
+  private record DeadRow(long rowKey, boolean isWithdrawal, long nextRowKey) {}
 
   LinkHistory(Database database, IngestedRows rows) {
     this.database = database;
@@ -123,11 +126,19 @@ final class LinkHistory {
           site,
           rows.getRowCount(site));
       BitSet dead = new BitSet();
-      for (DeadRow row : listDeadRows()) {
-        if (row.rowKey() >> 32 == site && (int) row.causeKey() < watermark) {
+      long siteKey = (long) site << 32;
+      for (DeadRow row : indexDeadRows().values()) {
+        if (row.rowKey() >> 32 == site
+            && (row.isWithdrawal() || findNextRow(row, links) < siteKey + watermark)) {
           dead.set((int) row.rowKey());
         }
       }
+      links
+          .deferredRowKeys()
+          .subRangeSet(Range.closedOpen(siteKey, siteKey + watermark))
+          .asRanges()
+          .forEach(
+              keys -> dead.set(keys.lowerEndpoint().intValue(), keys.upperEndpoint().intValue()));
       for (int row = 0; row < watermark; row++) {
         if (dead.get(row) != (personIds[site][row] == NO_PERSON)) {
           throw new IllegalStateException(
@@ -137,26 +148,36 @@ final class LinkHistory {
                       site,
                       row,
                       dead.get(row)
-                          ? "a replaced or withdrawn row is in a person"
+                          ? "a deferred, replaced or withdrawn row is in a person"
                           : "a live row is in no person"));
         }
       }
     }
   }
 
-  private List<DeadRow> listDeadRows() {
+  /** Returns the key of the record's next row that is not deferred, or {@link Long#MAX_VALUE}. */
+  private long findNextRow(DeadRow row, EpochLinks links) {
+    if (!links.deferredRowKeys().contains(row.nextRowKey())) {
+      return row.nextRowKey();
+    }
+    DeadRow next = indexDeadRows().get(row.nextRowKey());
+    return next == null ? Long.MAX_VALUE : findNextRow(next, links);
+  }
+
+  private Map<Long, DeadRow> indexDeadRows() {
     if (deadRows == null) {
-      deadRows =
+      List<DeadRow> found =
           database.queryRows(
               """
               WITH repeated AS (SELECT hash(c_site, record_id) FROM ingested
                                 GROUP BY ALL HAVING count(*) > 1)
-              SELECT row_key, CASE WHEN deleted THEN row_key ELSE
-                       lead(row_key) OVER (PARTITION BY c_site, record_id ORDER BY row_key) END AS cause
+              SELECT row_key, deleted, lead(row_key, 1, 9223372036854775807)
+                       OVER (PARTITION BY c_site, record_id ORDER BY row_key) AS next_key
               FROM ingested WHERE deleted OR hash(c_site, record_id) IN (FROM repeated)
-              QUALIFY cause IS NOT NULL
+              QUALIFY deleted OR next_key < 9223372036854775807
               """,
-              row -> new DeadRow(row.getLong(1), row.getLong(2)));
+              row -> new DeadRow(row.getLong(1), row.getBoolean(2), row.getLong(3)));
+      deadRows = Maps.uniqueIndex(found, DeadRow::rowKey);
     }
     return deadRows;
   }

@@ -1,8 +1,10 @@
 package org.ruvale.verification.privacy;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
@@ -11,17 +13,15 @@ import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.ruvale.verification.privacy.MixSimulation.Mix;
+import org.ruvale.verification.privacy.MixSimulation.Outcome;
 import org.ruvale.verification.privacy.MixSimulation.Scenario;
 
 /** What the schedule of epochs discloses about the sites of a population's records. */
 final class MixEvaluation {
   /** The standard network, with daily and weekly epochs, and one of a hundredth of its size. */
   private static final List<Scenario> SCENARIOS =
-      List.of(
-          new Scenario(250_000, 1, false),
-          new Scenario(250_000, 1, true),
-          new Scenario(250_000, 7, false),
-          new Scenario(2_500, 1, false));
+      List.of(new Scenario(250_000, 1), new Scenario(250_000, 7), new Scenario(2_500, 1));
 
   private static final List<Integer> SPREAD_DAY_COUNTS = List.of(7, 30, 365);
 
@@ -36,24 +36,33 @@ final class MixEvaluation {
   /**
    * The attacks on the mixes.
    *
-   * @param lateFirstLoads by registry, and by the way in which all its records enter the network
+   * @param lateFirstLoads by registry
    */
-  record Report(
-      List<YearReport> years, Map<String, Map<String, MixInference.Result>> lateFirstLoads) {}
+  record Report(List<YearReport> years, Map<String, LateLoadReport> lateFirstLoads) {}
+
+  /**
+   * A registry that joins after the first epoch. Each share is that of the final network.
+   *
+   * @param deferredDays how long its first load takes in parts
+   * @param methods by the way in which that load enters the network
+   */
+  record LateLoadReport(int deferredDays, Map<String, MixInference.Result> methods) {}
 
   /**
    * One simulated year.
    *
    * @param meanPostponedDays how long a day's acknowledged batches waited beyond their scheduled
    *     time
+   * @param deferredPercent of the batches with one day's rows
    */
   record YearReport(
       Scenario scenario,
       int epochCount,
-      int relinkCount,
       double meanPostponedDays,
       int maxPostponedDays,
-      int backfillWaitDays,
+      double deferredPercent,
+      long expectedBackfillDays,
+      int backfillDays,
       Map<String, MixInference.Result> registries) {}
 
   /** Prepares the attacks; {@code clusters} has the smallest record of each record's cluster. */
@@ -87,9 +96,21 @@ final class MixEvaluation {
 
   /** Runs the attacks; {@code getTraits} returns what no key changes of a record's encoding. */
   Report evaluateMixes(IntUnaryOperator getTraits, long seed) {
-    Map<String, Map<String, MixInference.Result>> lateFirstLoads = new LinkedHashMap<>();
+    Map<String, LateLoadReport> lateFirstLoads = new LinkedHashMap<>();
     for (int site : registries) {
       Map<String, MixInference.Result> results = new LinkedHashMap<>();
+      Outcome outcome =
+          new MixSimulation(sites, shares, SCENARIOS.getFirst(), seed).simulateLateSite(site);
+      List<long[]> mixes = new ArrayList<>(Lists.transform(outcome.mixes(), Mix::rowCounts));
+      int lastDay = outcome.mixes().getLast().day();
+      results.put(
+          "deferred",
+          inference.inferSite(mixes, lastDay, site, seed).withShare(100 * shares[site]));
+      // A block with a record from before the site joined is not its own, however slow the load.
+      mixes.add(createInitialMix(site));
+      results.put(
+          "deferred_with_earlier_mixes",
+          inference.inferSite(mixes, MixSimulation.INITIAL_DAY_COUNT + lastDay, site, seed));
       results.put(
           "relink",
           RelinkInference.inferAddedRecords(
@@ -97,7 +118,7 @@ final class MixEvaluation {
       SPREAD_DAY_COUNTS.forEach(dayCount ->
           results.put(
               "spread_over_" + dayCount + "_days", evaluateSpreading(site, dayCount, seed)));
-      lateFirstLoads.put(sites.get(site), results);
+      lateFirstLoads.put(sites.get(site), new LateLoadReport(outcome.loadDays(), results));
     }
     return new Report(
         SCENARIOS.parallelStream().map(scenario -> evaluateYear(scenario, seed)).toList(),
@@ -105,22 +126,34 @@ final class MixEvaluation {
   }
 
   YearReport evaluateYear(Scenario scenario, long seed) {
-    MixSimulation.Year year = MixSimulation.simulateYear(sites, shares, scenario, seed);
-
+    Outcome outcome = new MixSimulation(sites, shares, scenario, seed).simulateBackfill();
+    List<Mix> mixes = outcome.listFirstYear();
     IntSummaryStatistics waitDays =
-        Arrays.stream(year.postponements())
+        mixes.stream()
+            .flatMapToInt(mix -> IntStream.range(0, mix.intervalCount()))
             .map(count -> count * scenario.intervalDays())
             .summaryStatistics();
     return new YearReport(
         scenario,
-        year.epochCount(),
-        year.relinkCount(),
+        mixes.size(),
         MixInference.roundFigure(waitDays.getAverage()),
         waitDays.getMax(),
-        year.backfillWaitDays(),
+        MixInference.roundFigure(outcome.deferredPercent()),
+        outcome.expectedLoadDays(),
+        outcome.loadDays(),
         Maps.toMap(
             registries.stream().map(sites::get).toList(),
-            site -> inference.inferSite(year.mixes(), sites.indexOf(site), seed)));
+            site ->
+                inference.inferSite(
+                    Lists.transform(mixes, Mix::rowCounts), sites.indexOf(site), seed)));
+  }
+
+  private long[] createInitialMix(int lateSite) {
+    double rowCount =
+        (double) SCENARIOS.getFirst().dailyRowCount() * MixSimulation.INITIAL_DAY_COUNT;
+    return IntStream.range(0, sites.size())
+        .mapToLong(site -> site == lateSite ? 0 : Math.round(rowCount * shares[site]))
+        .toArray();
   }
 
   /**

@@ -19,8 +19,8 @@ final class MixInference {
   /** The ratio of a site with a share of 2% then has a standard error of about 0.04. */
   private static final int SAMPLED_RECORD_COUNT = 2_000_000;
 
-  /** The population's records span three years, and the mixes one. */
-  private static final double YEAR_FRACTION = 1.0 / 3;
+  /** The population's records span three years. */
+  private static final double POPULATION_DAY_COUNT = 3 * 365;
 
   private final int siteCount;
 
@@ -78,8 +78,13 @@ final class MixInference {
     return Math.round(100 * value) / 100.0;
   }
 
-  /** Draws records from {@code mixes}, each site's rows in each, and guesses those of one site. */
+  /** Attacks the mixes of one year. */
   Result inferSite(List<long[]> mixes, int targetSite, long seed) {
+    return inferSite(mixes, 365, targetSite, seed);
+  }
+
+  /** Draws records from {@code mixes}, each site's rows in each, and guesses those of one site. */
+  Result inferSite(List<long[]> mixes, int dayCount, int targetSite, long seed) {
     RandomGenerator random = new SplittableRandom(seed);
     IntArrayList sizes = blockSizes.get(targetSite);
     double[] siteRowCounts = new double[siteCount];
@@ -95,7 +100,7 @@ final class MixInference {
             (int)
                 random
                     .doubles(sizes.getInt(random.nextInt(sizes.size())))
-                    .filter(value -> value < YEAR_FRACTION)
+                    .filter(value -> value < dayCount / POPULATION_DAY_COUNT)
                     .count();
         double[] posterior = siteRowCounts.clone();
         for (int record = 0; record < blockSize; record++) {

@@ -1,29 +1,27 @@
 package org.ruvale.verification.privacy;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.collect.Iterables;
-import com.google.common.primitives.Longs;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.ruvale.shuffler.epoch.MixPolicy;
-import org.ruvale.shuffler.epoch.MixPolicy.MixType;
 
 /**
- * A year of epochs under the shufflers' {@link MixPolicy}. Each batch has 0.5 to 1.5 times its
- * site's mean. On weekends, hospitals send 40% of that and registries nothing. Each site has two
- * outages of up to a week, after which it sends its backlog. One registry sends a backfill.
+ * Epochs under the shufflers' {@link MixPolicy}. Each batch has 0.5 to 1.5 times its site's mean.
+ * On weekends, hospitals send 40% of that and registries nothing. Each site has two outages a year,
+ * of up to a week, after which it sends its backlog. One registry sends a backfill, or joins late.
  */
 final class MixSimulation {
   private static final int DAY_COUNT = 365;
+  private static final int MAX_DAY_COUNT = 20 * DAY_COUNT;
 
   /** The standard network's 42M rows, as days of its 250,000 new rows. */
   static final int INITIAL_DAY_COUNT = 168;
@@ -32,102 +30,105 @@ final class MixSimulation {
   private static final int MAX_OUTAGE_DAYS = 7;
   private static final int BACKFILL_DAY = 180;
 
-  /** A linker recognizes one in so many of a relink's new records; see {@link RelinkInference}. */
-  private static final int RELINK_DILUTION = 3;
-
   private final List<String> sites;
   private final double[] shares;
   private final Scenario scenario;
   private final RandomGenerator random;
-  private final List<long[]> mixes = new ArrayList<>();
-  private final IntArrayList postponements = new IntArrayList();
+  private final List<Mix> mixes = new ArrayList<>();
 
-  // Each site's rows: not sent yet, behind a bulk batch, acknowledged, and published.
+  // Each site's rows: not sent yet, committed in all and since the last epoch, and unpublished.
   private final long[] unsent;
-  private final long[] deferred;
+  private final long[] committed;
+  private final long[] recentlyCommitted;
   private final long[] acknowledged;
-  private final long[] published;
-  private final long[] unrecognized;
+  private final long[] deferred;
   private List<Double> recentRowCounts = List.of();
+  private int intervalCount = 1;
+  private int dailyBatchCount;
+  private int deferredDailyBatchCount;
 
-  /** Each site's unpublished rows in the running relink, if there is one. */
-  private @Nullable Relink relink;
-
-  private int postponedCount;
-  private int epochCount;
-  private int relinkCount;
-  private int backfillWaitDays;
+  /** Each site's rows in an epoch, which was cut {@code intervalCount} after its predecessor. */
+  record Mix(int day, int intervalCount, long[] rowCounts) {}
 
   /**
-   * What the linkers saw, and what it cost.
+   * What the linkers saw in a year, and until the backfill or first load was complete.
    *
-   * @param mixes each site's rows in each mix. Of a postponed mix in a relink, those that a linker
-   *     recognizes; the rest of all such mixes is one more. The backfill is left out
-   * @param postponements for each scheduled time, the number of intervals until an epoch
-   * @param relinkCount includes the relinks that were repeated
+   * @param deferredPercent of the batches with one day's rows
+   * @param expectedLoadDays the estimate on the day of that load
    */
-  record Year(
-      List<long[]> mixes,
-      int[] postponements,
-      int epochCount,
-      int relinkCount,
-      int backfillWaitDays) {}
+  record Outcome(List<Mix> mixes, double deferredPercent, long expectedLoadDays, int loadDays) {
+    List<Mix> listFirstYear() {
+      return mixes.stream().filter(mix -> mix.day() < DAY_COUNT).toList();
+    }
+  }
 
-  /**
-   * The traffic and the schedule.
-   *
-   * @param hasBatchesDuringRelinks if true, each relink waits for the next scheduled time, and the
-   *     rows of that interval form one more mix. If false, it ends before the next batch
-   */
-  record Scenario(long dailyRowCount, int intervalDays, boolean hasBatchesDuringRelinks) {}
+  /** The traffic and the schedule. */
+  record Scenario(long dailyRowCount, int intervalDays) {}
 
-  private record Relink(long[] acknowledged, long[] deferred) {}
-
-  private MixSimulation(List<String> sites, double[] shares, Scenario scenario, long seed) {
+  /** Prepares one run, of sites with these {@code shares} of the scenario's rows. */
+  MixSimulation(List<String> sites, double[] shares, Scenario scenario, long seed) {
     this.scenario = scenario;
     this.sites = sites;
     this.shares = shares;
     random = new SplittableRandom(seed);
     unsent = new long[sites.size()];
-    deferred = new long[sites.size()];
+    committed =
+        Arrays.stream(shares)
+            .mapToLong(share -> Math.round(share * scenario.dailyRowCount() * INITIAL_DAY_COUNT))
+            .toArray();
+    recentlyCommitted = new long[sites.size()];
     acknowledged = new long[sites.size()];
-    published = new long[sites.size()];
-    unrecognized = new long[sites.size()];
+    deferred = new long[sites.size()];
   }
 
-  /** Simulates sites with these {@code shares} of the scenario's rows. */
-  static Year simulateYear(List<String> sites, double[] shares, Scenario scenario, long seed) {
-    return new MixSimulation(sites, shares, scenario, seed).runDays();
+  /** Lets the first registry send a backfill of half its rows. */
+  Outcome simulateBackfill() {
+    int site = Math.max(0, Iterables.indexOf(sites, MixSimulation::isRegistry));
+    return runDays(site, BACKFILL_DAY, () -> committed[site] / 2);
+  }
+
+  /** Lets {@code site} send its initial rows after the first epoch. */
+  Outcome simulateLateSite(int site) {
+    long rowCount = committed[site];
+    committed[site] = 0;
+    return runDays(site, 0, () -> rowCount);
   }
 
   static boolean isRegistry(String site) {
     return site.startsWith("registry-");
   }
 
-  private Year runDays() {
-    long dailyRowCount = scenario.dailyRowCount();
-    Arrays.setAll(published, site -> Math.round(shares[site] * dailyRowCount * INITIAL_DAY_COUNT));
+  private Outcome runDays(int loadSite, int loadDay, LongSupplier countLoadRows) {
     List<BitSet> outageDays = Stream.generate(this::drawOutageDays).limit(sites.size()).toList();
-    int backfillSite = Math.max(0, Iterables.indexOf(sites, MixSimulation::isRegistry));
-    for (int day = 0; day < DAY_COUNT; day++) {
-      int today = day;
-      IntPredicate isLive = site -> !outageDays.get(site).get(today);
+    long expectedLoadDays = 0;
+    int loadDays = -1;
+    for (int day = 0; day < DAY_COUNT || loadDays < 0; day++) {
+      checkState(day < MAX_DAY_COUNT, "The load is incomplete after %s days", day);
+      int dayOfYear = day % DAY_COUNT;
+      IntPredicate isLive = site -> !outageDays.get(site).get(dayOfYear);
+      unsent[loadSite] += day == loadDay ? countLoadRows.getAsLong() : 0;
       for (int site = 0; site < sites.size(); site++) {
-        unsent[site] += drawRowCount(site, day, dailyRowCount);
-        if (day == BACKFILL_DAY && site == backfillSite) {
-          unsent[site] += published[site] / 2;
+        boolean hasBacklog = unsent[site] > 0;
+        unsent[site] += drawRowCount(site, day, scenario.dailyRowCount());
+        if (isLive.test(site) && unsent[site] > 0) {
+          sendBatch(site, hasBacklog);
         }
-        if (isLive.test(site)) {
-          sendBatch(site);
-        }
+      }
+      boolean isLoading = day >= loadDay && unsent[loadSite] == 0 && loadDays < 0;
+      if (isLoading && expectedLoadDays == 0) {
+        expectedLoadDays =
+            scenario.intervalDays()
+                * createPolicy().estimateIntervalCount(loadSite, deferred[loadSite]);
       }
       if ((day + 1) % scenario.intervalDays() == 0) {
-        cutEpoch(isLive);
+        cutEpoch(day, isLive);
       }
-      backfillWaitDays += deferred[backfillSite] > 0 ? 1 : 0;
+      if (isLoading && deferred[loadSite] + acknowledged[loadSite] == 0) {
+        loadDays = day - loadDay;
+      }
     }
-    mixes.add(unrecognized);
-    return new Year(mixes, postponements.toIntArray(), epochCount, relinkCount, backfillWaitDays);
+    return new Outcome(
+        mixes, 100.0 * deferredDailyBatchCount / dailyBatchCount, expectedLoadDays, loadDays);
   }
 
   private BitSet drawOutageDays() {
@@ -144,91 +145,34 @@ final class MixSimulation {
     return Math.round(shares[site] * dailyRowCount * factor * random.nextDouble(0.5, 1.5));
   }
 
-  private void sendBatch(int site) {
-    boolean isDeferred =
-        deferred[site] > 0
-            || MixPolicy.isBulkBatch(unsent[site], published[site] + acknowledged[site]);
-    (isDeferred ? deferred : acknowledged)[site] += unsent[site];
+  private void sendBatch(int site, boolean hasBacklog) {
+    committed[site] += unsent[site];
+    recentlyCommitted[site] += unsent[site];
+    boolean isUsual = createPolicy().isUsualBatch(site, unsent[site], acknowledged[site]);
+    (isUsual ? acknowledged : deferred)[site] += unsent[site];
     unsent[site] = 0;
+    dailyBatchCount += hasBacklog ? 0 : 1;
+    deferredDailyBatchCount += hasBacklog || isUsual ? 0 : 1;
   }
 
-  private void cutEpoch(IntPredicate isLive) {
-    if (finishRelink(isLive)) {
+  private void cutEpoch(int day, IntPredicate isLive) {
+    MixPolicy policy = createPolicy();
+    long[] available = new long[sites.size()];
+    Arrays.setAll(available, site -> acknowledged[site] + (isLive.test(site) ? deferred[site] : 0));
+    long[] mix = policy.fillMix(acknowledged, available);
+    if (!policy.listSingledOutSites(acknowledged, mix, isLive).isEmpty()) {
+      intervalCount++;
       return;
     }
-    MixType type = MixType.selectScheduledType(Duration.ofDays(scenario.intervalDays()));
-    boolean isMixed = isAccepted(type, acknowledged, isLive);
-    if (isMixed) {
-      mixes.add(acknowledged.clone());
-      publishEpoch();
-    }
-    if (IntStream.range(0, sites.size()).allMatch(isLive)
-        && (hasBulkBatch()
-            || createPolicy().isRelinkDue(Longs.asList(acknowledged), postponedCount))) {
-      relinkCount++;
-      relink = new Relink(acknowledged.clone(), deferred.clone());
-    }
-    boolean isRelinked = !scenario.hasBatchesDuringRelinks() && finishRelink(isLive);
-    if (!isMixed && !isRelinked) {
-      postponedCount++;
-    }
-  }
-
-  /**
-   * Ends the running relink, and returns whether it was published with the rows since its start.
-   */
-  private boolean finishRelink(IntPredicate isLive) {
-    Relink finished = relink;
-    relink = null;
-    if (finished == null) {
-      return false;
-    }
-    long[] lastMix = new long[sites.size()];
-    Arrays.setAll(
-        lastMix,
-        site ->
-            acknowledged[site]
-                - finished.acknowledged()[site]
-                + deferred[site]
-                - finished.deferred()[site]);
-    MixType type = hasBulkBatch() ? MixType.AFTER_BULK_RELINK : MixType.AFTER_RELINK;
-    if (!isAccepted(type, lastMix, isLive)) {
-      return false;
-    }
-    long[] recognized =
-        Arrays.stream(finished.acknowledged()).map(count -> count / RELINK_DILUTION).toArray();
-    Arrays.setAll(
-        unrecognized,
-        site -> unrecognized[site] + finished.acknowledged()[site] - recognized[site]);
-    mixes.addAll(List.of(recognized, lastMix));
-    publishEpoch();
-    publishRows(deferred);
-    return true;
-  }
-
-  private boolean hasBulkBatch() {
-    return Arrays.stream(deferred).sum() > 0;
-  }
-
-  private boolean isAccepted(MixType type, long[] rowCounts, IntPredicate isLive) {
-    return createPolicy().listSingledOutSites(type, Longs.asList(rowCounts), isLive).isEmpty();
+    mixes.add(new Mix(day, intervalCount, mix));
+    recentRowCounts = policy.addMix(recentlyCommitted, mix);
+    Arrays.setAll(deferred, site -> deferred[site] + acknowledged[site] - mix[site]);
+    Arrays.fill(acknowledged, 0);
+    Arrays.fill(recentlyCommitted, 0);
+    intervalCount = 1;
   }
 
   private MixPolicy createPolicy() {
-    return new MixPolicy(
-        Arrays.stream(published).mapToObj(Math::toIntExact).toList(), recentRowCounts);
-  }
-
-  private void publishEpoch() {
-    epochCount++;
-    recentRowCounts = createPolicy().addMix(Longs.asList(acknowledged));
-    publishRows(acknowledged);
-    IntStream.rangeClosed(0, postponedCount).forEach(postponements::add);
-    postponedCount = 0;
-  }
-
-  private void publishRows(long[] rowCounts) {
-    Arrays.setAll(published, site -> published[site] + rowCounts[site]);
-    Arrays.fill(rowCounts, 0);
+    return new MixPolicy(committed, recentRowCounts, intervalCount);
   }
 }

@@ -2,6 +2,7 @@ package org.ruvale.verification.privacy;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
@@ -80,21 +81,32 @@ class PrivacyEvaluationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void yearOfMixesStaysWithinOneAndAHalfTimesGuessing(boolean hasBatchesDuringRelinks) {
-    var scenario = new MixSimulation.Scenario(250_000, 1, hasBatchesDuringRelinks);
+  @ValueSource(longs = {250_000, 2_500})
+  void yearOfMixesStaysWithinOneAndAHalfTimesGuessing(long dailyRowCount) {
+    var scenario = new MixSimulation.Scenario(dailyRowCount, 1);
     MixEvaluation.YearReport daily =
         report.mixes().years().stream()
             .filter(year -> year.scenario().equals(scenario))
             .findFirst()
             .orElseThrow();
-    assertThat(daily.backfillWaitDays()).isLessThan(14);
+    assertThat((long) daily.backfillDays())
+        .isCloseTo(daily.expectedBackfillDays(), withinPercentage(25));
     assertThat(daily.registries())
         .hasSize(3)
         .allSatisfy((_, result) -> {
           assertThat(result.ratio()).isBetween(1.0, 1.5);
           assertThat(result.meanRatio()).isBetween(1.0, 1.5);
           assertThat(result.nearlyCertain()).isZero();
+        });
+  }
+
+  @Test
+  void lateFirstLoadIsHiddenInPartsButNotInARelink() {
+    assertThat(report.mixes().lateFirstLoads())
+        .hasSize(3)
+        .allSatisfy((_, load) -> {
+          assertThat(requireNonNull(load.methods().get("deferred")).ratio()).isBetween(1.0, 1.5);
+          assertThat(requireNonNull(load.methods().get("relink")).ratio()).isGreaterThan(5);
         });
   }
 
