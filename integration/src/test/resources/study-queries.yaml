@@ -343,3 +343,25 @@ measure:
     injury: injury
     gut: gut
     mind: mind
+---
+# Two life tables, an incidence and a rate, whose counts are compared with each other.
+index: {select: first, where: record_type = 'inpatient'}
+variables:
+  entry: {aggregate: index, value: end_date}
+  male: {aggregate: index, value: sex = 'male'}
+  death: {aggregate: min, value: start_date, where: record_type = 'death'}
+  visit: {aggregate: min, value: start_date, window: {anchor: end_date, from: 1}}
+group_by: {male: male}
+measures:
+  visit:
+    type: survival
+    time: COALESCE(visit, '2025-12-31') - entry
+    event: visit IS NOT NULL
+    bins: [0, 30, 60, 90, 120, 150, 180, 210, 240, 270, 300, 330, 360]
+  death:
+    type: survival
+    time: COALESCE(death, '2025-12-31') - entry
+    event: death IS NOT NULL
+    bins: [0, 30, 60, 90, 120, 150, 180, 210, 240, 270, 300, 330, 360]
+  mortality: {type: incidence, time: "COALESCE(death, '2025-12-31') - entry", event: death IS NOT NULL, max: 1000}
+  died: {type: rate, event: death IS NOT NULL}

@@ -21,6 +21,7 @@ import org.ruvale.synthetic.Population;
 import org.ruvale.synthetic.PopulationWriter;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Runs the examples and the manual's queries against the SQL oracle, and their fits against R. */
 class StudiesTest {
@@ -147,6 +148,52 @@ class StudiesTest {
     assertThat(CheckedCluster.listCells(runExactly(query)))
         .isNotEmpty()
         .noneMatch(cell -> cell.get("suppressed").asBoolean() || cell.has("warning"));
+  }
+
+  /** The oracle checks the true differences, and that no other count is withheld. */
+  @ParameterizedTest
+  @ValueSource(strings = {"1", CheckedCluster.EXACT_EPSILON})
+  void studyWithholdsCountsThatDifferByFewPersons(String epsilon) throws Exception {
+    String study =
+        """
+        index: {select: first}
+        variables:
+          age: {aggregate: index, value: age}
+          male: {aggregate: exists, where: sex = 'male'}
+          admitted: {aggregate: exists, where: record_type = 'inpatient'}
+          bmi: {aggregate: max, value: bmi}
+          rare: {aggregate: exists, where: "age = 30 AND start_date BETWEEN '2024-03-01' AND '2024-03-04'"}
+        attrition: {adult: age >= 18}
+        epsilon: %s
+        measures:
+          admitted: {type: rate, event: admitted}
+          male: {type: rate, event: male}
+          bmi: {type: mean, value: bmi, min: 10, max: 80}
+        """
+            .formatted(epsilon);
+    String query =
+        study
+            + """
+              wider: {type: rate, event: admitted OR rare}
+              imputed: {type: mean, value: CASE WHEN rare THEN 25 ELSE bmi END, min: 10, max: 80}
+            """;
+
+    JsonNode result = checked.checkQuery(query, epoch);
+
+    JsonNode measures = result.get("measures");
+    assertThat(measures.findValues("rate"))
+        .extracting(JsonNode::isNumber)
+        .containsExactly(true, true, false);
+    assertThat(measures.at("/wider/0/warning").asString()).contains("a count of 'admitted'");
+    assertThat(measures.at("/imputed/0/warning").asString()).startsWith("count, missing: null");
+    assertThat(measures.at("/imputed/0/mean").isNumber()).isTrue();
+    assertThat(measures.at("/male/0/count")).isEqualTo(result.at("/attrition/0/count"));
+
+    ObjectNode wider = measures.at("/wider/0").asObject().put("events", 1);
+    measures.at("/male/0").asObject().set("warning", wider.get("warning"));
+    assertThat(checked.oracle.findMismatches(query, result.toString()))
+        .anyMatch(x -> x.matches(".*wider.* is released, but differs from .* by \\d persons"))
+        .anyMatch(x -> x.matches(".*male.* withholds a count that is far from .*"));
   }
 
   @Test

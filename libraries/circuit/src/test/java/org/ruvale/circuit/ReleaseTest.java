@@ -74,6 +74,31 @@ class ReleaseTest {
     assertThat(output).startsWith(1, 23L * GROUP_COUNT / 2, 1, 11, 0, 0, 0, 1, 12, 1);
   }
 
+  /** With independent noise for each threshold, a flag would pass in a quarter of the groups. */
+  @Test
+  void thresholdsOfAFlagShareOneSecretSampleAndKeepTheirExactTests() {
+    var flag =
+        new Release(
+            List.of(),
+            List.of(
+                new Threshold(FIRST_TOTAL, 10, List.of(), List.of(), 10),
+                new Threshold(SECOND_TOTAL, 10, List.of(), List.of(), 10)),
+            false,
+            1_000.0);
+    IntToLongFunction totals = index -> index >= GROUP_COUNT && index % 2 == 1 ? 9 : 10;
+
+    long[] output = release(List.of(flag, flag), totals, KEY_BYTES, 0);
+
+    int[] patternCounts = new int[4];
+    for (int group = 0; group < GROUP_COUNT / 2; group++) {
+      patternCounts[(int) (2 * output[2 * group] + output[2 * group + 1])]++;
+    }
+    assertThat(IntStream.of(patternCounts))
+        .allMatch(count -> Math.abs(count - GROUP_COUNT / 8) < 80);
+    assertThat(Arrays.copyOfRange(output, GROUP_COUNT, output.length)).containsOnly(0);
+    assertThat(release(List.of(flag, flag), totals, KEY_BYTES, 0)).isEqualTo(output);
+  }
+
   @ParameterizedTest
   @ValueSource(doubles = {0.01, 1, 25})
   void releasesNoCountBelowTen(double epsilon) {

@@ -18,6 +18,12 @@ public final class QueryLimits {
   public static final int MAX_ATTRITION_STEPS = 32;
   public static final int MAX_STRATA = 256;
 
+  /** Distinct counts of one group, if several measures show counts other than the group's size. */
+  public static final int MAX_COMPARED_COUNTS = 256;
+
+  /** Pairs of such counts of different measures, times the groups. */
+  public static final int MAX_COMPARED_PAIRS = 32_768;
+
   /** Models that are fitted by Newton steps, times the groups. */
   public static final int MAX_NEWTON_FITS = 16;
 

@@ -1,5 +1,7 @@
 package org.ruvale.query;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.query.PlanSimulator.computeTotals;
 import static org.ruvale.query.PlanSimulator.releaseCells;
@@ -10,14 +12,17 @@ import static org.ruvale.query.TestQueries.EXACT_EPSILON;
 import static org.ruvale.query.TestQueries.compileMeasure;
 import static org.ruvale.query.TestQueries.formatQuery;
 
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.hipparchus.distribution.continuous.GammaDistribution;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -71,6 +76,7 @@ class DisclosureControlTest {
           // NewtonFitTest checks that the steps cost at most their share.
           double loss = plan.tabulation().fits().stream().mapToDouble(ModelFit::epsilon).sum();
           for (int group = 0; group < plan.tabulation().getGroupCount(); group++) {
+            loss += computeFlagLoss(plan, totals, group);
             for (Release release : plan.releases()) {
               for (Release.Statistic statistic : release.statistics()) {
                 loss +=
@@ -84,6 +90,53 @@ class DisclosureControlTest {
         assertThat(maxLoss).as(query).isBetween(0.7 * epsilon, epsilon);
       }
     }
+  }
+
+  /** Cube noise costs twice the largest change of a tested sum, divided by its scale. */
+  private static double computeFlagLoss(Plan plan, long[] totals, int group) {
+    double loss = 0;
+    for (Release release : plan.releases()) {
+      double scale = requireNonNullElse(release.secretNoiseScale(), Double.POSITIVE_INFINITY);
+      for (Release.Threshold threshold : release.thresholds()) {
+        long change = sumTerms(plan, release, threshold.exactValue(), totals, group);
+        loss = Math.max(loss, 2 * Math.abs(change) / scale);
+      }
+    }
+    return loss;
+  }
+
+  /** Ten persons are the most at which one person changes a flag's exact test. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3, 12})
+  void separationFlagsCostAtMostTheirShareOfDelta(int rateCount) {
+    double delta = 1e-3;
+    var compiler =
+        new QueryCompiler(
+            new QuerySettings(
+                DataDictionary.DEFAULT,
+                List.of("north"),
+                BigDecimal.ONE,
+                BigDecimal.valueOf(delta),
+                10));
+    String rates =
+        LongStream.range(0, rateCount)
+            .mapToObj("r%1$d: {type: rate, event: bmi > 20 + %1$d}"::formatted)
+            .collect(Collectors.joining(", ", "{", "}"));
+    Plan plan = compiler.compile(formatQuery(rates, 1, 1)).plan();
+    Release flag = plan.releases().getLast();
+    Release.Threshold threshold = flag.thresholds().getFirst();
+    double margin =
+        (threshold.noisyThreshold() - 10 * getMaxChange(threshold))
+            / requireNonNull(flag.secretNoiseScale());
+
+    // A coordinate is uniform on a side whose shape is the number of flags plus 1.
+    var side = new GammaDistribution(rateCount, 1);
+    double tail = 0;
+    for (double length = 2 * margin; length < 2 * margin + 100; length += 0.01) {
+      tail += 0.01 * side.density(length) * (0.5 - margin / length);
+    }
+
+    assertThat(tail * (2 * rateCount - 1)).isBetween(0.2 * delta, 0.999 * delta);
   }
 
   /**

@@ -1,7 +1,9 @@
 package org.ruvale.circuit.release;
 
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
@@ -9,6 +11,7 @@ import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
 import org.ruvale.mpc.circuit.Rows;
 import org.ruvale.mpc.circuit.SharedCircuit;
+import org.ruvale.mpc.noise.CubeNoise;
 import org.ruvale.mpc.noise.DiscreteLaplace;
 import org.ruvale.mpc.party.BitMatrix;
 import org.ruvale.mpc.party.PairKeys;
@@ -51,10 +54,26 @@ public final class ReleaseProgram {
             .mapToDouble(Release.Statistic::noiseScale)
             .toArray();
     long[][] noise = DiscreteLaplace.sample(party, noiseKeys, scales, groupCount);
-    Lanes lanes = new Lanes(party.getIndex() == 0 ? 1 : 0, totals, noise);
+    Lanes lanes =
+        new Lanes(
+            party.getIndex() == 0 ? 1 : 0,
+            totals,
+            noise,
+            LongBuffer.wrap(sampleSecretNoise(party, noiseKeys)));
     List<SharedPlane> planes = RingConversion.convertToPlanes(party, lanes.values);
     SharedPlane passes = evaluateThresholds(party, planes.getLast(), lanes.firstMargins);
     return maskOutput(party, planes, passes, lanes.releaseByWord);
+  }
+
+  /** Returns additive shares of a sample for each group and each flag with secret noise. */
+  private long[] sampleSecretNoise(Party party, PairKeys noiseKeys) {
+    List<Double> scales = Release.listSecretNoiseScales(releases);
+    if (scales.isEmpty()) {
+      return new long[0];
+    }
+    var cube = new CubeNoise.Cube(scales.size(), scales.getFirst());
+    return CubeNoise.sample(
+        party, noiseKeys.deriveKeys("flags"), Collections.nCopies(groupCount, cube));
   }
 
   /** Additive shares of the output words before masking, and then of the thresholds' margins. */
@@ -66,7 +85,7 @@ public final class ReleaseProgram {
 
     final int[] releaseByWord = new int[plan.getReleasesLength()];
 
-    Lanes(long shareOfOne, long[] totals, long[][] noise) {
+    Lanes(long shareOfOne, long[] totals, long[][] noise, LongBuffer secretNoise) {
       int thresholdCount = releases.stream().mapToInt(release -> release.thresholds().size()).sum();
       int totalCount = plan.tabulation().getTotalCount();
       values = new long[releaseByWord.length + 2 * thresholdCount * groupCount];
@@ -88,13 +107,16 @@ public final class ReleaseProgram {
                     + noise[noiseIndex++][group];
           }
           firstMargins[position++] = margin;
+          boolean hasSecretNoise = release.secretNoiseScale() != null;
+          long secretSample = hasSecretNoise ? secretNoise.get() : 0;
           for (Release.Threshold threshold : release.thresholds()) {
-            values[margin++] =
-                release.sumTerms(threshold.exactValue(), totals, totalCount, group)
-                    - shareOfOne * threshold.exactThreshold();
-            values[margin++] =
-                threshold.sumStatistics(values, firstStatistic)
-                    - shareOfOne * threshold.noisyThreshold();
+            long exactSum = release.sumTerms(threshold.exactValue(), totals, totalCount, group);
+            long noisySum =
+                hasSecretNoise
+                    ? exactSum + secretSample
+                    : threshold.sumStatistics(values, firstStatistic);
+            values[margin++] = exactSum - shareOfOne * threshold.exactThreshold();
+            values[margin++] = noisySum - shareOfOne * threshold.noisyThreshold();
           }
         }
       }

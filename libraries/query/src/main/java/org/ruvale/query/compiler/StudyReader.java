@@ -2,11 +2,9 @@ package org.ruvale.query.compiler;
 
 import static org.ruvale.query.QueryLimits.MAX_ATTRITION_STEPS;
 import static org.ruvale.query.QueryLimits.MAX_MEASURES;
-import static org.ruvale.query.expression.Expressions.TRUE;
 import static org.ruvale.query.expression.Expressions.andAll;
 import static org.ruvale.query.expression.Expressions.clamp;
 import static org.ruvale.query.expression.Expressions.constant;
-import static org.ruvale.query.expression.Expressions.requiresNonZero;
 import static org.ruvale.query.expression.Expressions.subtract;
 
 import java.util.ArrayList;
@@ -14,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.ruvale.query.expression.Expression;
+import org.ruvale.query.expression.Implications;
 import org.ruvale.query.expression.Interval;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.Study;
@@ -78,7 +77,7 @@ final class StudyReader {
         filters.addAll(conditions);
         conditions.clear();
       }
-      conditions.removeIf(condition -> isImplied(condition, cohort));
+      conditions.removeIf(condition -> Implications.provesImplication(cohort, condition));
       entries.add(new Study.Entry(name, measure, andAll(conditions)));
     });
     Optional<Study.Truncation> truncation =
@@ -93,10 +92,6 @@ final class StudyReader {
       throw node.createError("expected 1 to " + maxCount + " entries");
     }
     return node.readOrderedFields();
-  }
-
-  private static boolean isImplied(Expression consequence, Expression premise) {
-    return consequence.equals(TRUE) || requiresNonZero(premise, consequence);
   }
 
   private static Study.Truncation createTruncation(Variables variables, int limit) {

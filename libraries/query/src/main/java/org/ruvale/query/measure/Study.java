@@ -3,6 +3,7 @@ package org.ruvale.query.measure;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.query.expression.Expression;
+import org.ruvale.query.expression.Expressions;
 
 /**
  * Everything that a query releases about its cohort.
@@ -14,6 +15,11 @@ public record Study(
     boolean usesNames,
     List<AttritionStep> attrition,
     @Nullable Truncation truncation) {
+
+  /** Returns the condition for a unit to remain after all steps of {@code attrition}. */
+  public Expression getRetainedCondition() {
+    return Expressions.andAll(attrition.stream().map(AttritionStep::condition).toList());
+  }
 
   /**
    * One measure.

@@ -37,7 +37,11 @@ public final class PlanDigest {
       case Record record -> {
         putValue(hasher.putChar('R'), getTypeTag(record));
         for (RecordComponent component : COMPONENTS.get(record.getClass())) {
-          putValue(hasher, readComponent(record, component));
+          Object componentValue = readComponent(record, component);
+          // A plan without an optional last component keeps the digest that control has stored.
+          if (componentValue != null) {
+            putValue(hasher, componentValue);
+          }
         }
       }
       case String text -> hasher.putChar('S').putInt(text.length()).putString(text, UTF_8);
@@ -67,7 +71,7 @@ public final class PlanDigest {
         }
       };
 
-  private static Object readComponent(Record record, RecordComponent component) {
+  private static @Nullable Object readComponent(Record record, RecordComponent component) {
     try {
       return component.getAccessor().invoke(record);
     } catch (ReflectiveOperationException e) {

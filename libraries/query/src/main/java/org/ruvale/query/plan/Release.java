@@ -1,6 +1,8 @@
 package org.ruvale.query.plan;
 
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Noisy statistics of one group that are output together, and only if all {@code thresholds} pass.
@@ -9,13 +11,29 @@ import java.util.List;
  *
  * @param pooled whether the first group's release has the totals of all groups together; the other
  *     groups' totals are then zero
+ * @param secretNoiseScale if not null, the release is a flag whose noisy tests read no statistic,
+ *     but add one secret sample to each {@link Threshold#exactValue}. The samples of a group's
+ *     flags are the coordinates of one vector of cube noise, so all such flags have the same scale.
  */
-public record Release(List<Statistic> statistics, List<Threshold> thresholds, boolean pooled) {
+public record Release(
+    List<Statistic> statistics,
+    List<Threshold> thresholds,
+    boolean pooled,
+    @Nullable Double secretNoiseScale) {
   /** Multiplies every noise scale, so that floating-point rounding never makes one too small. */
   public static final double SCALE_ROUNDING_FACTOR = 1 + 1e-12;
 
   public Release(List<Statistic> statistics, List<Threshold> thresholds) {
     this(statistics, thresholds, false);
+  }
+
+  public Release(List<Statistic> statistics, List<Threshold> thresholds, boolean pooled) {
+    this(statistics, thresholds, pooled, null);
+  }
+
+  /** Returns the {@link #secretNoiseScale} of each of {@code releases} that has one. */
+  public static List<Double> listSecretNoiseScales(List<Release> releases) {
+    return releases.stream().flatMap(x -> Stream.ofNullable(x.secretNoiseScale)).toList();
   }
 
   /** The total at {@code totalIndex} of the group's totals, times {@code coefficient}. */

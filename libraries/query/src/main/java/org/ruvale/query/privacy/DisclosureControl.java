@@ -47,6 +47,9 @@ public final class DisclosureControl {
   /** The part of epsilon for noisy person counts, where those lower the thresholds. */
   private static final double PERSON_COUNT_SHARE = 0.2;
 
+  /** The part of epsilon for {@link SeparationFlags}, if the study has any. */
+  private static final double SEPARATION_SHARE = 0.1;
+
   /** The part of a Newton fit's epsilon for the thresholded counts that it starts from. */
   private static final double FIT_START_SHARE = 0.08;
 
@@ -68,6 +71,8 @@ public final class DisclosureControl {
 
   private final Parameters parameters;
   private final List<Component> components;
+  private final SeparationFlags separation;
+  private final double separationShare;
   private final boolean noisesPersonCounts;
   private final long affectedThresholdCount;
   private final StatisticVector personCounts =
@@ -84,12 +89,19 @@ public final class DisclosureControl {
   private record SizedThreshold(Threshold threshold, long likelyReleasedCount) {}
 
   private DisclosureControl(
-      Parameters parameters, List<Component> components, boolean noisesPersonCounts) {
+      Parameters parameters,
+      List<Component> components,
+      SeparationFlags separation,
+      boolean noisesPersonCounts) {
+    long flagCount = separation.listFlaggedSets().size();
     this.parameters = parameters;
     this.components = components;
+    this.separation = separation;
+    this.separationShare = flagCount == 0 ? 0 : SEPARATION_SHARE;
     this.noisesPersonCounts = noisesPersonCounts;
     this.affectedThresholdCount =
-        components.stream().mapToLong(this::countAffectedThresholds).sum();
+        components.stream().mapToLong(this::countAffectedThresholds).sum()
+            + flagCount * Math.min(parameters.groupCount, parameters.unitLimit);
   }
 
   /**
@@ -99,12 +111,19 @@ public final class DisclosureControl {
    */
   public static Mechanism protectStudy(Study study, Parameters parameters) {
     List<Component> components = StudyStatistics.listComponents(study);
-    Mechanism onUnits = new DisclosureControl(parameters, components, false).buildMechanism();
+    var separation =
+        new SeparationFlags(
+            components.stream().map(Component::countedSets).toList(),
+            study.getRetainedCondition(),
+            parameters.groupCount);
+    Mechanism onUnits =
+        new DisclosureControl(parameters, components, separation, false).buildMechanism();
     if (parameters.unitLimit == 1) {
       return onUnits;
     }
     // A count of units proves enough persons only when it is unitLimit times as large.
-    Mechanism onPersons = new DisclosureControl(parameters, components, true).buildMechanism();
+    Mechanism onPersons =
+        new DisclosureControl(parameters, components, separation, true).buildMechanism();
     ToLongFunction<Mechanism> sumLikelyCounts =
         x ->
             x.parts().stream()
@@ -158,9 +177,13 @@ public final class DisclosureControl {
       }
     }
     if (noisesPersonCounts) {
-      allocateEpsilon("", personCounts, affectedThresholdCount, PERSON_COUNT_SHARE);
+      allocateEpsilon(
+          "", personCounts, affectedThresholdCount, PERSON_COUNT_SHARE * (1 - separationShare));
     }
     List<Part> parts = components.stream().map(this::addReleases).toList();
+    if (separationShare > 0) {
+      addSeparationFlags();
+    }
     return new Mechanism(
         parameters,
         List.copyOf(firstTotalIndexes.keySet()),
@@ -168,12 +191,25 @@ public final class DisclosureControl {
         List.copyOf(fits),
         parts,
         List.copyOf(allocations.values()),
+        new Mechanism.Separation(
+            separation.listFlaggedSets(), parameters.epsilon * separationShare),
         // A larger population is refused for free, so a finer limit would reveal its exact size.
         Long.highestOneBit((long) Math.max(0, maxPersonCount)));
   }
 
+  private void addSeparationFlags() {
+    double sensitivity = (double) SeparationFlags.UNIT_WEIGHT * parameters.unitLimit;
+    double scale =
+        Release.SCALE_ROUNDING_FACTOR * 2 * sensitivity / (parameters.epsilon * separationShare);
+    releases.addAll(
+        separation.buildReleases(parameters, scale, getThresholdDelta(), this::toTerms));
+    limitPopulation(sensitivity, 0x1p61);
+  }
+
   private double getShare(Component component) {
-    return component.share() * (noisesPersonCounts ? 1 - PERSON_COUNT_SHARE : 1);
+    return component.share()
+        * (1 - separationShare)
+        * (noisesPersonCounts ? 1 - PERSON_COUNT_SHARE : 1);
   }
 
   /** Adds a fit that starts from the last release, and the exact flags of its levels. */
@@ -242,7 +278,9 @@ public final class DisclosureControl {
         section.rows().size(),
         countLevels(component) + flags.size(),
         rows.getFirst().vector().sensitivity,
-        thresholds.stream().mapToLong(SizedThreshold::likelyReleasedCount).max().orElseThrow());
+        thresholds.stream().mapToLong(SizedThreshold::likelyReleasedCount).max().orElseThrow(),
+        section.findGroupRows(),
+        component.countedSets());
   }
 
   private static List<Threshold> listThresholds(List<SizedThreshold> thresholds) {

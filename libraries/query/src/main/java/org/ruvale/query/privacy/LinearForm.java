@@ -45,6 +45,9 @@ record LinearForm(Map<Total, Long> coefficients) {
 
   /** Returns the same combination over the units for which {@code condition} holds. */
   LinearForm restrictTo(Expression condition) {
+    if (condition.equals(TRUE)) {
+      return this;
+    }
     var restricted = new LinkedHashMap<Total, Long>();
     coefficients.forEach((total, value) -> {
       Total replacement =

@@ -33,7 +33,7 @@ public final class MeasureStatistics {
   private static final long MAX_BERNSTEIN_RANGE = 1 << 17;
 
   /** The count, mean and variance determine the count of each of this many values. */
-  private static final int MOMENT_COUNT = 3;
+  static final int MOMENT_COUNT = 3;
 
   /** Times are summed in each cell as histograms of their digits in this base. */
   private static final int DIGIT_BASE = 4;

@@ -1,6 +1,8 @@
 package org.ruvale.query.privacy;
 
+import java.util.BitSet;
 import java.util.List;
+import org.ruvale.query.expression.Expression;
 import org.ruvale.query.plan.ModelFit;
 import org.ruvale.query.plan.Release;
 import org.ruvale.query.plan.Tabulation.Tally;
@@ -9,7 +11,7 @@ import org.ruvale.query.plan.Tabulation.Tally;
  * A study with its noise and thresholds.
  *
  * @param releases for each of {@code parts}, its statistics followed by any noisy person counts,
- *     and then its flags
+ *     and then its flags; last, the flags of {@code separation}
  * @param parts one for each measure, then one for any attrition table, then one for any truncation
  * @param maxPersonCount the largest power of two of persons for which no statistic overflows
  */
@@ -20,6 +22,7 @@ public record Mechanism(
     List<ModelFit> fits,
     List<Part> parts,
     List<Allocation> allocations,
+    Separation separation,
     long maxPersonCount) {
 
   /**
@@ -28,9 +31,22 @@ public record Mechanism(
    * @param unitWeight what one unit adds to a count in the section's first vector
    * @param likelyReleasedCount the smallest thresholded count that passes its threshold in 95% of
    *     runs
+   * @param groupRows the statistics that add up to all units, times {@code unitWeight}
    */
   public record Part(
-      int statisticCount, int flagCount, long unitWeight, long likelyReleasedCount) {}
+      int statisticCount,
+      int flagCount,
+      long unitWeight,
+      long likelyReleasedCount,
+      BitSet groupRows,
+      List<CountedSet> countedSets) {}
+
+  /**
+   * The flags of {@link SeparationFlags}, and their part of epsilon.
+   *
+   * @param flaggedSets each flag's {@link CountedSet#members}
+   */
+  public record Separation(List<Expression> flaggedSets, double epsilon) {}
 
   /**
    * A vector of statistics and its part of epsilon.

@@ -2,7 +2,9 @@ package org.ruvale.query.privacy;
 
 import static org.ruvale.query.expression.Expressions.TRUE;
 
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.query.expression.Expression;
@@ -72,6 +74,13 @@ record Section(
               subtracted,
               multiple);
     }
+  }
+
+  /** Returns the rows of the first vector. Each unit adds its sensitivity to their sum. */
+  BitSet findGroupRows() {
+    return IntStream.range(0, rows.size())
+        .filter(index -> rows.get(index).vector.equals(rows.getFirst().vector))
+        .collect(BitSet::new, BitSet::set, BitSet::or);
   }
 
   Stream<ThresholdedCount> streamAllThresholdedCounts() {

@@ -2,7 +2,6 @@ package org.ruvale.query.privacy;
 
 import static org.ruvale.query.expression.Expressions.TRUE;
 import static org.ruvale.query.expression.Expressions.and;
-import static org.ruvale.query.expression.Expressions.andAll;
 import static org.ruvale.query.expression.Expressions.constant;
 import static org.ruvale.query.expression.Expressions.not;
 import static org.ruvale.query.expression.Expressions.select;
@@ -31,6 +30,7 @@ final class StudyStatistics {
    * @param pooled whether the section covers all groups together
    * @param design the Newton fit that follows the section, within the same share
    * @param fitUsesTable see {@link Measure.NewtonRegression#usesTable}
+   * @param countedSets those of a measure, if the study has others
    */
   record Component(
       String prefix,
@@ -38,7 +38,12 @@ final class StudyStatistics {
       double share,
       boolean pooled,
       ModelFit.@Nullable Design design,
-      boolean fitUsesTable) {}
+      boolean fitUsesTable,
+      List<CountedSet> countedSets) {
+    static Component createPooled(String prefix, Section section, double share) {
+      return new Component(prefix, section, share, true, null, false, List.of());
+    }
+  }
 
   private StudyStatistics() {}
 
@@ -47,7 +52,7 @@ final class StudyStatistics {
     double share =
         (truncation == null ? 1 : 1 - TRUNCATION_SHARE)
             / (study.entries().size() + (study.attrition().isEmpty() ? 0 : 1));
-    Expression retained = andAll(study.attrition().stream().map(AttritionStep::condition).toList());
+    Expression retained = study.getRetainedCondition();
     var components = new ArrayList<Component>();
     for (Study.Entry entry : study.entries()) {
       Section section =
@@ -66,16 +71,15 @@ final class StudyStatistics {
                   ? FitStatistics.createDesign(regression, and(retained, entry.complete()))
                   : null,
               entry.measure() instanceof Measure.NewtonRegression regression
-                  && regression.usesTable()));
+                  && regression.usesTable(),
+              study.entries().size() > 1 ? CountedSets.listSets(entry, section) : List.of()));
     }
     if (!study.attrition().isEmpty()) {
       components.add(
-          new Component(
-              "attrition: ", specifyAttrition(study.attrition()), share, true, null, false));
+          Component.createPooled("attrition: ", specifyAttrition(study.attrition()), share));
     }
     if (truncation != null) {
-      components.add(
-          new Component("", specifyTruncation(truncation), TRUNCATION_SHARE, true, null, false));
+      components.add(Component.createPooled("", specifyTruncation(truncation), TRUNCATION_SHARE));
     }
     return components;
   }

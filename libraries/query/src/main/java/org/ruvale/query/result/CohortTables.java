@@ -4,10 +4,13 @@ import static org.ruvale.query.result.Estimates.computeHalfWidth;
 import static org.ruvale.query.result.Estimates.formatNumber;
 import static org.ruvale.query.result.Estimates.formatNumbers;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.ruvale.query.measure.Study;
 import org.ruvale.query.measure.Study.AttritionStep;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -69,26 +72,33 @@ final class CohortTables {
    * them, or else the difference from another measure's count would give that number.
    */
   static void writeMissing(Released released, ObjectNode cell) {
+    BitSet rows = released.part().groupRows();
     long count =
-        Math.round(
-            (double) released.values()[released.part().statisticCount() - 1]
-                / released.part().unitWeight());
+        Math.round(released.countUnits(rows))
+            - Math.round(released.countUnits(rows.get(0, rows.length() - 1)));
     if (released.flags().getLast()) {
       cell.put("missing", count);
       return;
     }
     cell.putNull("missing");
-    for (String field : List.of("count", "at_risk")) {
-      for (ObjectNode parent :
-          cell.findParents(field).stream().map(ObjectNode.class::cast).toList()) {
-        if (parent.get(field).isNumber()) {
+    cell.put("note", "missing is null: too few persons, or none, have a null; counts include them");
+    for (ObjectNode parent : listCellAndIntervals(cell)) {
+      for (String field : List.of("count", "at_risk")) {
+        if (parent.hasNonNull(field)) {
           parent.put(field, parent.get(field).asLong() + count);
         }
       }
     }
-    if (cell.has("xtx")) {
-      cell.putNull("xtx").putNull("xty").putNull("yty");
+    if (cell.has("crude_rate")) {
+      cell.set(
+          "crude_rate", formatNumber(cell.get("events").asDouble() / cell.get("count").asDouble()));
     }
+  }
+
+  static List<ObjectNode> listCellAndIntervals(ObjectNode cell) {
+    return Stream.concat(
+            Stream.of(cell), cell.path("intervals").valueStream().map(JsonNode::asObject))
+        .toList();
   }
 
   private static long roundCount(long count, long unit) {

@@ -18,8 +18,15 @@ import org.ruvale.query.privacy.NoisyThresholds;
 final class OutputReader {
   private OutputReader() {}
 
-  /** Returns, for each part of the mechanism, what was released in each group. */
-  static List<List<Released>> readParts(CompiledQuery query, long[] output) {
+  /**
+   * What the aggregators released.
+   *
+   * @param parts for each part of the mechanism, one element for each group
+   * @param separationFlags for each group, the flags of {@link Mechanism#separation}
+   */
+  record Output(List<List<Released>> parts, List<List<Boolean>> separationFlags) {}
+
+  static Output readOutput(CompiledQuery query, long[] output) {
     Plan plan = query.plan();
     checkArgument(
         output.length == plan.getOutputLength(),
@@ -29,6 +36,7 @@ final class OutputReader {
     List<Mechanism.Part> parts = query.mechanism().parts();
     List<List<Released>> released =
         parts.stream().<List<Released>>map(_ -> new ArrayList<>()).toList();
+    var separationFlags = new ArrayList<List<Boolean>>();
     var thresholds = new NoisyThresholds(query.mechanism().parameters());
     LongBuffer words = LongBuffer.wrap(output, 0, plan.getReleasesLength());
     LongBuffer fitWords = LongBuffer.wrap(output).position(plan.getReleasesLength());
@@ -49,8 +57,11 @@ final class OutputReader {
             .get(index)
             .add(new Released(release, parts.get(index), thresholds, passed, values, flags, fit));
       }
+      var groupFlags = new ArrayList<Boolean>();
+      releases.forEachRemaining(_ -> groupFlags.add(readFlag(words)));
+      separationFlags.add(groupFlags);
     }
-    return released;
+    return new Output(released, separationFlags);
   }
 
   private static double[] readFit(Plan plan, int releaseIndex, LongBuffer words) {

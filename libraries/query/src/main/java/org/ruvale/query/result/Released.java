@@ -2,6 +2,7 @@ package org.ruvale.query.result;
 
 import com.google.common.collect.ImmutableSortedMultiset;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.ruvale.query.plan.Release;
@@ -48,6 +49,19 @@ record Released(
 
   long sumValues(int from, int to) {
     return Arrays.stream(values, from, to).sum();
+  }
+
+  /** Returns the sum, in units, of statistics of the first vector. */
+  double countUnits(BitSet rows) {
+    return (double) sumValues(rows) / part.unitWeight();
+  }
+
+  long sumValues(BitSet rows) {
+    return rows.stream().mapToLong(row -> values[row]).sum();
+  }
+
+  Released copyValues() {
+    return new Released(release, part, thresholds, passed, values.clone(), flags, fit);
   }
 
   /** Returns the noise variance, in units, of a sum of statistics of the first vector. */

@@ -5,9 +5,12 @@ import static org.ruvale.query.expression.Expressions.TRUE;
 import static org.ruvale.query.result.Estimates.JSON;
 import static org.ruvale.query.result.Estimates.formatNumber;
 
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.fit.PlanFits;
 import org.ruvale.query.measure.Dimension;
@@ -33,7 +36,8 @@ public final class ResultBuilder {
    */
   public static byte[] buildResult(CompiledQuery query, String queryId, long epoch, long[] output) {
     Study study = query.study();
-    List<List<Released>> parts = OutputReader.readParts(query, output);
+    OutputReader.Output released = OutputReader.readOutput(query, output);
+    List<List<Released>> parts = reconcileParts(query, released.parts());
     ObjectNode result = JSON.objectNode();
     result.put("query_id", queryId).put("status", "released").put("epoch", epoch);
     writeScope(query, result);
@@ -47,6 +51,10 @@ public final class ResultBuilder {
           parts.get(study.entries().size()).getFirst(),
           result.putArray("attrition"));
     }
+    List<CountSeparation> separations =
+        released.separationFlags().stream()
+            .map(flags -> new CountSeparation(query.mechanism().separation().flaggedSets(), flags))
+            .toList();
     for (int index = 0; index < study.entries().size(); index++) {
       Study.Entry entry = study.entries().get(index);
       ArrayNode cells =
@@ -54,8 +62,44 @@ public final class ResultBuilder {
               ? result.withObjectProperty("measures").putArray(entry.name())
               : result.putArray("cells");
       writeCells(entry, query.dimensions(), parts.get(index), cells);
+      for (int group = 0; group < cells.size(); group++) {
+        ObjectNode cell = cells.get(group).asObject();
+        withholdMoments(study, cell);
+        separations.get(group).protectCell(entry, released.parts().get(index).get(group), cell);
+      }
     }
     return result.toString().getBytes(UTF_8);
+  }
+
+  /** Returns copies of {@code parts} with {@link ConsistentCounts}. */
+  private static List<List<Released>> reconcileParts(
+      CompiledQuery query, List<List<Released>> parts) {
+    int measureCount = query.study().entries().size();
+    boolean usesAttrition = !query.study().attrition().isEmpty() && query.dimensions().isEmpty();
+    if (measureCount == 1 && !usesAttrition) {
+      return parts;
+    }
+    List<List<Released>> copies =
+        parts.stream().map(groups -> groups.stream().map(Released::copyValues).toList()).toList();
+    var groupRows = new ArrayList<BitSet>();
+    query.mechanism().parts().subList(0, measureCount).forEach(x -> groupRows.add(x.groupRows()));
+    if (usesAttrition) {
+      groupRows.add(new BitSet());
+      groupRows.getLast().set(query.study().attrition().size());
+    }
+    IntStream.range(0, copies.getFirst().size())
+        .mapToObj(group -> copies.stream().limit(groupRows.size()).map(x -> x.get(group)).toList())
+        .forEach(group -> ConsistentCounts.reconcileCounts(group, groupRows));
+    return copies;
+  }
+
+  /** The moments of a linear regression hold counts that no flag separates from other counts. */
+  private static void withholdMoments(Study study, ObjectNode cell) {
+    if (cell.hasNonNull("xtx") && (study.entries().size() > 1 || cell.path("missing").isNull())) {
+      cell.putNull("xtx").putNull("xty").putNull("yty");
+      String reason = "xtx, xty and yty are null: only a query without other counts shows them";
+      cell.put("note", cell.has("note") ? cell.get("note").asString() + "; " + reason : reason);
+    }
   }
 
   /** Returns the cost, noise and thresholds of a query as UTF-8 JSON. They depend on no data. */
@@ -89,6 +133,7 @@ public final class ResultBuilder {
       entry.set("epsilon", formatNumber(fit.epsilon()));
       entry.set("standard_deviation", formatNumber(PlanFits.estimateScoreDeviation(fit)));
     }
+    writeSeparation(query, noise);
     writeCapacity(query, summary);
     summary.put("shared_bits_per_record", CostModel.countSharedPlanes(query.plan()));
     summary.put("estimated_gates_per_record", query.estimatedGatesPerRecord());
@@ -142,6 +187,20 @@ public final class ResultBuilder {
           Measure.EventRegression _ ->
           "the events and the non-events";
     };
+  }
+
+  private static void writeSeparation(CompiledQuery query, ArrayNode noise) {
+    Mechanism.Separation separation = query.mechanism().separation();
+    int dimension = separation.flaggedSets().size();
+    if (dimension > 0) {
+      double deviation =
+          Math.sqrt((dimension + 1) * (dimension + 2) / 3.0)
+              * query.mechanism().parameters().unitLimit()
+              / separation.epsilon();
+      ObjectNode entry = noise.addObject().put("statistic", "differences between measures");
+      entry.set("epsilon", formatNumber(separation.epsilon()));
+      entry.set("standard_deviation", formatNumber(deviation));
+    }
   }
 
   /** Describes what the aggregators see of the cohort's size, if anything. */

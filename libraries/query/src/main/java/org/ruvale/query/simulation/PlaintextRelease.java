@@ -1,5 +1,6 @@
 package org.ruvale.query.simulation;
 
+import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -71,12 +72,9 @@ public final class PlaintextRelease {
       long[] statistics = pass.computeStatistics(passTotals);
       int position = 0;
       for (FitPass.StatisticVector vector : pass.vectors()) {
-        long side = 0;
-        for (int index = 0; index <= vector.statistics().size(); index++) {
-          side += (long) (vector.noiseScale() * random.nextExponential());
-        }
-        for (int index = 1; index <= vector.statistics().size(); index++) {
-          statistics[position++] += random.nextLong(side + index) - (side + index) / 2;
+        for (long sample :
+            sampleCubeNoise(vector.statistics().size(), vector.noiseScale(), random)) {
+          statistics[position++] += sample;
         }
       }
       return statistics;
@@ -86,9 +84,15 @@ public final class PlaintextRelease {
   /** Returns the output without the model fits. */
   public static long[] releaseTotals(Plan plan, long[] totals, RandomGenerator random) {
     int totalCount = plan.tabulation().getTotalCount();
+    List<Double> secretScales = Release.listSecretNoiseScales(plan.releases());
     LongStream.Builder output = LongStream.builder();
     for (int group = 0; group < plan.tabulation().getGroupCount(); group++) {
       long[] tested = {};
+      LongBuffer secretNoise =
+          LongBuffer.wrap(
+              secretScales.isEmpty()
+                  ? new long[0]
+                  : sampleCubeNoise(secretScales.size(), secretScales.getFirst(), random));
       for (Release release : plan.releases()) {
         long[] noisy = new long[release.statistics().size()];
         for (int index = 0; index < noisy.length; index++) {
@@ -99,11 +103,14 @@ public final class PlaintextRelease {
         }
         tested = noisy.length > 0 ? noisy : tested;
         boolean passed = true;
+        boolean hasSecretNoise = release.secretNoiseScale() != null;
+        long secretSample = hasSecretNoise ? secretNoise.get() : 0;
         for (Release.Threshold threshold : release.thresholds()) {
+          long exactSum = release.sumTerms(threshold.exactValue(), totals, totalCount, group);
+          long noisySum =
+              hasSecretNoise ? exactSum + secretSample : threshold.sumStatistics(tested, 0);
           passed &=
-              release.sumTerms(threshold.exactValue(), totals, totalCount, group)
-                      >= threshold.exactThreshold()
-                  && threshold.sumStatistics(tested, 0) >= threshold.noisyThreshold();
+              exactSum >= threshold.exactThreshold() && noisySum >= threshold.noisyThreshold();
         }
         output.add(passed ? 1 : 0);
         for (long value : noisy) {
@@ -112,6 +119,18 @@ public final class PlaintextRelease {
       }
     }
     return output.build().toArray();
+  }
+
+  private static long[] sampleCubeNoise(int dimension, double scale, RandomGenerator random) {
+    long side = 0;
+    for (int index = 0; index <= dimension; index++) {
+      side += (long) (scale * random.nextExponential());
+    }
+    long[] samples = new long[dimension];
+    for (int index = 1; index <= dimension; index++) {
+      samples[index - 1] = random.nextLong(side + index) - (side + index) / 2;
+    }
+    return samples;
   }
 
   /** A discrete Laplace sample is the difference of two geometric ones. */

@@ -1,24 +1,40 @@
 package org.ruvale.verification.oracle;
 
+import java.util.ArrayList;
 import java.util.List;
 import tools.jackson.databind.JsonNode;
 
-/** Assertions on one part of a released result; each failure adds a line to {@code mismatches}. */
-record CellCheck(JsonNode node, String path, NoiseBound noise, List<String> mismatches) {
+/**
+ * Assertions on one part of a released result; each failure adds a line to {@code mismatches}.
+ *
+ * @param withheldFields the fields that {@link DifferenceCheck} checks instead
+ */
+record CellCheck(
+    JsonNode node,
+    String path,
+    NoiseBound noise,
+    List<String> withheldFields,
+    List<String> mismatches) {
   static final int MIN_CELL_SIZE = 10;
 
   private static final double RELATIVE_ROUNDING_ERROR = 1e-9;
 
   CellCheck getField(String name) {
-    return new CellCheck(node.path(name), path + "." + name, noise, mismatches);
+    return new CellCheck(
+        node.path(name),
+        path + "." + name,
+        noise,
+        withheldFields,
+        withheldFields.contains(name) && node.path(name).isNull() ? new ArrayList<>() : mismatches);
   }
 
   CellCheck getElement(int index) {
-    return new CellCheck(node.path(index), path + "[" + index + "]", noise, mismatches);
+    return new CellCheck(
+        node.path(index), path + "[" + index + "]", noise, withheldFields, mismatches);
   }
 
   CellCheck splitEpsilon(double divisor) {
-    return new CellCheck(node, path, noise.splitEpsilon(divisor), mismatches);
+    return new CellCheck(node, path, noise.splitEpsilon(divisor), withheldFields, mismatches);
   }
 
   void reportMismatch(String message) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +19,7 @@ public final class ExpectedResult {
   private final Set<String> sites;
   private final List<Table> tables;
   private final AttritionCheck attrition;
+  private final DifferenceCheck differences;
 
   /** One measure's strata, and the JSON pointer to its cells. */
   record Table(String pointer, Measure measure, Map<List<String>, List<Stratum>> groups) {
@@ -39,11 +41,13 @@ public final class ExpectedResult {
       long epoch,
       List<String> allSites,
       List<Table> tables,
-      AttritionCheck attrition) {
+      AttritionCheck attrition,
+      DifferenceCheck differences) {
     this.query = query;
     this.epoch = epoch;
     this.tables = tables;
     this.attrition = attrition;
+    this.differences = differences;
     sites = query.has("sites") ? readTexts(query.path("sites")) : Set.copyOf(allSites);
   }
 
@@ -75,20 +79,28 @@ public final class ExpectedResult {
         NoiseBound.createBound(
             query.path("epsilon").asDouble(1)
                 * (query.at("/index/select").asString("").equals("all") ? 0.9 : 1)
+                * (tables.size() > 1 ? 0.9 : 1)
                 / (tables.size() + (query.has("attrition") ? 1 : 0)),
             result.path("delta").asDouble(1e-9),
             query.path("index").path("limit").asInt(1));
-    CellCheck document = new CellCheck(result, "result", noise, new ArrayList<>());
+    CellCheck document = new CellCheck(result, "result", noise, List.of(), new ArrayList<>());
     document.getField("epoch").expectRange((double) epoch, (double) epoch);
     if (!readTexts(result.path("sites")).equals(sites)) {
       document.reportMismatch("expected the sites " + sites + ", but has " + result.path("sites"));
     }
     attrition.checkAttrition(document.getField("attrition"));
-    tables.forEach(table -> checkTable(table, document));
+    Map<List<String>, List<CellCheck>> cellsByGroup = new LinkedHashMap<>();
+    tables.forEach(table -> checkTable(table, document, cellsByGroup));
+    cellsByGroup.forEach((labels, cells) -> {
+      if (cells.size() == tables.size()) {
+        differences.checkGroup(labels, cells);
+      }
+    });
     return document.mismatches();
   }
 
-  private void checkTable(Table table, CellCheck document) {
+  private void checkTable(
+      Table table, CellCheck document, Map<List<String>, List<CellCheck>> cellsByGroup) {
     Map<List<String>, List<Stratum>> groups = table.groups;
     String prefix = query.has("measures") ? table.pointer + " " : "";
     Set<List<String>> listedGroups = new HashSet<>();
@@ -100,7 +112,13 @@ public final class ExpectedResult {
               .map(label -> Documents.normalizeLabel(label.isNull() ? null : label.asString()))
               .toList();
       CellCheck check =
-          new CellCheck(cell, prefix + "cell " + labels, noise, document.mismatches());
+          new CellCheck(
+              cell,
+              prefix + "cell " + labels,
+              noise,
+              DifferenceCheck.listWithheldFields(cell),
+              document.mismatches());
+      cellsByGroup.computeIfAbsent(labels, _ -> new ArrayList<>()).add(check);
       if (!listedGroups.add(labels)) {
         check.reportMismatch("is listed twice");
       }

@@ -2,6 +2,7 @@ package org.ruvale.verification.oracle;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 import tools.jackson.databind.JsonNode;
 
 /** {@code {type: incidence}}: follow-up ends at {@code maxDays}, and later events do not count. */
@@ -29,6 +30,11 @@ record IncidenceMeasure(String time, String event, BigDecimal maxDays) implement
   @Override
   public List<String> listRequiredValues() {
     return List.of(time);
+  }
+
+  @Override
+  public Map<String, String> listCounts(String isComplete) {
+    return Map.of("/events", isComplete + " AND " + listKeys().getFirst());
   }
 
   @Override

@@ -61,8 +61,7 @@ record LinearRegressionMeasure(List<Term> terms) implements Measure {
     cell.getField("count").expectCount(strata.countUnits(), 1);
     boolean hasMoments = !cell.node().path("xtx").isNull();
     long smallestCount = findSmallestTableCell(columns, strata);
-    boolean hasOtherThresholds =
-        terms.stream().anyMatch(Term::numeric) || cell.noise().includesMissing();
+    boolean hasOtherThresholds = terms.stream().anyMatch(Term::numeric) || cell.node().has("note");
     cell.getField("xtx")
         .checkThreshold(
             hasMoments, 4, smallestCount, hasOtherThresholds ? 0 : (double) smallestCount);

@@ -52,7 +52,9 @@ record MeanMeasure(Term value, double min, double max) implements Measure {
     double mean = sum / count;
     double variance = Math.max(0, strata.getSum(1) - count * mean * mean) / (count - 1);
     double relativeNoise =
-        2 * cell.noise().getTolerance(MAX_COUNTED_VALUES) / Math.max(1, cell.readNumber("count"));
+        2
+            * cell.noise().getTolerance(MAX_COUNTED_VALUES)
+            / Math.max(1, cell.node().path("count").asDouble((double) count));
     double varianceNoise = (3 * relativeNoise + 1e-13) * value.magnitude() * value.magnitude();
     cell.getField("count").expectCount(count, MAX_COUNTED_VALUES);
     cell.getField("mean").expectEstimate(mean, relativeNoise * value.magnitude());

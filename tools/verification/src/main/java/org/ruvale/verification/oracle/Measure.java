@@ -1,6 +1,7 @@
 package org.ruvale.verification.oracle;
 
 import java.util.List;
+import java.util.Map;
 import tools.jackson.databind.JsonNode;
 
 /** What a measure needs from the SQL statement, and how its released cells are checked. */
@@ -8,7 +9,7 @@ interface Measure {
   static Measure createMeasure(JsonNode definition, ExpressionTranslator expressions) {
     String type = definition.path("type").asString();
     return switch (type) {
-      case "count" -> new CountMeasure();
+      case "count" -> new CountMeasure(List.of());
       case "rate" ->
           definition.has("standardize")
               ? new StandardizedRateMeasure(definition, expressions)
@@ -49,6 +50,15 @@ interface Measure {
   /** Returns the SQL expressions whose null value leaves a unit out. */
   default List<String> listRequiredValues() {
     return List.of();
+  }
+
+  /**
+   * Returns the SQL condition of each count that a cell shows, by the JSON pointer of its field.
+   *
+   * @param isComplete the SQL condition that no required value is null
+   */
+  default Map<String, String> listCounts(String isComplete) {
+    return Map.of();
   }
 
   /** Checks one cell of a result against the strata of its group. */

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.ruvale.verification.oracle.ExpectedResult.Table;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Answers queries exactly on pooled plaintext. Add each site's batches in commit order, then the
@@ -174,7 +175,13 @@ public final class Oracle implements AutoCloseable {
     AttritionCheck attrition =
         AttritionCheck.create(query, x -> getStrata.apply(createTranslator(x)));
 
-    return new ExpectedResult(query, epoch, contributingSites, tables, attrition);
+    ObjectNode cohort = AttritionCheck.applySteps(query, Integer.MAX_VALUE);
+    cohort.putObject("measure").put("type", "count");
+    DifferenceCheck differences =
+        DifferenceCheck.create(
+            tables.stream().map(Table::measure).toList(),
+            measure -> getStrata.apply(createTranslator(cohort).withMeasure(measure)));
+    return new ExpectedResult(query, epoch, contributingSites, tables, attrition, differences);
   }
 
   private QueryTranslator createTranslator(JsonNode query) {

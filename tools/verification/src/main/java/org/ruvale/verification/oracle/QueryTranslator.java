@@ -24,10 +24,18 @@ final class QueryTranslator {
   private final boolean severalUnitsPerPerson;
 
   QueryTranslator(JsonNode query, ExpressionTranslator expressions) {
+    this(query, expressions, Measure.createMeasure(query.path("measure"), expressions));
+  }
+
+  private QueryTranslator(JsonNode query, ExpressionTranslator expressions, Measure measure) {
     this.query = query;
     this.expressions = expressions;
-    measure = Measure.createMeasure(query.path("measure"), expressions);
+    this.measure = measure;
     severalUnitsPerPerson = query.path("index").path("limit").asInt(1) > 1;
+  }
+
+  QueryTranslator withMeasure(Measure newMeasure) {
+    return new QueryTranslator(query, expressions, newMeasure);
   }
 
   Measure getMeasure() {

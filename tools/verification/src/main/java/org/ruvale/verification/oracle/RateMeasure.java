@@ -1,12 +1,18 @@
 package org.ruvale.verification.oracle;
 
 import java.util.List;
+import java.util.Map;
 
 /** {@code {type: rate}}: events and non-events are both thresholded. */
 record RateMeasure(String event) implements Measure {
   @Override
   public List<String> listKeys() {
     return List.of(event);
+  }
+
+  @Override
+  public Map<String, String> listCounts(String isComplete) {
+    return Map.of("/events", isComplete + " AND " + event);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package org.ruvale.verification.oracle;
 
 import java.util.List;
+import java.util.Map;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -39,6 +40,11 @@ record StandardizedRateMeasure(String event, String stratum, List<Double> weight
   @Override
   public List<String> listRequiredValues() {
     return List.of(stratum);
+  }
+
+  @Override
+  public Map<String, String> listCounts(String isComplete) {
+    return Map.of("/events", isComplete + " AND " + event);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package org.ruvale.verification.oracle;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -26,6 +28,21 @@ record SurvivalMeasure(String time, String event, Bins bins) implements Measure 
   @Override
   public List<String> listRequiredValues() {
     return List.of(bins.formatEntry(time));
+  }
+
+  @Override
+  public Map<String, String> listCounts(String isComplete) {
+    Map<String, String> counts = new LinkedHashMap<>();
+    for (int bin = 0; bin < bins.getCount(); bin++) {
+      String prefix = "/intervals/" + bin;
+      String exitBin = isComplete + " AND " + bins.formatIndex(time);
+      counts.put(prefix + "/events", "%s = %d AND %s".formatted(exitBin, bin, event));
+      counts.put(prefix + "/censored", "%s = %d AND NOT %s".formatted(exitBin, bin, event));
+      if (bin > 0) {
+        counts.put(prefix + "/at_risk", exitBin + " >= " + bin);
+      }
+    }
+    return counts;
   }
 
   @Override

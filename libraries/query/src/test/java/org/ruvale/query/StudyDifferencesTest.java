@@ -1,0 +1,283 @@
+package org.ruvale.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.ruvale.query.TestQueries.COMPILER;
+import static org.ruvale.query.TestQueries.EXACT_EPSILON;
+import static org.ruvale.query.TestQueries.compileMeasure;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.ruvale.query.simulation.PlaintextRelease;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * No two counts of a study differ by 1 to 9 persons. The variable {@code id} numbers the persons.
+ */
+class StudyDifferencesTest {
+  private static final int PERSON_COUNT = 4_000;
+
+  /** Each has the placeholders of an event and of a condition without which a value is null. */
+  private static final List<String> MEASURE_FORMATS =
+      List.of(
+          "{type: count}",
+          "{type: rate, event: %s}",
+          "{type: mean, value: %s, min: 0, max: 1}",
+          "{type: mean, value: CASE WHEN %2$s THEN age END, min: 0, max: 90}",
+          "{type: quantiles, value: CASE WHEN %2$s THEN age END, bins: [0, 40, 91], probabilities: [0.5]}",
+          "{type: incidence, event: %s, time: CASE WHEN %s THEN age END, max: 90}",
+          "{type: survival, event: %s, time: CASE WHEN %s THEN age END, bins: [0, 60]}",
+          "{type: rate, event: %s, standardize: {by: {old: CASE WHEN %s THEN age > 40 END}, weights: [1, 2]}}",
+          "{type: logistic_regression, outcome: %s, covariates: {old: CASE WHEN %s THEN age > 40 END}}",
+          "{type: linear_regression, outcome: %s, covariates: {old: CASE WHEN %s THEN age > 40 END}}");
+
+  private record Condition(String text, BitSet persons) {}
+
+  private record StudyMeasure(String text, BitSet events, BitSet complete) {}
+
+  /** A number that a reader takes from a result, and the persons whose units it counts. */
+  private record Count(String source, long value, BitSet persons) {}
+
+  @ParameterizedTest
+  @CsvSource({"1e15, 1", "1e15, 3", "10, 1", "2, 1", "10, 2"})
+  void noTwoCountsOfARandomStudyDifferByFewPersons(double epsilon, int unitLimit) {
+    var random = new SplittableRandom(21);
+    int withheldCount = 0;
+    int shownCount = 0;
+    for (int run = 0; run < 100; run++) {
+      Map<String, StudyMeasure> measures = new LinkedHashMap<>();
+      IntStream.range(0, 5).forEach(index -> measures.put("m" + index, createMeasure(random)));
+      int firstId = random.nextInt(3) * random.nextInt(8);
+      String study =
+          measures.entrySet().stream()
+              .map(x -> "  " + x.getKey() + ": " + x.getValue().text + "\n")
+              .collect(
+                  Collectors.joining(
+                      "", "measures:\n", "attrition: {kept: id >= " + firstId + "}"));
+      BitSet cohort = selectRange(firstId, PERSON_COUNT);
+
+      JsonNode result = releaseResult(study, epsilon, unitLimit, random);
+
+      var counts =
+          new ArrayList<>(
+              List.of(new Count("attrition", result.at("/attrition/0/count").asLong(), cohort)));
+      measures.forEach((name, measure) ->
+          counts.addAll(
+              readCounts(name, measure, cohort, result.get("measures").get(name).get(0))));
+      for (Count left : counts) {
+        counts.forEach(right -> checkPair(left, right, counts.getFirst(), study + "\n" + result));
+      }
+      shownCount += counts.size();
+      withheldCount += result.toString().contains("the difference from a count of") ? 1 : 0;
+    }
+    assertThat(withheldCount).as("studies that withhold a count").isBetween(20, 90);
+    assertThat(shownCount).isGreaterThan(600);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id < %d", "id >= %d", "id < 1000 OR id >= 5000 - %d"})
+  void laterRateIsNullWithAReasonUnlessEnoughPersonsDiffer(String event) {
+    String study =
+        "measures: {a: {type: rate, event: id < 1000}, b: {type: rate, event: " + event + "}}";
+
+    JsonNode few = releaseExactly(study.formatted(1004));
+
+    assertThat(few).isEqualTo(releaseExactly(study.formatted(1009)));
+    assertThat(few.at("/a/0/events").asInt()).isEqualTo(1000);
+    assertThat(few.at("/b/0/warning").asString())
+        .startsWith(
+            "events, rate, confidence_interval: null, because the difference from a count of 'a'");
+    assertThat(releaseExactly(study.formatted(1011)).at("/b/0/events").asInt()).isIn(1011, 2989);
+  }
+
+  @Test
+  void closeCountsOfDifferentPersonsAreShown() {
+    JsonNode measures =
+        releaseExactly(
+            "measures: {a: {type: rate, event: id < 1000}, b: {type: rate, event: id BETWEEN 500 AND 1503}}");
+
+    assertThat(measures.findValues("events")).hasToString("[1000, 1004]");
+  }
+
+  /** Several of the diagnoses have nearly equal counts. */
+  @ParameterizedTest
+  @ValueSource(ints = {5_000, 20_000, 50_000})
+  void tableOneLosesNoValueAndHasOneDenominator(int cohortSize) {
+    String rates =
+        List.of("male", "event", "died", "d1", "d2", "d3", "d4", "d5", "d6", "d7").stream()
+            .map("%1$s: {type: rate, event: %1$s}"::formatted)
+            .collect(Collectors.joining(", "));
+    CompiledQuery query =
+        compileMeasure(
+            "{age: {type: mean, value: age, min: 0, max: 90}, bmi: {type: mean, value: bmi, min: 10, max: 80}, "
+                + rates
+                + "}\nattrition: {adult: age >= 25}",
+            1);
+    var population = new TestPopulation(query.plan());
+    var random = new SplittableRandom(cohortSize);
+
+    for (int run = 0; run < 100; run++) {
+      long[] totals = population.sumTotals(TestPopulation.sampleWeights(cohortSize, random));
+      JsonNode result = PlanSimulator.releaseResult(query, totals, random);
+
+      assertThat(result.findValues("warning")).isEmpty();
+      assertThat(result.get("measures").findParents("count"))
+          .hasSizeGreaterThanOrEqualTo(cohortSize < 20_000 ? 7 : 12)
+          .extracting(cell -> cell.get("count").asLong() + cell.path("missing").asLong(0))
+          .containsOnly(result.at("/attrition/0/count").asLong());
+    }
+  }
+
+  @Test
+  void refusesTooManyComparisons() {
+    String curves =
+        "{a: {type: survival, time: days, event: died, bins: %1$s}, b: {type: survival, time: age, event: male, bins: %1$s}}";
+
+    assertThatThrownBy(
+            () -> compileMeasure(curves.formatted(IntStream.range(0, 60).boxed().toList()), 1))
+        .hasMessageContaining("counts in each group, more than 256");
+    assertThatThrownBy(() ->
+            compileMeasure(
+                curves.formatted(IntStream.range(0, 25).boxed().toList())
+                    + "\ngroup_by: {a: d1, b: d2, c: d3}",
+                1))
+        .hasMessageContaining("pairs of counts in all groups");
+  }
+
+  private static void checkPair(Count left, Count right, Count total, String description) {
+    var difference = (BitSet) left.persons.clone();
+    difference.xor(right.persons);
+    for (int personCount :
+        List.of(difference.cardinality(), total.persons.cardinality() - difference.cardinality())) {
+      assertThat(personCount == 0 || personCount >= 10)
+          .as(
+              "%s and %s differ by %s persons in%n%s",
+              left.source, right.source, personCount, description)
+          .isTrue();
+    }
+    if (difference.isEmpty()) {
+      assertThat(left.value)
+          .as("%s and %s in%n%s", left.source, right.source, description)
+          .isEqualTo(right.value);
+    }
+  }
+
+  private static List<Count> readCounts(
+      String name, StudyMeasure measure, BitSet cohort, JsonNode cell) {
+    BitSet complete = intersectSets(cohort, measure.complete);
+    BitSet counted = cell.hasNonNull("missing") ? complete : cohort;
+    BitSet events = intersectSets(complete, measure.events);
+    BitSet exits =
+        complete.stream()
+            .filter(id -> getAge(id) < 60)
+            .collect(BitSet::new, BitSet::set, BitSet::or);
+    var censored = (BitSet) exits.clone();
+    censored.andNot(events);
+    var counts = new ArrayList<Count>();
+    Map.of(
+            "/count",
+            counted,
+            "/events",
+            events,
+            "/xty/0",
+            events,
+            "/intervals/0/at_risk",
+            counted,
+            "/intervals/0/events",
+            intersectSets(exits, events),
+            "/intervals/0/censored",
+            censored)
+        .forEach((pointer, persons) -> {
+          if (cell.at(pointer).isNumber()) {
+            counts.add(new Count(name + pointer, cell.at(pointer).asLong(), persons));
+          }
+        });
+    if (measure.text.endsWith("max: 1}") && cell.hasNonNull("mean")) {
+      long sum = Math.round(cell.get("mean").asDouble() * cell.get("count").asLong());
+      counts.add(new Count(name + "/mean", sum, events));
+    }
+    if (cell.hasNonNull("crude_rate")) {
+      long denominator =
+          Math.round(cell.get("events").asLong() / cell.get("crude_rate").asDouble());
+      counts.add(new Count(name + "/crude_rate", denominator, counted));
+    }
+    return counts;
+  }
+
+  private static StudyMeasure createMeasure(RandomGenerator random) {
+    String format = MEASURE_FORMATS.get(random.nextInt(MEASURE_FORMATS.size()));
+    Condition event = createCondition(random);
+    Condition complete = createCondition(random);
+    return new StudyMeasure(
+        format.formatted(event.text, complete.text),
+        event.persons,
+        format.contains("CASE") ? complete.persons : selectRange(0, PERSON_COUNT));
+  }
+
+  /** Returns a range or its complement, whose ends are at or near multiples of 1,000. */
+  private static Condition createCondition(RandomGenerator random) {
+    int from = 1000 * random.nextInt(2) + random.nextInt(2) * random.nextInt(14);
+    int to = 1000 * random.nextInt(2, 5) - random.nextInt(2) * random.nextInt(14);
+    BitSet persons = selectRange(from, to);
+    boolean isNegated = random.nextInt(4) == 0;
+    persons.flip(0, isNegated ? PERSON_COUNT : 0);
+    return new Condition(
+        "id %sBETWEEN %d AND %d".formatted(isNegated ? "NOT " : "", from, to - 1), persons);
+  }
+
+  private static BitSet selectRange(int from, int to) {
+    var persons = new BitSet();
+    persons.set(from, to);
+    return persons;
+  }
+
+  private static BitSet intersectSets(BitSet left, BitSet right) {
+    var intersection = (BitSet) left.clone();
+    intersection.and(right);
+    return intersection;
+  }
+
+  private static long getAge(long id) {
+    return 37 * id % 80;
+  }
+
+  private static JsonNode releaseExactly(String study) {
+    return releaseResult(study, EXACT_EPSILON, 1, new SplittableRandom(1)).get("measures");
+  }
+
+  private static JsonNode releaseResult(
+      String study, double epsilon, int unitLimit, RandomGenerator random) {
+    CompiledQuery query =
+        COMPILER.compile(
+            """
+            index: {select: %s}
+            variables:
+              id: {aggregate: index, value: "COALESCE(cost, 0)"}
+              age: {aggregate: index, value: age}
+            %s
+            epsilon: %s
+            """
+                .formatted(unitLimit == 1 ? "first" : "all, limit: " + unitLimit, study, epsilon));
+    List<List<long[]>> persons =
+        LongStream.range(0, PERSON_COUNT)
+            .mapToObj(id -> Map.of("cost", id, "age", getAge(id), "start_date", 0L))
+            .map(
+                x -> PlanSimulator.evaluateColumns(query.plan(), Collections.nCopies(unitLimit, x)))
+            .toList();
+    return PlanSimulator.buildResult(
+        query, PlaintextRelease.releasePersons(query.plan(), persons, random));
+  }
+}
