@@ -45,14 +45,24 @@ final class FitSummary {
   private final Information information;
   private final Score score;
   private final BitSet levels;
+  private final double[] levelWidenings;
   private final double[] spreads;
   private final RealMatrix inverse;
   private final RealVector step;
   private final double centreStep;
 
-  /** {@code levels} are those of {@link ModelFit.Design#listLevels} that may be shown. */
+  /**
+   * {@code levels} are those of {@link ModelFit.Design#listLevels} that may be shown, and {@code
+   * levelWidenings} has a factor of the standard error for each.
+   */
   FitSummary(
-      ModelFit fit, List<Column> columns, Information information, Score score, BitSet levels) {
+      ModelFit fit,
+      List<Column> columns,
+      Information information,
+      Score score,
+      BitSet levels,
+      double[] levelWidenings) {
+    this.levelWidenings = levelWidenings;
     this.levels = levels;
     this.fit = fit;
     this.columns = columns;
@@ -130,7 +140,9 @@ final class FitSummary {
                     ? computeInteractionError(column) / square(width)
                     : 0);
         output[2 * column + 2] = coefficient;
-        output[2 * column + 3] = Math.sqrt(variance + square(binningBias * coefficient));
+        output[2 * column + 3] =
+            Math.max(levelWidenings[column], levelWidenings[getReferenceLevel(column)])
+                * Math.sqrt(variance + square(binningBias * coefficient));
       }
     }
     if (hasIntercept && isStable(origin, 1) && Math.abs(centreStep) <= MAX_LAST_STEP) {
@@ -276,7 +288,11 @@ final class FitSummary {
 
   /** Whether the term's first level, or a number's distance from its max, may be shown. */
   private boolean hasReference(int column) {
-    return levels.get(fit.design().getCovariateCount() + columns.get(column).termIndex());
+    return levels.get(getReferenceLevel(column));
+  }
+
+  private int getReferenceLevel(int column) {
+    return fit.design().getCovariateCount() + columns.get(column).termIndex();
   }
 
   /** Returns the relative bias of {@link BinningBias}, for a unit at the covariates' means. */

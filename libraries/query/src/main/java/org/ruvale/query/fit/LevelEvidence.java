@@ -6,6 +6,7 @@ import static org.ruvale.query.expression.Expressions.equal;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.hipparchus.special.Gamma;
 import org.ruvale.query.fit.PassBuilder.BoundedSum;
 import org.ruvale.query.fit.PassBuilder.NoisySum;
@@ -26,6 +27,9 @@ final class LevelEvidence {
   private final List<Column> contrasts = new ArrayList<>(List.of(Column.INTERCEPT));
   private final List<Level> levels = new ArrayList<>();
   private final BitSet passedLevels = new BitSet();
+
+  /** The margin of the latest test, as a weight. */
+  private double latestMargin;
 
   /** {@code maxVectorCount} bounds the calls of {@link #testLevels}. */
   LevelEvidence(ModelFit fit, List<Column> columns, int maxVectorCount) {
@@ -68,6 +72,17 @@ final class LevelEvidence {
     return selectLevelsAbove(minWeight, vector);
   }
 
+  /**
+   * Returns, for each level, the factor by which a standard error allows for the level's selection:
+   * events near the margin have often passed it only because chance raised them.
+   */
+  double[] computeSelectionWidenings(List<NoisySum> events) {
+    return IntStream.range(0, levels.size())
+        .mapToDouble(index -> Math.min(1, latestMargin / Math.max(1, computeWeight(index, events))))
+        .map(ratio -> 1 + ratio * ratio * ratio)
+        .toArray();
+  }
+
   private BitSet selectLevelsAbove(double minWeight, List<NoisySum> vector) {
     var selected = new BitSet();
     for (int index = 0; index < levels.size(); index++) {
@@ -86,9 +101,9 @@ final class LevelEvidence {
     double variance =
         vector.stream().limit(countSums()).mapToDouble(NoisySum::variance).max().orElseThrow();
     double scale = Math.sqrt(variance / PassBuilder.computeVariance(vector.size(), 1));
+    latestMargin = scale * findPairMargin(vector.size(), probability) / 2;
     double threshold =
-        vector.getFirst().unitBound() * fit.minCellSize() * fit.unitLimit()
-            + scale * findPairMargin(vector.size(), probability) / 2;
+        vector.getFirst().unitBound() * fit.minCellSize() * fit.unitLimit() + latestMargin;
     passedLevels.or(selectLevelsAbove(threshold, vector));
   }
 

@@ -90,7 +90,13 @@ final class NewtonFit {
         double dispersion = squaredResiduals.value() / information.getTotalWeight();
         double roundingVariance =
             precision.computeRoundingVariance(precision.chooseFixedPoint(hazardCap.getValue()));
-        return new FitSummary(fit, columns, information, score, selectLevels(testExactly))
+        // Only rare events are few enough to select a level by the sum that gives its estimate.
+        double[] widenings =
+            hasRareEvents()
+                ? evidence.computeSelectionWidenings(events)
+                : design.listLevels().stream().mapToDouble(_ -> 1).toArray();
+        return new FitSummary(
+                fit, columns, information, score, selectLevels(testExactly), widenings)
             .summarizeFit(
                 estimate.getIntercept(),
                 estimate.getSlopes(),
