@@ -10,6 +10,7 @@
     <module>libraries/admission</module>
     <module>libraries/circuit</module>
     <module>libraries/control-client</module>
+    <module>libraries/dummy-data</module>
     <module>libraries/encoding</module>
     <module>libraries/layout</module>
     <module>libraries/linkage</module>

@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>org.ruvale</groupId>
-      <artifactId>ruvale-synthetic</artifactId>
+      <artifactId>ruvale-dummy-data</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

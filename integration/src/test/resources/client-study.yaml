@@ -18,4 +18,14 @@ measures:
     event: admitted
     bins: [0, 50, 90]
     covariates: {male: male, visits: {value: visits, min: 1, max: 4}}
-epsilon: 5
+  odds:
+    type: logistic_regression
+    outcome: admitted
+    covariates: {age: {value: age, min: 18, max: 90}}
+  rates:
+    type: poisson_regression
+    time: age
+    event: admitted
+    max: 90
+    covariates: {male: male}
+epsilon: 8

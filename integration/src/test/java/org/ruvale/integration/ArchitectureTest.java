@@ -67,7 +67,8 @@ class ArchitectureTest {
   @Test
   void noNodeUsesTestTooling() {
     checkUsers("verification", "tools");
-    checkUsers("synthetic", "cli", "tools", "verification");
+    checkUsers("synthetic", "dummy", "tools", "verification");
+    checkUsers("dummy", "cli", "gateway");
   }
 
   @Test

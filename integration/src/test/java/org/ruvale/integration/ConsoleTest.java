@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -208,7 +209,8 @@ class ConsoleTest {
         .isEqualTo("Standardized rate of admitted (%)");
     assertThat(browser.getText("#attrition")).contains("adult");
     browser.waitForText("#budget", "pinned to epoch " + epoch);
-    assertThat(browser.getText("#measures figcaption")).contains("Hazard ratio (log scale)");
+    assertThat(browser.getText("#measures figcaption"))
+        .contains("Hazard ratio (log scale)", "Odds ratio (log scale)", "Rate ratio (log scale)");
     assertThat(
             browser
                 .evaluate(
@@ -217,6 +219,40 @@ class ConsoleTest {
         .isEqualTo(result.requiredAt("/measures/hazard/0/hazard_ratios/0").doubleValue());
     assertThat(browser.getText("#details"))
         .contains("recall", result.requiredAt("/freshness/cut_at").asString());
+  }
+
+  @Test
+  void runsAStudyOnDummyDataWithoutADebit() throws Exception {
+    browser.enterQuery(
+        """
+        variables: {visits: {aggregate: count}}
+        measures:
+          visits: {type: mean, value: visits, min: 1, max: 2}
+          returned: {type: rate, event: visits > 1}
+          typical: {type: rate, event: visits BETWEEN 2 AND 5000}
+        epsilon: 1\
+        """);
+    browser.findElement("#run-dummy").click();
+    TestCluster.waitUntil(
+        "the result is shown",
+        Duration.ofSeconds(75),
+        () -> browser.findElement("#dummy-notice").isDisplayed());
+
+    assertThat(browser.getText("#provenance")).startsWith("Dummy data");
+    assertThat(browser.getText("#warnings")).contains("raise max", "a count of 'returned'");
+    assertThat(browser.getText("#measures")).containsPattern("clamped.mean");
+    readChart(ConsoleBrowser.DESKTOP_WIDTH, "dummy-data");
+    browser.findElement("#export").click();
+    Path file = downloadDirectory.resolve("ruvale-dummy-data.csv");
+    TestCluster.waitUntil(
+        "the CSV file is downloaded", Duration.ofSeconds(75), () -> file.toFile().length() > 0);
+    assertThat(Files.readAllLines(file)).hasSize(4);
+    Files.delete(file);
+    assertThat(client.fetchHistory().get("queries")).isEmpty();
+
+    runQuery();
+    assertThat(browser.findElement("#dummy-notice").isDisplayed()).isFalse();
+    assertThat(browser.getText("#warnings")).contains("raise max", "a count of 'returned'");
   }
 
   @Test

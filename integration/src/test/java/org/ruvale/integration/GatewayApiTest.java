@@ -10,6 +10,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -365,6 +366,55 @@ class GatewayApiTest {
         .isEqualTo("401 unauthenticated");
     assertThat(sendRequest(HttpRequest.newBuilder(resolvePath(0, "/v1/status"))).getCode())
         .isEqualTo("401 unauthenticated");
+  }
+
+  @Test
+  void dummyDataCostsNothingAndRefusesBadRequests() throws Exception {
+    String study = Files.readString(Path.of("src/test/resources/client-study.yaml"));
+    String parameters = "?dummy_data=true&people=3000";
+
+    JsonNode result = submitQuery(0, study, parameters, 0).json();
+
+    assertThat(result.path("dummy_data").asBoolean()).isTrue();
+    assertThat(result.at("/attrition/0/count").asInt()).isBetween(2000, 3000);
+    assertThat(submitQuery(1, study, parameters, 0).json()).isEqualTo(result);
+    for (String invalid :
+        List.of("&people=200001", "&people=0", "&epoch=1", "&dry_run=true", "&timeout=61")) {
+      assertThat(submitQuery(0, study, "?dummy_data=true" + invalid, 0).getCode())
+          .isEqualTo("400 invalid_request");
+    }
+    assertThat(submitQuery(0, study, "?people=3000", 0).getCode()).isEqualTo("400 invalid_request");
+    assertThat(submitQuery(0, study + "cohort: agee", parameters, 0).getCode())
+        .isEqualTo("400 invalid_query");
+    assertBudget("0", "0");
+    assertThat(getPath(0, getProjectPath() + "/queries", 0).json().get("queries")).isEmpty();
+    cluster.admin.getProjects().revokeTokens(project, "ada");
+    assertThat(submitQuery(0, study, parameters, 0).getCode()).isEqualTo("401 unauthenticated");
+  }
+
+  @Test
+  void gatewayRunsOneDummyDataQueryAtATimeUntilItsTimeout() throws Exception {
+    String slowQuery =
+        IntStream.range(2, 50)
+            .mapToObj("n * %1$d - 1 <> (n + %1$d) * 7 + LEAST(n, %1$d) * 9"::formatted)
+            .collect(
+                Collectors.joining(
+                    " AND ",
+                    "variables: {n: {aggregate: count}}\nmeasure: {type: count}\nepsilon: 1\ncohort: ",
+                    ""));
+    Callable<Reply> request =
+        () -> submitQuery(0, slowQuery, "?dummy_data=true&people=200000&timeout=1", 0);
+
+    try (var executor = Executors.newCachedThreadPool()) {
+      assertThat(executor.invokeAll(List.of(request, request)))
+          .extracting(reply -> reply.get().getCode())
+          .containsExactlyInAnyOrder("400 invalid_request", "429 overloaded");
+    }
+    assertThat(
+            submitQuery(0, createQuery(1, "1"), "?dummy_data=true&people=100", 0)
+                .response()
+                .statusCode())
+        .isEqualTo(200);
   }
 
   @Test

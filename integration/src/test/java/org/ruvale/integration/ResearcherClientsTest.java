@@ -91,18 +91,29 @@ class ResearcherClientsTest {
     Path study =
         Files.copy(
             Path.of("src/test/resources/client-study.yaml"), directory.resolve("study.yaml"));
-    JsonNode result =
-        cluster
-            .createProject("study", BigDecimal.TEN)
-            .runQuery(Files.readString(study))
-            .parseBody();
+    GatewayClient client = cluster.createProject("study", new BigDecimal(20));
+    long pinnedEpoch = client.fetchLatestEpoch();
+    cluster
+        .createSiteClient("hospital-01")
+        .ingestFile(
+            Files.writeString(
+                directory.resolve("batch.csv"),
+                "record_id,given_name,family_name,birth_date\nlate-1,Ada,Byron,1950-12-10\n"));
+    // Without the pin, a client would get this result of the newer epoch.
+    assertThat(client.runQuery(Files.readString(study)).parseBody().get("epoch").asLong())
+        .isGreaterThan(pinnedEpoch);
+    cluster.runCommand("project pin study --json --days 1 --epoch " + pinnedEpoch).parseOutput();
+    JsonNode result = client.runQuery(Files.readString(study)).parseBody();
+    assertThat(result.get("epoch").asLong()).isEqualTo(pinnedEpoch);
     String cutTime = result.requiredAt("/freshness/cut_at").asString();
     String adultCount = result.requiredAt("/attrition/0/count").asString();
     String expected =
         String.format(
             Locale.ROOT,
-            "%s %d %s %d",
+            "%s %d %d %d %s %d",
             adultCount,
+            (int) (1000 * result.requiredAt("/measures/odds/0/odds_ratios/1").doubleValue()),
+            (int) (1000 * result.requiredAt("/measures/rates/0/rate_ratios/1").doubleValue()),
             (int) (1000 * result.requiredAt("/measures/hazard/0/hazard_ratios/0").doubleValue()),
             cutTime,
             result.required("linkage").size());
@@ -116,8 +127,9 @@ class ResearcherClientsTest {
                 """
                 import pathlib, ruvale
                 result = ruvale.Client.from_profile("study").run_query(pathlib.Path("study.yaml"))
-                ratio = result.measures["hazard"]["hazard_ratio"][0]
-                print(result.attrition["count"][0], int(1000 * ratio), result.document["freshness"]["cut_at"], len(result.document["linkage"]))
+                frames = result.measures
+                ratios = frames["odds"]["odds_ratio"][1], frames["rates"]["rate_ratio"][1], frames["hazard"]["hazard_ratio"][0]
+                print(result.attrition["count"][0], *(int(1000 * x) for x in ratios), result.document["freshness"]["cut_at"], len(result.document["linkage"]))
                 """))
         .isEqualTo(expected + "\n");
     assertThat(
@@ -126,7 +138,7 @@ class ResearcherClientsTest {
                 "-e",
                 "library(ruvale); result <- attributes(suppressWarnings(run_query(read_profile('study'),"
                     + " read_query('study.yaml')))); cat(result$attrition$count[1],"
-                    + " trunc(1000 * result$measures$hazard$hazard_ratio[1]), result$document$freshness$cut_at, length(result$document$linkage))"))
+                    + " trunc(1000 * with(result$measures, c(odds$odds_ratio[2], rates$rate_ratio[2], hazard$hazard_ratio[1]))), result$document$freshness$cut_at, length(result$document$linkage))"))
         .isEqualTo(expected);
     assertThat(
             CommandResult.runProgram(
@@ -137,6 +149,8 @@ class ResearcherClientsTest {
             "admission:",
             "crude_rate",
             "hazard_ratio_lower_95",
+            "odds_ratio",
+            "rate_ratio",
             "adult",
             "recall",
             adultCount,
@@ -163,7 +177,7 @@ class ResearcherClientsTest {
             + " 3000, readLines('command.txt')))); cat(result$attrition$count, names(result$measures))";
 
     assertThat(runProgram("python3", "-W", "ignore", "-c", python))
-        .matches("2\\d{3} admission hazard")
+        .matches("2\\d{3} admission hazard odds rates")
         .isEqualTo(runProgram("Rscript", "-e", r));
   }
 

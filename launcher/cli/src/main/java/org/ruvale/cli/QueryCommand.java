@@ -1,7 +1,6 @@
 package org.ruvale.cli;
 
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -11,6 +10,7 @@ import org.ruvale.client.EpochRefresher;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.QueryOptions;
 import org.ruvale.client.QueryResponse;
+import org.ruvale.dummy.DummyData;
 import org.ruvale.protocol.config.PrivacyLimits;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.QueryCompiler;
@@ -18,7 +18,6 @@ import org.ruvale.query.QuerySettings;
 import org.ruvale.query.result.ResultTable;
 import org.ruvale.query.result.ResultWarnings;
 import org.ruvale.query.schema.DataDictionary;
-import org.ruvale.synthetic.Population;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -32,9 +31,6 @@ import tools.jackson.databind.json.JsonMapper;
 @Command(description = "Run a query and print its released cells.")
 final class QueryCommand implements Callable<Integer> {
   private static final long MAX_DUMMY_PERSON_COUNT = 2_000_000;
-
-  /** A large epsilon lets a small population imitate the relative noise of a large one. */
-  private static final BigDecimal MAX_DUMMY_EPSILON = new BigDecimal("1e15");
 
   @Mixin ProfileOption profileOption;
 
@@ -51,14 +47,14 @@ final class QueryCommand implements Callable<Integer> {
       names = "--people",
       paramLabel = "N",
       description = "Persons of --dummy-data (default: 100000).")
-  long personCount = 100_000;
+  long personCount = DummyData.DEFAULT_PERSON_COUNT;
 
   @Option(
       names = "--sites",
       split = ",",
       paramLabel = "NAME",
       description = "Sites of --dummy-data (default: the 17 of the demo).")
-  List<String> sites = Population.DEFAULT_SITES;
+  List<String> sites = DummyData.DEFAULT_SITES;
 
   @Option(names = "--rows", description = "Print --dummy-data's result as JSON with its tables.")
   boolean rows;
@@ -155,7 +151,7 @@ final class QueryCommand implements Callable<Integer> {
         new QuerySettings(
             DataDictionary.DEFAULT,
             sites,
-            MAX_DUMMY_EPSILON,
+            DummyData.MAX_EPSILON,
             PrivacyLimits.DEFAULT.queryDelta(),
             PrivacyLimits.DEFAULT.minCellSize());
     CompiledQuery query = new QueryCompiler(settings).compile(text);

@@ -2,7 +2,9 @@ package org.ruvale.query.simulation;
 
 import java.nio.LongBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -14,8 +16,14 @@ import org.ruvale.query.fit.WeightedRows;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Release;
 
-/** Adds noise to plaintext totals and applies the thresholds, as the aggregators do on shares. */
+/**
+ * Adds noise to plaintext totals and applies the thresholds, as the aggregators do on shares. An
+ * interrupt ends a release with a {@link CancellationException}.
+ */
 public final class PlaintextRelease {
+  /** A pass keeps the value of each expression for this many units. */
+  private static final int UNITS_PER_BLOCK = 1024;
+
   private PlaintextRelease() {}
 
   /**
@@ -38,7 +46,10 @@ public final class PlaintextRelease {
             rows.add(fitColumns);
           }
         };
-    persons.forEach(records -> tally.addPerson(records, sink));
+    for (List<long[]> records : persons) {
+      checkNotInterrupted();
+      tally.addPerson(records, sink);
+    }
     return releaseCohort(plan, totals, WeightedRows.of(rows), random);
   }
 
@@ -60,7 +71,18 @@ public final class PlaintextRelease {
 
     @Override
     public long[] evaluateOnUnits(FitPass pass) {
-      return addCubeNoise(pass, units.computeTotals(pass));
+      long[] sums = new long[pass.tabulation().getTotalCount()];
+      for (int from = 0; from < units.rows().size(); from += UNITS_PER_BLOCK) {
+        checkNotInterrupted();
+        int to = Math.min(units.rows().size(), from + UNITS_PER_BLOCK);
+        long[] addends =
+            new WeightedRows(
+                    units.rows().subList(from, to),
+                    Arrays.copyOfRange(units.frequencies(), from, to))
+                .computeTotals(pass);
+        Arrays.setAll(sums, index -> sums[index] + addends[index]);
+      }
+      return addCubeNoise(pass, sums);
     }
 
     @Override
@@ -119,6 +141,12 @@ public final class PlaintextRelease {
       }
     }
     return output.build().toArray();
+  }
+
+  private static void checkNotInterrupted() {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new CancellationException("the plaintext release was interrupted");
+    }
   }
 
   private static long[] sampleCubeNoise(int dimension, double scale, RandomGenerator random) {

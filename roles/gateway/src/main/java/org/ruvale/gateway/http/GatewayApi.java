@@ -17,6 +17,7 @@ import java.util.function.BiFunction;
 import org.ruvale.gateway.admission.LedgerClient;
 import org.ruvale.gateway.admission.QueryService;
 import org.ruvale.gateway.admission.Submission;
+import org.ruvale.protocol.admission.AdmittedPlans;
 import org.ruvale.protocol.control.AuditEntries;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.EpochNumber;
@@ -48,6 +49,7 @@ public final class GatewayApi {
   private final ProjectClient projects;
   private final QueryService queries;
   private final NetworkStatus status;
+  private final DummyDataQueries dummyDataQueries = new DummyDataQueries();
 
   public GatewayApi(
       NodeContext context, ControlClient control, QueryService queries, NetworkStatus status) {
@@ -98,7 +100,11 @@ public final class GatewayApi {
     ControlCredential credential = Requests.readCredential(http);
     String text = Requests.readQueryText(http);
     projects.authenticateCredential(credential);
-    Requests.checkParameters(http, List.of("epoch", "timeout", "dry_run", "format"));
+    if (Requests.readFlag(http, "dummy_data")) {
+      dummyDataQueries.answerQuery(http, text, AdmittedPlans.getQuerySettings(context.network()));
+      return;
+    }
+    Requests.checkParameters(http, List.of("epoch", "timeout", "dry_run", "dummy_data", "format"));
     ResultFormat format = ResultFormat.readFrom(http);
     Submission submission =
         new Submission(

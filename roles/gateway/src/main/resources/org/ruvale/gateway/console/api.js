@@ -36,7 +36,12 @@ export function getProjectPath() {
  */
 export async function sendRequest(
   path,
-  { body, method = body === undefined ? "GET" : "POST", canRetry = () => true } = {},
+  {
+    body,
+    method = body === undefined ? "GET" : "POST",
+    canRetry = () => true,
+    timeoutMilliseconds = RESPONSE_TIMEOUT_MILLISECONDS,
+  } = {},
 ) {
   const headers = new Headers({
     Authorization: `Bearer ${encodeURI(sessionStorage.getItem("token"))}`,
@@ -44,7 +49,7 @@ export async function sendRequest(
     Prefer: `wait=${WAIT_SECONDS}`,
   });
   do {
-    const response = await fetchResponse(path, {
+    const response = await fetchResponse(path, timeoutMilliseconds, {
       method,
       headers,
       body,
@@ -67,8 +72,8 @@ export async function sendRequest(
 }
 
 /** Rejects on a network error, a timeout, and an error page that is not a problem document. */
-async function fetchResponse(path, request) {
-  const signal = AbortSignal.timeout(RESPONSE_TIMEOUT_MILLISECONDS);
+async function fetchResponse(path, timeoutMilliseconds, request) {
+  const signal = AbortSignal.timeout(timeoutMilliseconds);
   const response = await fetch(path, { ...request, signal });
   const text = await response.text();
   const problem = response.ok ? null : JSON.parse(text);

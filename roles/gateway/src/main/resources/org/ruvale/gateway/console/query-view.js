@@ -25,6 +25,8 @@ const HIDDEN_ESTIMATE_FIELDS = {
   refusal: null,
 };
 const VALIDATION_DELAY_MILLISECONDS = 300;
+/** The gateway ends a query on dummy data after 60 s. */
+const DUMMY_DATA_OPTIONS = { timeoutMilliseconds: 75_000 };
 
 /** `updateControls` derives every control from this state and the editor's text. */
 const state = {
@@ -63,10 +65,12 @@ export async function initializeQueryView() {
     runAction(() => loadTemplate(path));
   };
   getElement("run").onclick = () => runAction(() => runQuery(""));
+  getElement("run-dummy").onclick = () =>
+    runAction(() => runQuery("&dummy_data=true", DUMMY_DATA_OPTIONS));
   getElement("refresh").onclick = () =>
     runAction(() => runQuery(`&epoch=${state.shown.newerEpoch}`));
   getElement("restore").onclick = () => replaceQueryText(state.shown.text, true);
-  getElement("export").onclick = () => runAction(() => exportCsv(state.shown.result.query_id));
+  getElement("export").onclick = () => runAction(() => exportCsv(state.shown));
   if (getQueryText().trim() === "") {
     await loadTemplate(COUNT_TEMPLATE_PATH);
   }
@@ -141,11 +145,11 @@ async function validateQuery() {
 }
 
 /** Runs the editor's text. After a lost connection it is sent again only while it is unchanged. */
-async function runQuery(parameters) {
+async function runQuery(parameters, requestOptions = {}) {
   const text = getQueryText();
   showProgress({});
   try {
-    const options = { body: text, canRetry: () => text === getQueryText() };
+    const options = { ...requestOptions, body: text, canRetry: () => text === getQueryText() };
     const path = `${getProjectPath()}/queries?format=rows${parameters}`;
     setResult(text, await awaitResult(path, options, showProgress));
   } finally {
@@ -185,6 +189,7 @@ function updateControls() {
     state.progress === null && errorMessage !== null,
   );
   getElement("run").disabled = !canRun(estimate);
+  getElement("run-dummy").disabled = state.progress !== null;
   getElement("run").textContent = estimate ? `Run ${formatCost(estimate)}` : "Run";
 
   const isStale = state.shown !== null && state.shown.text !== text;
@@ -200,8 +205,13 @@ function updateControls() {
   }
 }
 
-async function exportCsv(queryId) {
-  const { text } = await sendRequest(`${getProjectPath()}/queries/${queryId}?format=csv`);
+/** A result on dummy data is not stored, but a second run repeats it. */
+async function exportCsv({ text: body, result }) {
+  const queryId = result.query_id;
+  const path = `${getProjectPath()}/queries`;
+  const { text } = await (result.dummy_data
+    ? sendRequest(`${path}?format=csv&dummy_data=true`, { ...DUMMY_DATA_OPTIONS, body })
+    : sendRequest(`${path}/${queryId}?format=csv`));
   const href = URL.createObjectURL(new Blob([text], { type: "text/csv" }));
   createElement("a", { href, download: `ruvale-${queryId}.csv` }).click();
   URL.revokeObjectURL(href);

@@ -11,6 +11,7 @@ const SHOWN_FIELDS = [
   "cells",
   "columns",
   "delta",
+  "dummy_data",
   "epoch",
   "epsilon",
   "measures",
@@ -23,11 +24,12 @@ const SHOWN_FIELDS = [
   "warning",
 ];
 /** The columns that are left out when they are empty. */
-const OPTIONAL_COLUMNS = ["missing", "warning"];
+const OPTIONAL_COLUMNS = ["clamped_mean", "missing", "warning"];
 
 /** Shows `result`, which has the `rows` format. `dictionary` lists the network's columns. */
 export function showResult(result, dictionary) {
   getElement("result").hidden = false;
+  getElement("dummy-notice").hidden = !result.dummy_data;
   getElement("warnings").hidden = result.all_warnings.length === 0;
   getElement("warnings").replaceChildren(
     ...result.all_warnings.map((warning) =>
@@ -36,7 +38,7 @@ export function showResult(result, dictionary) {
   );
   const cells = result.cells ?? Object.values(result.measures).flat();
   getElement("provenance").textContent =
-    `Epoch ${result.epoch}, epsilon ${result.epsilon}, delta ${result.delta}. ` +
+    `${result.dummy_data ? "Dummy data" : `Epoch ${result.epoch}`}, epsilon ${result.epsilon}, delta ${result.delta}. ` +
     `${cells.filter((cell) => cell.suppressed).length} of ${cells.length} cells suppressed. Sites: ${result.sites.join(", ")}.`;
 
   const container = getElement("measures");

@@ -1,13 +1,15 @@
-package org.ruvale.cli;
+package org.ruvale.dummy;
 
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.Multimaps;
+import java.math.BigDecimal;
 import java.time.LocalDate;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.QuerySettings;
@@ -19,35 +21,48 @@ import org.ruvale.query.simulation.PlaintextRecord;
 import org.ruvale.query.simulation.PlaintextRelease;
 import org.ruvale.synthetic.Population;
 import org.ruvale.synthetic.SyntheticRecord;
-import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Runs a query on generated, perfectly linked records, with the noise and thresholds of a network.
  */
-final class DummyData {
+public final class DummyData {
+  public static final int DEFAULT_PERSON_COUNT = 100_000;
+  public static final List<String> DEFAULT_SITES = Population.DEFAULT_SITES;
+
+  /** A large epsilon lets a small population imitate the relative noise of a large one. */
+  public static final BigDecimal MAX_EPSILON = new BigDecimal("1e15");
+
   private static final long SEED = 1;
   private static final List<String> HEADER =
       List.of(SyntheticRecord.CSV_HEADER.strip().split(",", -1));
 
   private DummyData() {}
 
-  static JsonNode runQuery(CompiledQuery query, QuerySettings settings, long personCount) {
-    Map<Long, List<long[]>> recordsByPerson = new TreeMap<>();
+  /**
+   * Returns the result, which is the same in each run.
+   *
+   * @throws java.util.concurrent.CancellationException if the thread is interrupted
+   */
+  public static ObjectNode runQuery(CompiledQuery query, QuerySettings settings, long personCount) {
     var population = new Population(personCount, SEED, settings.sites());
-    for (int chunkIndex = 0; chunkIndex < population.getChunkCount(); chunkIndex++) {
-      population.generateChunk(chunkIndex).stream()
-          .filter(x ->
-              !x.deleted() && query.plan().sites().contains(settings.sites().get(x.siteIndex())))
-          .sorted(Comparator.comparingInt(SyntheticRecord::siteIndex))
-          .forEach(x ->
-              recordsByPerson
-                  .computeIfAbsent(x.truth().personId(), _ -> new ArrayList<>())
-                  .add(encodeRecord(x, settings.dictionary()).evaluateColumns(query.plan())));
-    }
+    Iterable<List<long[]>> persons =
+        FluentIterable.from(IntStream.range(0, population.getChunkCount()).boxed().toList())
+            .transformAndConcat(index ->
+                Multimaps.index(population.generateChunk(index), x -> x.truth().personId())
+                    .asMap()
+                    .values())
+            .transform(records ->
+                records.stream()
+                    .filter(x ->
+                        !x.deleted()
+                            && query.plan().sites().contains(settings.sites().get(x.siteIndex())))
+                    .sorted(Comparator.comparingInt(SyntheticRecord::siteIndex))
+                    .map(x -> encodeRecord(x, settings.dictionary()).evaluateColumns(query.plan()))
+                    .toList());
     long[] output =
-        PlaintextRelease.releasePersons(
-            query.plan(), recordsByPerson.values(), new SplittableRandom(SEED));
+        PlaintextRelease.releasePersons(query.plan(), persons, new SplittableRandom(SEED));
     return JsonMapper.shared()
         .readTree(ResultBuilder.buildResult(query, "dummy-data", 0, output))
         .asObject()

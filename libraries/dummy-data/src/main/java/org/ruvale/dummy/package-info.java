@@ -1,0 +1,2 @@
+/** Runs a query on generated records, for the command line and the gateways. */
+package org.ruvale.dummy;
