@@ -108,6 +108,13 @@ A level that is released in under half of the runs is released when noise has ra
 intervals cover in about 90%. Widening by the distance from the threshold changed that by under 3 points;
 more epsilon for the last margins raised it from 85%.
 
+That 90% was for levels released in about half of the runs. A sweep from 25,000 to 100,000 persons found 60 to 76%
+for levels released in a tenth. The test that selects them is the margin for delta, not the minimum of events.
+Standard errors now grow by 1 + (margin / events)^3. On new seeds (1,000 runs at five sizes, logistic and Cox) the lowest
+coverage is 93.1%. The price is the widest interval at 50,000 persons: 2.6 to 3.9 times R's in the logistic model, and 2.9 to
+4.2 in the Cox model. A factor of at most 1.5 left those levels at 85%. An asymmetric interval would cost less, since all
+misses are too high, but a fit's output has one standard error for each coefficient.
+
 Where some units' risk is far above the cap, the cap grows too slowly: intervals still covered, but were 19
 times R's at 1,000,000 persons. So from 3,000 events times epsilon, the steps sum residuals again.
 

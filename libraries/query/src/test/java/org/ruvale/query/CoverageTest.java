@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
@@ -177,6 +178,21 @@ class CoverageTest {
     assertThat(outcomes)
         .allMatch(outcome -> outcome.releasedCount >= 0.95 * RUN_COUNT)
         .allMatch(outcome -> outcome.missCount <= computeMissLimit(RUN_COUNT));
+  }
+
+  /** The rarest levels are released in a tenth to a half of the runs, when chance adds events. */
+  @ParameterizedTest
+  @CsvSource({"logistic, 25000", "logistic, 35000", "Cox, 35000"})
+  void releasedIntervalsOfRareLevelsCover(String model, int cohortSize) {
+    String measure = model + " regression, rare events";
+    CompiledQuery query = compileMeasure(measure, 1);
+
+    List<Outcome> outcomes =
+        simulateCohorts(measure, query, new TestPopulation(query.plan()), cohortSize, RUN_COUNT);
+
+    assertThat(outcomes)
+        .anyMatch(x -> x.releasedCount > 0.05 * RUN_COUNT && x.releasedCount < 0.5 * RUN_COUNT)
+        .allMatch(outcome -> outcome.missCount <= computeMissLimit(outcome.releasedCount));
   }
 
   /** A Newton fit reads the whole cohort in each step, so it gets fewer runs. */

@@ -219,8 +219,9 @@ class StudyDifferencesTest {
 
   private static StudyMeasure createMeasure(RandomGenerator random) {
     String format = MEASURE_FORMATS.get(random.nextInt(MEASURE_FORMATS.size()));
-    Condition event = createCondition(random);
-    Condition complete = createCondition(random);
+    Condition event = createCondition("id", random);
+    // Another spelling, since the compiler refuses a time that is provably null without the event.
+    Condition complete = createCondition("2 * id - id", random);
     return new StudyMeasure(
         format.formatted(event.text, complete.text),
         event.persons,
@@ -228,14 +229,14 @@ class StudyDifferencesTest {
   }
 
   /** Returns a range or its complement, whose ends are at or near multiples of 1,000. */
-  private static Condition createCondition(RandomGenerator random) {
+  private static Condition createCondition(String value, RandomGenerator random) {
     int from = 1000 * random.nextInt(2) + random.nextInt(2) * random.nextInt(14);
     int to = 1000 * random.nextInt(2, 5) - random.nextInt(2) * random.nextInt(14);
     BitSet persons = selectRange(from, to);
     boolean isNegated = random.nextInt(4) == 0;
     persons.flip(0, isNegated ? PERSON_COUNT : 0);
     return new Condition(
-        "id %sBETWEEN %d AND %d".formatted(isNegated ? "NOT " : "", from, to - 1), persons);
+        value + " %sBETWEEN %d AND %d".formatted(isNegated ? "NOT " : "", from, to - 1), persons);
   }
 
   private static BitSet selectRange(int from, int to) {
