@@ -227,7 +227,7 @@ class ConsoleTest {
         """
         variables: {visits: {aggregate: count}}
         measures:
-          visits: {type: mean, value: visits, min: 1, max: 2}
+          visits: {type: mean, value: visits, min: 0, max: 3}
           returned: {type: rate, event: visits > 1}
           typical: {type: rate, event: visits BETWEEN 2 AND 5000}
         epsilon: 1\

@@ -22,7 +22,10 @@ record DifferenceCheck(List<Count> counts, Map<List<String>, List<Stratum>> stra
   private static final Pattern WITHHELD_FIELDS =
       Pattern.compile("^([a-z_, ]+): null, because the difference from a count of");
 
-  /** The field at {@code pointer} determines the number of units with the SQL {@code condition}. */
+  /**
+   * The field at {@code pointer} determines the number of units with the SQL {@code condition}. An
+   * implied count has an empty pointer; it only justifies a withheld field.
+   */
   record Count(int keyIndex, int measureIndex, String pointer, String condition) {}
 
   /** {@code evaluator} returns the strata of a measure on the cohort after attrition. */
@@ -42,6 +45,9 @@ record DifferenceCheck(List<Count> counts, Map<List<String>, List<Stratum>> stra
       for (Map.Entry<String, String> entry : conditions.entrySet()) {
         counts.add(new Count(counts.size(), index, entry.getKey(), entry.getValue()));
       }
+      for (String condition : measures.get(index).listImpliedCounts(isComplete)) {
+        counts.add(new Count(counts.size(), index, "", condition));
+      }
     }
     List<Stratum> strata =
         evaluator.apply(new CountMeasure(counts.stream().map(Count::condition).toList()));
@@ -60,14 +66,18 @@ record DifferenceCheck(List<Count> counts, Map<List<String>, List<Stratum>> stra
     for (Count count : counts) {
       CellCheck cell = cells.get(count.measureIndex);
       for (Count earlier : counts) {
-        if (earlier.measureIndex >= count.measureIndex || !isShown(earlier, cells)) {
+        if (earlier.measureIndex >= count.measureIndex
+            || !(earlier.pointer.isEmpty() || isShown(earlier, cells))) {
           continue;
         }
         for (Strata difference : listDifferences(count, earlier, strata)) {
           long personCount = difference.countPersons();
           mayWithhold[count.measureIndex] |=
               (double) difference.countUnits() < getCertainDifference(cell.noise());
-          if (isShown(count, cells) && personCount > 0 && personCount < CellCheck.MIN_CELL_SIZE) {
+          if (isShown(count, cells)
+              && isShown(earlier, cells)
+              && personCount > 0
+              && personCount < CellCheck.MIN_CELL_SIZE) {
             cell.reportMismatch(
                 "%s is released, but differs from %s of %s by %d persons"
                     .formatted(

@@ -38,6 +38,11 @@ record IncidenceMeasure(String time, String event, BigDecimal maxDays) implement
   }
 
   @Override
+  public List<String> listImpliedCounts(String isComplete) {
+    return List.of("%s AND NOT (%s)".formatted(isComplete, listKeys().getFirst()));
+  }
+
+  @Override
   public void checkCell(CellCheck wholeCell, Strata strata) {
     CellCheck cell = wholeCell.splitEpsilon(EPSILON_DIVISOR);
     Strata events = strata.selectKey(0, true);

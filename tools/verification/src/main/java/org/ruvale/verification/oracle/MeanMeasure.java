@@ -1,6 +1,7 @@
 package org.ruvale.verification.oracle;
 
 import java.util.List;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** {@code {type: mean}}, with the sample standard deviation. Each group is one stratum. */
@@ -34,6 +35,13 @@ record MeanMeasure(Term value, double min, double max) implements Measure {
   @Override
   public List<String> listRequiredValues() {
     return List.of(value.sql());
+  }
+
+  @Override
+  public List<String> listImpliedCounts(String isComplete) {
+    return Stream.of(" = " + min, " = " + max, " NOT IN (" + min + ", " + max + ")")
+        .map(test -> isComplete + " AND " + value.sql() + test)
+        .toList();
   }
 
   @Override

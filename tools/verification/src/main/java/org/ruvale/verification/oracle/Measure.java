@@ -61,6 +61,11 @@ interface Measure {
     return Map.of();
   }
 
+  /** Returns the SQL conditions of further counts that a cell's fields may determine together. */
+  default List<String> listImpliedCounts(String isComplete) {
+    return List.of();
+  }
+
   /** Checks one cell of a result against the strata of its group. */
   void checkCell(CellCheck cell, Strata strata);
 }

@@ -48,6 +48,11 @@ record StandardizedRateMeasure(String event, String stratum, List<Double> weight
   }
 
   @Override
+  public List<String> listImpliedCounts(String isComplete) {
+    return List.of(isComplete + " AND NOT " + event);
+  }
+
+  @Override
   public void checkCell(CellCheck cell, Strata strata) {
     Strata events = strata.selectKey(0, true);
     long personCount = Math.min(events.countPersons(), strata.selectKey(0, false).countPersons());

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** {@code {type: survival}}: the true life table, and Kaplan-Meier on the exact times. */
@@ -43,6 +44,13 @@ record SurvivalMeasure(String time, String event, Bins bins) implements Measure 
       }
     }
     return counts;
+  }
+
+  @Override
+  public List<String> listImpliedCounts(String isComplete) {
+    return IntStream.range(1, bins.getCount())
+        .mapToObj(bin -> "%s AND %s < %d".formatted(isComplete, bins.formatIndex(time), bin))
+        .toList();
   }
 
   @Override
