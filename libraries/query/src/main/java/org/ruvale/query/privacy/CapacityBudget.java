@@ -16,7 +16,7 @@ public record CapacityBudget(double epsilon, double delta) {
   /** The padding grows with 1 / epsilon, so a small epsilon gives more, up to this share. */
   private static final double MAX_EPSILON_SHARE = 0.05;
 
-  private static final double PREFERRED_MIN_EPSILON = 0.01;
+  private static final double PREFERRED_MIN_EPSILON = 0.025;
   private static final double MAX_EPSILON = 1;
   private static final double DELTA_SHARE = 0.1;
 
