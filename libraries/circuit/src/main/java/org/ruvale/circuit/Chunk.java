@@ -83,6 +83,17 @@ public record Chunk(
         derived);
   }
 
+  Chunk removeDerived(Collection<String> keys) {
+    return new Chunk(
+        slotCount,
+        wordCount,
+        present,
+        hasEmptySlots,
+        live,
+        columns,
+        Map.copyOf(Maps.filterKeys(derived, key -> !keys.contains(key))));
+  }
+
   /** Returns a copy of the persons of the words from {@code from} to {@code to}, exclusive. */
   Chunk sliceWords(int from, int to) {
     UnaryOperator<SharedPlane> slicePlane =

@@ -11,12 +11,13 @@ import com.google.crypto.tink.util.SecretBytes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.ruvale.circuit.compact.Capacity;
-import org.ruvale.circuit.compact.Route;
 import org.ruvale.circuit.compact.RoutePlanner;
 import org.ruvale.circuit.record.Derivation;
 import org.ruvale.circuit.record.RecordProgram;
@@ -199,8 +200,20 @@ public final class QueryCircuit {
         isInRandomOrder
             ? GroupSchedule.listSchedules(capacity.value(), overflowProbability)
             : List.of();
-    Route route = createPlanner(chunk).chooseRoute(capacity, schedules);
-    return new ChunkJob(chunk, route, capacity, groupSeed);
+    return Stream.of(chunk, removeRedundantMatrices(chunk))
+        .map(x ->
+            new ChunkJob(x, createPlanner(x).chooseRoute(capacity, schedules), capacity, groupSeed))
+        .min(Comparator.comparingDouble(job -> estimateJob(job).cost()))
+        .orElseThrow();
+  }
+
+  /** If a compaction must move the dates anyway, comparing them can cost less than their matrix. */
+  private Chunk removeRedundantMatrices(Chunk chunk) {
+    return chunk.removeDerived(
+        listDerivations().stream()
+            .filter(derivation -> chunk.columns().keySet().containsAll(derivation.listColumns()))
+            .map(Derivation::getKey)
+            .toList());
   }
 
   public RoutePlanner.Estimate estimateJob(ChunkJob job) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -19,10 +20,12 @@ import org.ruvale.circuit.compact.Capacity;
 import org.ruvale.circuit.compact.Route;
 import org.ruvale.circuit.compact.Route.ShuffleStage;
 import org.ruvale.mpc.compact.GroupSchedule;
+import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
+import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.query.plan.Plan;
 
 /** Every route gives the totals of the plaintext reference, which knows no selection. */
@@ -116,6 +119,31 @@ class CompactionTest {
     assertThat(routes.get(0)).startsWith("first_member");
     assertThat(routes.subList(1, 3)).containsExactly("record_shuffle", "dense");
     assertThat(sentBytes.getFirst()).isLessThan(sentBytes.getLast() / 6);
+  }
+
+  @Test
+  void aMatrixIsDroppedOnlyWhereMovingItCostsMoreThanItSaves() {
+    Plan plan = SampleQuery.RATE.compilePlan();
+    QueryCircuit circuit = new QueryCircuit(plan, 0);
+    Chunk plain =
+        TestBucket.generate(new Random(1), 24, 6_400, _ -> getMinima(plan)).createChunk(plan, 0, 1);
+    Chunk chunk =
+        new Chunk(
+            24,
+            plain.wordCount(),
+            plain.present(),
+            true,
+            plain.live(),
+            plain.columns(),
+            Map.of(
+                circuit.listDerivations().getFirst().getKey(),
+                List.of(SharedPlane.allocate(23 * 23 * plain.wordCount()))));
+    Padding padding = new Padding(6, 0, 0, 0);
+
+    assertThat(circuit.planJob(chunk, new Capacity(100, padding), true, 1).chunk().derived())
+        .isEmpty();
+    assertThat(circuit.planJob(chunk, new Capacity(6_400, padding), true, 1).chunk().derived())
+        .hasSize(1);
   }
 
   @ParameterizedTest

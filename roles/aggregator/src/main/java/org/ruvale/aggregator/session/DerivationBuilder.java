@@ -60,7 +60,8 @@ record DerivationBuilder(
     return task.excludedSites().isEmpty()
         && chunk.source().slices().size() == 1
         && Derivation.supportsSlotCount(input.slotCount())
-        && !input.derived().containsKey(derivation.getKey())
+        && !inventory.hasPlanes(
+            inventory.getDerivationItem(derivations.indexOf(derivation)), getSlice(chunk))
         && input.columns().keySet().containsAll(derivation.listColumns());
   }
 

@@ -183,8 +183,9 @@ public final class CircuitBenchmark {
   private static ChunkJob createJob(
       QueryCircuit circuit, Chunk chunk, Capacity capacity, String route) {
     GroupSchedule schedule = GroupSchedule.listSchedules(capacity.value(), 4e-11).getLast();
+    ChunkJob planned = circuit.planJob(chunk, capacity, true, 1);
     return new ChunkJob(
-        chunk,
+        route.equals("planned") ? planned.chunk() : chunk,
         switch (route) {
           case "dense" -> Route.DENSE;
           case "first_member" ->
@@ -193,7 +194,7 @@ public final class CircuitBenchmark {
                   : Route.DENSE;
           case "record_shuffle" -> new Route(null, ShuffleStage.RECORDS);
           case "unit_shuffle" -> new Route(null, ShuffleStage.UNITS);
-          default -> circuit.planJob(chunk, capacity, true, 1).route();
+          default -> planned.route();
         },
         capacity,
         1);
