@@ -1,11 +1,18 @@
 package org.ruvale.mpc.party;
 
+import static jdk.incubator.vector.VectorOperators.ADD;
+
+import jdk.incubator.vector.LongVector;
+import jdk.incubator.vector.VectorSpecies;
+
 /**
  * Detects accidental changes of replicated shares. Two parties hold each share, so they can compare
  * its checksum without learning anything. The three parties must add the same ranges in the same
  * order.
  */
 public final class ShareChecksum {
+  private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
+
   /** Any odd number: a change of one range's sum then always changes the checksum. */
   private static final long MULTIPLIER = 0x9e37_79b9_7f4a_7c15L;
 
@@ -34,8 +41,13 @@ public final class ShareChecksum {
 
   /** Returns the sum modulo 2^64 of the words from {@code from} to {@code to}, exclusive. */
   public static long sumWords(long[] words, int from, int to) {
-    long sum = 0;
-    for (int word = from; word < to; word++) {
+    LongVector sums = LongVector.zero(SPECIES);
+    int word = from;
+    for (; word + SPECIES.length() <= to; word += SPECIES.length()) {
+      sums = sums.add(LongVector.fromArray(SPECIES, words, word));
+    }
+    long sum = sums.reduceLanes(ADD);
+    for (; word < to; word++) {
       sum += words[word];
     }
     return sum;
