@@ -88,7 +88,11 @@ public final class QueryAdopter implements AutoCloseable {
   /** The count is in the ledger, so a query that crashes its gateway is also retried less often. */
   private boolean isAdoptionDue(ControlQuery query) {
     Duration delay = BACKOFF.computeDelay(query.getAdoptionCount());
-    return context.clock().millis() >= query.getAdoptedAtMillis() + delay.toMillis();
+    // The ledger lists a query of this gateway just before its run starts.
+    long ownedAtMillis =
+        query.getGateway().equals(context.self().name()) ? query.getSubmittedAtMillis() : 0;
+    return context.clock().millis()
+        >= Math.max(ownedAtMillis, query.getAdoptedAtMillis()) + delay.toMillis();
   }
 
   private static void runLogged(Runnable task) {
