@@ -88,11 +88,43 @@ collection adds a tenth. The extraction and the permutation are bound by memory,
 | vector kernels without bounds checks | none, within 3%. Not adopted |
 | a vector gather in the permutation's second pass | 0.76 against 1.07 ns a slot in a microbenchmark on a busy machine, or under 2% of a query. Not adopted |
 
+## A profile of the bytes
+
+Sampling the sender's stack once for each megabyte divided a mean standard query of about 150 MB into record circuits 32%,
+first member 18%, shuffles 15%, tallies 14%, replicating new filters 11%, building matrices 7% and the selection 4%.
+
+It also explained why `dense` had become slower than in commit dec2177. The suspects had been the large chunks, the copies
+between passes and the wait after the selection; none of them showed. **A pass tallied the union of its chunks' planes.** Persons with one
+record have no follow-up value, so the planner priced their nine chunks at nothing and put them into one batch, which then
+ran the whole tally of a mean on 9M persons, in one thread. The circuit benchmark's batches of three had hidden that.
+
+The rows below are consecutive. Figures from `CircuitBenchmark` are the mean MB of a count, a rate, a sum and a regression, at
+0.03%, 0.2%, 1% and 4% of the records. They began at 69, 88, 157 and 311. CPU times are from a busy machine.
+
+| change | gain by itself |
+|---|---|
+| only chunks with equal planes share a tally and a batch | on the cluster, the `dense` mean had sent 317 MB against an estimate of 96; it now sends about 100 |
+| the shuffle takes first member's additive shares, and its last tile is not padded | 64, 78, 139, 288. A member's bit costs 3.2 sent bits instead of 4.8 |
+| an epsilon of 0.025 instead of 0.01 for the capacities. The old padding just exceeded 2^12, so each shuffle had 8,192 dummy rows; now 2,048 | 43, 62, 126, 281, for 1.5% more noise at epsilon 1 |
+| three times the price for local work. A gate takes 0.28 ns with TLS, a pass 0.006 ns a bit, and a shuffle 0.4 ns a bit | 43, 63, 130, 288. The `dense` readmission takes 0.6 core-s instead of 1.0, at equal bytes. Five times the price gained no more |
+| schedules of five to seven passes, by capacity; the planner also prices the outputs that are not shuffled | 47, 65, 130, 279; the sparsest take 0.76 core-s instead of 0.85 |
+| the planner may drop a matrix whose dates are moved anyway | with all matrices but one cached, 47, 66, 129, 247 instead of 55, 78, 142, 250. With all of them: 51, 67, 110, 177, so they still earn their memory |
+| windows that lack a matrix divide the credit for their common subtraction | builds were 6% of the bytes instead of 12%, in one run each |
+| a fit's noise is scaled on wires of 224 rows, not by 60,000 gates | the `dense` logistic's release takes 63 ms instead of 246 |
+
+What failed:
+
+| attempt | result |
+|---|---|
+| other extraction kernels: one flat loop with a table of offsets; accumulators in registers; those for four rows at once; vectors across 16 transposed rows | 86-94, 94-105, 69-79 and 78-95 ms against 81-107 for 22M vector steps. The same loop in C takes 31 ms, on aligned data in the first-level cache. The best would gain under 3% of a worker |
+| a plain loop for the checksums | 5.2% of a worker against 3.0% |
+| bundles of 3 and 6 instead of 2 and 4 | within 1% |
+| descending a group by parities, which are free, in all but the last two passes | by the overflow bound, 10.5 instead of 15.5 bits a person, for 10-20% more outputs: about 2% of the bytes. In all passes, 45-70% more outputs |
+
 Not built:
 
-- Schedules for large capacities. One set of ratios serves all capacities from 500; by a mean-field estimate,
-  50,000 members need 1.75 outputs each and not 2.5, which is about 8% of such a chunk's bytes.
-- Descending a group by subtree parities, which are free, would halve a pass's bytes. It selects nobody in a group
-  with an even number of members, so the schedules would need a new analysis.
+- Dates clamped to the study period, with 12 bits instead of 16, for up to 10% of the bytes. An end date has no such bound,
+  and each range would be another cached column.
+- Giving the seed of a filter to two operators, which halves its replication (4% of the bytes), but adds a third permutation.
 - One capacity for all chunks with more than 16 slots.
 - Sampling the release's noise during the evaluation, for about 10 rounds.
