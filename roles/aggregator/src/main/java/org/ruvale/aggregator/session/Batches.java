@@ -8,7 +8,7 @@ import java.util.function.ToLongFunction;
 /** Divides a query's work among threads. The chunks of one batch share their rounds. */
 final class Batches {
   /** A batch of less work costs more in messages than its thread gains. */
-  private static final long MIN_BATCH_BYTES = 6 << 20;
+  private static final long MIN_BATCH_BYTES = 2 << 20;
 
   /** A longer batch would hold its thread against cheaper queries. */
   private static final long MAX_BATCH_BYTES = 32 << 20;
