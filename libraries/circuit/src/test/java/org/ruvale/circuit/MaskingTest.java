@@ -10,11 +10,17 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.ruvale.circuit.compact.Route;
 import org.ruvale.circuit.compact.Route.ShuffleStage;
+import org.ruvale.mpc.circuit.PlanePool;
+import org.ruvale.mpc.compact.AdditiveTable;
 import org.ruvale.mpc.compact.GroupSchedule;
+import org.ruvale.mpc.compact.ShuffleCompaction;
+import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.mpc.party.Link;
 import org.ruvale.mpc.party.PairKeys;
@@ -35,8 +41,8 @@ class MaskingTest {
   void everyReceivedWindowDependsOnTheKeyThatTheReceiverLacks(SampleQuery query) {
     Plan plan = query.compilePlan();
     for (int receiver = 0; receiver < Party.COUNT; receiver++) {
-      BitSet difference = recordReceivedBits(plan, receiver, 10);
-      difference.xor(recordReceivedBits(plan, receiver, 11));
+      BitSet difference = recordReceivedBits(party -> runQuery(party, plan), receiver, 10);
+      difference.xor(recordReceivedBits(party -> runQuery(party, plan), receiver, 11));
       List<BitSet> windows = new ArrayList<>();
       for (int from = 0; from + WINDOW_BITS <= difference.length(); from += WINDOW_BITS) {
         windows.add(difference.get(from, from + WINDOW_BITS));
@@ -49,17 +55,35 @@ class MaskingTest {
     }
   }
 
-  private static BitSet recordReceivedBits(Plan plan, int receiver, int unknownKeySeed) {
+  /** In a query, these shares depend on the unknown key even without their mask. */
+  @Test
+  void anAdditiveShareIsMaskedOnItsWayIntoAShuffle() {
+    int wordCount = 64;
+    Consumer<Party> protocol =
+        party -> {
+          try (PlanePool pool = PlanePool.acquire()) {
+            AdditiveTable zeros =
+                new AdditiveTable(wordCount, List.of(1), List.of(new long[wordCount]));
+            ShuffleCompaction.compactTables(
+                party,
+                List.of(new ShuffleCompaction.Input(zeros, new Padding(6, 0, 0, 0), 0, 0)),
+                pool);
+          }
+        };
+
+    BitSet difference = recordReceivedBits(protocol, 0, 10);
+    difference.xor(recordReceivedBits(protocol, 0, 11));
+
+    assertThat(difference.get(0, wordCount * Long.SIZE).cardinality()).isBetween(1_900, 2_200);
+  }
+
+  private static BitSet recordReceivedBits(
+      Consumer<Party> protocol, int receiver, int unknownKeySeed) {
     byte[][] keys = new byte[Party.COUNT][PairKeys.KEY_BYTES];
     for (int index = 0; index < Party.COUNT; index++) {
       boolean isUnknown = index == Peer.NEXT.getIndex(receiver);
       Arrays.fill(keys[index], (byte) (isUnknown ? unknownKeySeed : index));
     }
-    long[] record = plan.columns().stream().mapToLong(column -> column.getRange().min()).toArray();
-    List<TestBucket> buckets =
-        List.of(
-            TestBucket.generate(new Random(1), 2, 5_000, _ -> record),
-            TestBucket.generate(new Random(2), 5, 500, _ -> record));
     InMemoryNetwork network = new InMemoryNetwork();
     List<byte[]> transcripts =
         network.runParties(outer -> {
@@ -69,18 +93,25 @@ class MaskingTest {
           Party party =
               new Party(
                   index, link, new PairKeys(keys[index], keys[Peer.PREVIOUS.getIndex(index)]));
-          QueryCircuit circuit = new QueryCircuit(plan, index);
-          List<Chunk> chunks =
-              buckets.stream().map(bucket -> bucket.createChunk(plan, index, 1)).toList();
-          circuit
-              .listDerivations()
-              .forEach(derivation -> derivation.derive(party, chunks.getLast()));
-          long[] partial =
-              circuit.evaluateJobs(party, planJobs(party, circuit, chunks), 0).totals();
-          circuit.release(party, partial, TestRuns.createKey(index), new byte[1]);
+          protocol.accept(party);
           return link.received().toByteArray();
         });
     return BitSet.valueOf(transcripts.get(receiver));
+  }
+
+  private static void runQuery(Party party, Plan plan) {
+    int index = party.getIndex();
+    long[] record = plan.columns().stream().mapToLong(column -> column.getRange().min()).toArray();
+    List<TestBucket> buckets =
+        List.of(
+            TestBucket.generate(new Random(1), 2, 5_000, _ -> record),
+            TestBucket.generate(new Random(2), 5, 500, _ -> record));
+    QueryCircuit circuit = new QueryCircuit(plan, index);
+    List<Chunk> chunks =
+        buckets.stream().map(bucket -> bucket.createChunk(plan, index, 1)).toList();
+    circuit.listDerivations().forEach(derivation -> derivation.derive(party, chunks.getLast()));
+    long[] partial = circuit.evaluateJobs(party, planJobs(party, circuit, chunks), 0).totals();
+    circuit.release(party, partial, TestRuns.createKey(index), new byte[1]);
   }
 
   /** Takes the larger chunk along every route, with each party in each role of a shuffle. */
