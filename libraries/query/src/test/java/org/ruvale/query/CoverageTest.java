@@ -195,9 +195,13 @@ class CoverageTest {
         .allMatch(outcome -> outcome.missCount <= computeMissLimit(outcome.releasedCount));
   }
 
-  /** A Newton fit reads the whole cohort in each step, so it gets fewer runs. */
+  /** A Newton fit reads the whole cohort in each step, so one with many columns gets fewer runs. */
   private static int getRunCount(CompiledQuery query) {
-    return query.mechanism().fits().isEmpty() ? RUN_COUNT : RUN_COUNT / 10;
+    if (query.mechanism().fits().isEmpty()) {
+      return RUN_COUNT;
+    }
+    int columnCount = query.plan().tabulation().listFitColumns().size();
+    return RUN_COUNT / (columnCount > 0 && columnCount <= 5 ? 2 : 10);
   }
 
   /** Returns the misses that reject a coverage of 93%, at three standard deviations. */

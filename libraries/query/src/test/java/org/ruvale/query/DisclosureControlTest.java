@@ -273,7 +273,7 @@ class DisclosureControlTest {
     Release release = compiler.compile(formatQuery("count", 1, 1)).plan().releases().getFirst();
 
     assertThat(release.thresholds().getFirst().exactThreshold()).isEqualTo(11);
-    assertThat(release.thresholds().getFirst().noisyThreshold()).isEqualTo(11 + 21);
+    assertThat(release.thresholds().getFirst().noisyThreshold()).isEqualTo(11 + 22);
   }
 
   /** A refusal is free, so a bound that follows the range would count the persons by bisection. */

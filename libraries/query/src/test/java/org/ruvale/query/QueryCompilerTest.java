@@ -126,8 +126,8 @@ class QueryCompilerTest {
         .containsExactlyInAnyOrder(16, 16, 2, 2, 1, 1, 1, 1);
     assertThat(plan.tabulation().getGroupCount()).isEqualTo(12);
     assertThat(new String(ResultBuilder.buildDryRun(query), UTF_8))
-        .contains("\"smallest_likely_cell\":33", "\"standard_deviation\":1.37")
-        .contains("\"epsilon\":0.01,\"delta\":1E-10");
+        .contains("\"smallest_likely_cell\":34", "\"standard_deviation\":1.39")
+        .contains("\"epsilon\":0.025,\"delta\":1E-10");
   }
 
   @ParameterizedTest
