@@ -126,6 +126,22 @@ class OracleTest {
   }
 
   @Test
+  void deferredRowIsInNoPersonAndReplacesNoRow() throws IOException {
+    addBatch("b", "1,true,,,,,,,\n2,,,,inpatient,2025-01-31,,,\n");
+    addBatch("b", "2,,,,inpatient,2025-01-30,,,\n");
+    long[][] withDeferredRow = {{1, 2, 3}, {1, NO_PERSON, 2, NO_PERSON, 2, 2}};
+    assertThatIllegalStateException()
+        .isThrownBy(
+            () -> oracle.addEpoch(new EpochLinks(2, withDeferredRow).withDeferredRows(1, 3, 5)))
+        .withMessageContaining("row 4: a deferred");
+    long[][] expected = {{1, 2, 3}, {1, NO_PERSON, 2, NO_PERSON, NO_PERSON, 2}};
+    assertThatIllegalStateException()
+        .isThrownBy(() -> oracle.addEpoch(new EpochLinks(2, expected)))
+        .withMessageContaining("row 0: ");
+    oracle.addEpoch(new EpochLinks(2, expected).withDeferredRows(1, 3, 5));
+  }
+
+  @Test
   void eachEpochSeesItsOwnRowsAndLinks() throws IOException {
     addBatch("b", "1,true,,,,,,,\n2,,,,inpatient,2025-01-31,,,\n");
     assertThatIllegalStateException()
