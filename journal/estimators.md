@@ -21,3 +21,19 @@ every such mean, so `max` keeps the distance.
 
 Cox intervals covered in 91% at 1,000,000 persons, because the hazard falls within each bin. An allowance
 from the neighbouring bins' hazards gives 93 to 95%.
+
+## Clamped means
+
+A mean whose `max` cut off a long tail was 6,851 where 10,393 is right, with a heuristic warning. The released moments
+cannot show the excess: Cantelli's bound allows 6% of blood pressures at 200. So a further sum measures it.
+
+| rule, in 32 cases of bounds and cohort size with 200 runs each | most runs with an interval that misses the unclamped mean |
+|---|---|
+| widen or withhold only for a detected excess | 35% |
+| also allow for a lognormal tail below the detection limit (chosen) | 6.5% |
+
+In that worst case, 1,000 costs of which 8% are clamped, 187 means were null and the other 13 all missed. Widening every
+interval by the whole detection limit was rejected on paper: it triples that of 1,000 blood pressures.
+
+Such a mean has 25% more noise. In `CircuitBenchmark` (three seeds) the standard load's means send 1.5 to 4.7% more, 1 to 6 MB;
+they are a tenth of its queries.

@@ -241,6 +241,7 @@ class ConsoleTest {
     assertThat(browser.getText("#provenance")).startsWith("Dummy data");
     assertThat(browser.getText("#warnings")).contains("raise max", "a count of 'returned'");
 
+    assertThat(browser.getText("#measures")).containsPattern("clamped.mean");
     readChart(ConsoleBrowser.DESKTOP_WIDTH, "dummy-data");
     browser.findElement("#export").click();
     Path file = downloadDirectory.resolve("ruvale-dummy-data.csv");

@@ -37,6 +37,7 @@ class PrivacyAuditTest {
         "{type: rate, event: died}\nattrition: {male: male, old: age > 50}",
         "{type: mean, value: stay_age, min: 0, max: 90}",
         "{type: mean, value: age, min: 20, max: 80}",
+        "{type: mean, value: age, min: 30, max: 60}",
         "{type: mean, value: cost, min: 0, max: 1000000}",
         "{type: quantiles, value: age, bins: [0, 40, 91], probabilities: [0.5]}",
         "{type: incidence, time: age, event: died, max: 90}",

@@ -195,6 +195,54 @@ class CoverageTest {
         .allMatch(outcome -> outcome.missCount <= computeMissLimit(outcome.releasedCount));
   }
 
+  /** The bounds clamp from a quarter of the values to almost none. */
+  @ParameterizedTest
+  @CsvSource({
+    "cost, 0, 10000",
+    "cost, 0, 20000",
+    "cost, 0, 50000",
+    "cost, 0, 100000",
+    "cost, 0, 200000",
+    "pressure, 100, 150",
+    "pressure, 90, 170",
+    "pressure, 80, 185"
+  })
+  void clampedMeanCoversTheUnclampedOneOrHasAReason(String value, int min, int max) {
+    CompiledQuery query =
+        compileMeasure("{type: mean, value: %s, min: %d, max: %d}".formatted(value, min, max), 1);
+    var population = new TestPopulation(query.plan());
+    double expected =
+        populationValues
+            .get(value.equals("cost") ? "mean of a long tail" : "mean")
+            .at("/values/0")
+            .asDouble();
+    var random = new SplittableRandom(max);
+
+    for (int cohortSize : COHORT_SIZES) {
+      int nullCount = 0;
+      int missCount = 0;
+      for (int run = 0; run < RUN_COUNT; run++) {
+        JsonNode cell =
+            population.releaseCell(query, TestPopulation.sampleWeights(cohortSize, random), random);
+        JsonNode interval = cell.path("confidence_interval");
+        assertThat(interval.isArray() || cell.has("warning"))
+            .as("%s gives a reason", cell)
+            .isTrue();
+        nullCount += interval.isArray() ? 0 : 1;
+        missCount +=
+            interval.isArray()
+                    && (expected < interval.get(0).asDouble()
+                        || expected > interval.get(1).asDouble())
+                ? 1
+                : 0;
+      }
+      System.out.printf(
+          "mean of %s in %d to %d, %d persons: %d null, %d misses%n",
+          value, min, max, cohortSize, nullCount, missCount);
+      assertThat((double) missCount).isLessThanOrEqualTo(computeMissLimit(RUN_COUNT));
+    }
+  }
+
   /** A Newton fit reads the whole cohort in each step, so one with many columns gets fewer runs. */
   private static int getRunCount(CompiledQuery query) {
     if (query.mechanism().fits().isEmpty()) {

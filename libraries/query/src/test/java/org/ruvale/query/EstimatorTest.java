@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -156,10 +157,24 @@ class EstimatorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"cost, 3000, true", "cost, 100000, false", "'LEAST(cost, 3000)', 3000, false"})
-  void meanWarnsWhereMaxCutsOffManyValues(String value, int max, boolean hasWarning) {
-    String measure = "{type: mean, value: '%s', min: 0, max: %d}".formatted(value, max);
-    assertThat(releaseCell(measure, 1).has("warning")).isEqualTo(hasWarning);
+  @CsvSource({
+    "cost, 0, 3000, raise max",
+    "cost, 0, 20000, raise max",
+    "cost, 0, 100000, ",
+    "pressure, 130, 200, lower min",
+    "'LEAST(cost, 3000)', 0, 3000, "
+  })
+  void meanIsNullWithAReasonWhereClampingBiasesIt(
+      String value, int min, int max, @Nullable String advice) {
+    JsonNode cell =
+        releaseCell("{type: mean, value: '%s', min: %d, max: %d}".formatted(value, min, max), 1);
+
+    assertThat(cell.path("mean").isNull()).isEqualTo(advice != null);
+    assertThat(cell.has("warning")).isEqualTo(advice != null);
+    assertThat(cell.has("clamped_mean")).isEqualTo(advice != null);
+    if (advice != null) {
+      assertThat(cell.get("warning").asString()).contains(advice);
+    }
   }
 
   @Test

@@ -38,6 +38,7 @@ class SmallCountTest {
         "{type: mean, value: NOT rare, min: 0, max: 1}",
         "{type: mean, value: rare_visits, min: 0, max: 2}",
         "{type: mean, value: rare_visits, min: 0, max: 100}",
+        "{type: mean, value: CASE WHEN rare THEN 900 WHEN male THEN 0 ELSE 10 END, min: 0, max: 10}",
         "{type: mean, value: 1000000 - rare_visits, min: 0, max: 1000000}",
         "{type: mean, value: CASE WHEN rare THEN 100 ELSE 0 END, min: 0, max: 100}",
         "{type: mean, value: CASE WHEN rare THEN 100 WHEN male THEN 1 ELSE 0 END, min: 0, max: 100}",

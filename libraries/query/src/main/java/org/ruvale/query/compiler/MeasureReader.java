@@ -13,8 +13,10 @@ import static org.ruvale.query.expression.Expressions.and;
 import static org.ruvale.query.expression.Expressions.clamp;
 import static org.ruvale.query.expression.Expressions.constant;
 import static org.ruvale.query.expression.Expressions.divide;
+import static org.ruvale.query.expression.Expressions.lessOrEqual;
 import static org.ruvale.query.expression.Expressions.replace;
 import static org.ruvale.query.expression.Expressions.subtract;
+import static org.ruvale.query.expression.Implications.provesImplication;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -143,8 +145,24 @@ final class MeasureReader {
   private Measure readMean(DocumentNode node) {
     BoundedValue bounded = readBounded(node);
     SqlValue value = scope.bindExpression(node.getField("value")).requireNumeric();
-    BigDecimal largest = BigDecimal.valueOf(value.value().getRange().max(), value.scale());
-    return new Measure.Mean(bounded, largest.compareTo(node.getField("max").readNumber()) > 0);
+    BoundedValue clamped =
+        bound(value, node.getField("min").readNumber(), node.getField("max").readNumber());
+    Interval bounds = add(clamped.steps(), constant(clamped.offset())).getRange();
+    long extension = Math.ceilDiv(clamped.range(), 2);
+    Expression exact = value.withScale(clamped.scale()).value();
+    Expression premise = and(cohort, value.present());
+    var extensions =
+        new Interval(
+            provesImplication(premise, lessOrEqual(constant(bounds.min()), exact)) ? 0 : -extension,
+            provesImplication(premise, lessOrEqual(exact, constant(bounds.max()))) ? 0 : extension);
+    Expression wide = clamp(exact, bounds.add(extensions));
+    Interval range = wide.getRange().union(bounds);
+    long maxExcess = Math.max(bounds.min() - range.min(), range.max() - bounds.max());
+    return new Measure.Mean(
+        bounded,
+        maxExcess == 0
+            ? null
+            : new Measure.Excess(toBoundedValue(wide, range, clamped.scale()), clamped, maxExcess));
   }
 
   private Measure readQuantiles(DocumentNode node) {

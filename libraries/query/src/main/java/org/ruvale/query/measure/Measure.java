@@ -16,8 +16,16 @@ public sealed interface Measure {
   record StandardizedRate(Expression event, List<Factor> strata, List<Double> weights)
       implements Measure {}
 
-  /** {@code canExceedMax} says whether the type of the value allows one above the bound. */
-  record Mean(BoundedValue value, boolean canExceedMax) implements Measure {}
+  /** {@code excess} is null if the type of the value allows none outside the bounds. */
+  record Mean(BoundedValue value, @Nullable Excess excess) implements Measure {}
+
+  /**
+   * What clamping removes from a value: {@code wide - clamped}, which have the same scale.
+   *
+   * @param wide the value, clamped to wider bounds
+   * @param maxSteps the largest magnitude of the difference
+   */
+  record Excess(BoundedValue wide, BoundedValue clamped, long maxSteps) {}
 
   /**
    * Quantiles of a histogram that covers the value's whole range.

@@ -33,6 +33,7 @@ final class CountSeparation {
           "rate",
           "survival",
           "mean",
+          "clamped_mean",
           "standard_deviation",
           "confidence_interval");
 

@@ -11,25 +11,24 @@ import org.hipparchus.distribution.continuous.TDistribution;
 import org.hipparchus.linear.LUDecomposition;
 import org.hipparchus.linear.MatrixUtils;
 import org.hipparchus.linear.RealMatrix;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.query.measure.BoundedValue;
+import org.ruvale.query.measure.Measure;
 import org.ruvale.query.privacy.MeasureStatistics;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The mean and standard deviation of a clamped value. */
 final class MeanEstimator {
-  /** With max fewer standard deviations above the mean, an unbounded value often exceeds it. */
-  private static final double MIN_DEVIATIONS_TO_MAX = 1.5;
-
   private final BoundedValue value;
-  private final boolean canExceedMax;
+  private final Measure.@Nullable Excess excess;
   private final double range;
 
   /** Maps the statistics to the sums of 1, x and x^2, for x = steps / range. */
   private final RealMatrix moments;
 
-  MeanEstimator(BoundedValue value, boolean canExceedMax) {
-    this.canExceedMax = canExceedMax;
-    this.value = value;
+  MeanEstimator(Measure.Mean measure) {
+    this.excess = measure.excess();
+    this.value = measure.value();
     this.range = (double) value.range();
     List<Long> countedValues = MeasureStatistics.listCountedValues(value);
     long[][] coefficients = MeasureStatistics.getMeanCoefficients(value);
@@ -83,11 +82,8 @@ final class MeanEstimator {
         formatNumbers(
             min + span * Math.max(0, mean - halfWidth),
             min + span * Math.min(1, mean + halfWidth)));
-    if (canExceedMax && 1 - mean < MIN_DEVIATIONS_TO_MAX * Math.sqrt(variance)) {
-      cell.put(
-          "warning",
-          "many values are at or near max, and larger ones count as max, so the mean may be too low;"
-              + " raise max");
+    if (excess != null) {
+      ClampingBias.adjustCell(excess, released, moments.getColumnDimension(), cell);
     }
   }
 }

@@ -25,7 +25,7 @@ record MeasureRows(JsonNode result, JsonNode query, JsonNode measure) {
       Map.of(
           "count", "count",
           "rate", "count events rate" + INTERVAL,
-          "mean", "count mean standard_deviation" + INTERVAL,
+          "mean", "count mean standard_deviation" + INTERVAL + " clamped_mean",
           "quantiles", "count probability quantile" + INTERVAL,
           "incidence", "count events person_years rate" + INTERVAL,
           "survival", "suppressed_counts from to at_risk events censored survival" + INTERVAL,

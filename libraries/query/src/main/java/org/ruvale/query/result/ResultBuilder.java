@@ -232,7 +232,7 @@ public final class ResultBuilder {
       case Measure.StandardizedRate rate ->
           (released, cell) ->
               SummaryEstimators.writeStandardizedRate(rate.weights(), released, cell);
-      case Measure.Mean mean -> new MeanEstimator(mean.value(), mean.canExceedMax())::writeCell;
+      case Measure.Mean mean -> new MeanEstimator(mean)::writeCell;
       case Measure.Quantiles quantiles -> new QuantileEstimator(quantiles)::writeCell;
       case Measure.Incidence incidence ->
           (released, cell) -> SummaryEstimators.writeIncidence(incidence.days(), released, cell);

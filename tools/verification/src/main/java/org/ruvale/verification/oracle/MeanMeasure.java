@@ -5,8 +5,8 @@ import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** {@code {type: mean}}, with the sample standard deviation. Each group is one stratum. */
-record MeanMeasure(Term value, double min, double max) implements Measure {
-  private static final double EPSILON_DIVISOR = 4;
+record MeanMeasure(Term value, String unclampedValue, double min, double max) implements Measure {
+  private static final double EPSILON_DIVISOR = 5;
 
   /** Up to this many values, a mean may threshold the persons with or without each of them. */
   private static final int MAX_COUNTED_VALUES = 8;
@@ -14,21 +14,24 @@ record MeanMeasure(Term value, double min, double max) implements Measure {
   MeanMeasure(JsonNode definition, ExpressionTranslator expressions) {
     this(
         Term.createNumeric("value", definition, expressions),
+        expressions.translatePersonExpression(definition.path("value")),
         definition.path("min").asDouble(),
         definition.path("max").asDouble());
   }
 
   @Override
   public List<String> listAggregates() {
-    return List.of(
+    String excess = "(%2$s::DOUBLE - %1$s)";
+    return Stream.of(
             "sum(%s)",
             "sum(%1$s * %1$s)",
             "min(%s)",
             "max(%s)",
             "count(DISTINCT %s)",
-            "least(count_if(%1$s > " + min + "), count_if(%1$s < " + max + "))")
-        .stream()
-        .map(format -> format.formatted(value.sql()))
+            "least(count_if(%1$s > " + min + "), count_if(%1$s < " + max + "))",
+            "count_if(%2$s::DOUBLE NOT BETWEEN " + min + " AND " + max + ")",
+            "sum(sign(" + excess + ") * least(abs" + excess + ", " + (max - min) / 2 + "))")
+        .map(format -> format.formatted(value.sql(), unclampedValue))
         .toList();
   }
 
@@ -65,13 +68,38 @@ record MeanMeasure(Term value, double min, double max) implements Measure {
             / Math.max(1, cell.node().path("count").asDouble((double) count));
     double varianceNoise = (3 * relativeNoise + 1e-13) * value.magnitude() * value.magnitude();
     cell.getField("count").expectCount(count, MAX_COUNTED_VALUES);
-    cell.getField("mean").expectEstimate(mean, relativeNoise * value.magnitude());
+    double meanNoise = relativeNoise * value.magnitude();
+    boolean isBiased = cell.node().has("clamped_mean");
+    cell.getField(isBiased ? "clamped_mean" : "mean").expectEstimate(mean, meanNoise);
     cell.getField("standard_deviation")
         .expectEstimate(
             Math.sqrt(variance),
             Math.sqrt(variance)
                 - Math.sqrt(Math.max(0, variance - varianceNoise))
                 + (variance < varianceNoise ? Math.sqrt(varianceNoise) : 0));
+    if (isBiased) {
+      checkNullMean(cell, (long) strata.getSum(6));
+      return;
+    }
     cell.expectIntervalAround("mean");
+    // The interval must reach the mean of the values within twice the range, once noise cannot hide
+    // them.
+    double excess = strata.getSum(7);
+    if (Math.abs(excess) / (max - min) >= cell.noise().getCertainCount(2)) {
+      double widerMean = mean + excess / count;
+      CellCheck interval = cell.getField("confidence_interval");
+      interval.getElement(0).expectRange(Double.NEGATIVE_INFINITY, widerMean + meanNoise);
+      interval.getElement(1).expectRange(widerMean - meanNoise, Double.POSITIVE_INFINITY);
+    }
+  }
+
+  /** Noise may withhold a mean without any clamped value. */
+  private static void checkNullMean(CellCheck cell, long clampedCount) {
+    if (!cell.node().path("mean").isNull() || !cell.node().has("warning")) {
+      cell.reportMismatch("has a clamped_mean, but no null mean with a warning");
+    }
+    if (cell.noise().isExact(1) && clampedCount < CellCheck.MIN_CELL_SIZE) {
+      cell.reportMismatch("has a null mean, but only " + clampedCount + " values are clamped");
+    }
   }
 }
