@@ -315,3 +315,32 @@ compares the baseline with an earlier version.
 
 The comparison with release 0.1.0 ran commit ef4d458. On slow links, workers and gateways ran faaab47 in series A and
 f633baa in series B, and the other nodes 7e785f2.
+
+## Slow links before the balanced replication
+
+Commit `a95225a9` and slightly earlier builds, on 21 machines with 10 ms to all nodes. A star marks a phase without ingest batches.
+
+| offered queries/s | series | queries | refused | answers' p50 / p99 | MB a query |
+|---|---|---|---|---|---|
+| 0.5 | B* | 20 | 0 | 2.1 / 2.9 s | 147 |
+| 1 | A* | 60 | 0 | 5.1 / 10.3 s | 171 |
+| 1 | A | 60 | 0 | 6.5 / 11.9 s | 152 |
+| 1 | A | 60 | 0 | 4.6 / 16.2 s | 162 |
+| 1 | B* | 60 | 0 | 4.4 / 10.6 s | 170 |
+| 15 | A | 900 | 742 | 33.4 / 55.7 s | 131 |
+
+| within 10 s | series | other projects' p50 / p99 | answered, and their p99 | refused, and their p99 |
+|---|---|---|---|---|
+| 300 standard queries | A* | 4.2 / 12.3 s | 34, in 47 s | 266, in 0.25 s |
+| 300 standard queries | B* | 4.3 / 16.8 s | 18, in 44 s | 282, in 0.23 s |
+| 12 logistic regressions | A* | 5.2 / 10.6 s | 12, in 27 s | 0 |
+
+| fault | series | queries/s | queries | refused | answers' p50 / p99 |
+|---|---|---|---|---|---|
+| a worker limited to 100 Mbit/s, from 2 s on | A* | 1 | 60 | 0 | 9.3 / 29.3 s |
+| the same, while a worker of the other triple lost half of its CPU time | B* | 1 | 60 | 4 | 24.5 / 54.5 s |
+| a worker's machine cut off, from 10 s on | A | 1 | 60 | 0 | 10.8 / 30.9 s |
+| the same | B* | 1 | 60 | 3 | 11.8 / 28.0 s |
+| the minute after its return, with one unplanned heartbeat timeout | A | 0.5 | 30 | 0 | 6.3 / 26.3 s |
+| all workers restarted, with empty caches | A* | 0.7 | 28 | 0 | 3.7 / 7.8 s |
+| the same | B* | 0.7 | 28 | 0 | 3.8 / 7.2 s |

@@ -53,7 +53,7 @@ now kept for each project, and its own count as at most one query.
 
 ## Late refusals, congestion and the window
 
-42M records on [21 machines](../docs/slow-links.md#setup), whose hosts withheld up to half of a worker's CPU time. Old and new builds got
+42M records on [21 machines](earlier-measurements.md#slow-links-before-the-balanced-replication), whose hosts withheld up to half of a worker's CPU time. Old and new builds got
 the same queries, but did not alternate, and equal runs differed by a factor of two.
 
 | problem | change | gain by itself |
@@ -80,10 +80,54 @@ Before two workers on the busiest hosts were replaced, nearly the final build ha
 **A wrong guess: that the survivor's empty caches cause the wait after a lost worker.** Its reruns lacked only 10 to 90 MB each. The survivor's
 capacity equals the load, so every burst stays queued. No gain was shown here: 23 to 31 s, against 18.8 s earlier on other machines.
 
+## One full link, and one rule for slow triples
+
+On [15 machines](../docs/slow-links.md#setup), with a log line for each lane. Two hosts first withheld three quarters of a worker's CPU time
+(p50 22 s, 7 of 60 refused), and were replaced. Builds got the same queries, once each, and did not alternate. Only the last build's answers were checked.
+
+**Idle links: the rounds.** A lane waits for over 90% of its time. A ring of plain sockets with messages of 45 KB on average showed that the transport adds little.
+The table has milliseconds for a round on warm connections, in each of two triples.
+
+| | BBR | CUBIC |
+|---|---|---|
+| one lane, almost no payload | 6.6, 6.6 | 5.7, 6.5 |
+| 4 lanes; their bytes on one connection | 7.1, 7.3; 8.0, 8.9 | 6.0, 8.3; 7.1, 9.9 |
+| 12 lanes; their bytes on one connection | 9.5, 11.3; 12.3, 13.9 | 7.7, 11.8; 12.4, 13.6 |
+
+So neither multiplexing nor another congestion control was built.
+
+**Bursts: one link.** Narrow columns are all replicated between the second and the third operator, whose link carried 31% more than the others and was full.
+A wrong guess was that processor sharing doubles the longest wait.
+
+| change, each on top of the last | p50 / p99 of one minute at 1 query/s |
+|---|---|
+| commit `a95225a9` | 4.0 / 15.8 s |
+| directions chosen by bytes, and a fixed window of 12 | 4.2 / 15.5 s |
+| a window of 7; a repeat on the same caches; not kept | 3.2 / 14.5 s |
+| order of arrival, all of a query's batches queued at once, and a window of 10 | 4.7 / 16.8 s |
+| every second plane replicated through the absent party; the adaptive window again; and 8% fewer bytes from changes to the compaction | 3.3 / 11.0 s |
+| send buffers of 200 KB, to shorten the link's queue; a repeat on the same caches; not kept | 2.6 / 9.8 s |
+
+The busiest operator's rate in the burst rose from 195 to 220 MB/s to 215 to 245. Another minute had 5.1 / 9.6 s before and 2.5 / 4.9 s
+after, but warmer caches after. That and the later runs had send buffers fixed at the kernel's usual maximum. The order of arrival gained nothing. It stayed because it needs no throughput
+meter, whose estimate on long round trips reflects the latency and not the capacity. Its effect on one machine was not measured.
+
+**Slow triples.** Hedges, halving by shard durations and exclusion by ping delays became one estimate. The duration of a round covers slow
+processors and links that let pings pass. It is not enough alone: a slightly slower triple holds all of an overload's queue. So it only says when the send rate is a capacity.
+No healthy triple was excluded in any run, and none was halved in the last series. A slow one was left after 2 to 5 s.
+
+| one worker at 100 Mbit/s | p50 / p99 |
+|---|---|
+| the last build | 4.2 / 9.6 s, in a run of 72 s |
+| commit `a95225a9`, the same queries, colder caches | the run was ended after 100 s, without figures |
+| the new rule before the balanced replication; other queries, of 159 MB | 7.9 / 33.9 s, with the survivor at 190 MB/s |
+
+The survivor reused 13 finished batches in that run, and 6 in the last build's two faults. Batches are as long as the evaluation, so most are still in flight at a fault.
+
 ### Still open
 
-- A query takes about 100 rounds, and each waits in the link's queue. One logistic regression took 13 to 29 s for 145 MB.
-- Other projects waited longer beside a sweep than [earlier](earlier-measurements.md#slow-links-with-the-scheduling-of-0ff5a2d), 12 to 17 s against 8.4. The
-  hosts, the wider window, and the background delay of 15 s instead of 60 were not separated.
-- A heartbeat timeout between two shards excludes the named worker's triple, although the reporting worker may be the stalled one.
-- A lost or slow triple still costs whole attempts, not single batches.
+- Waits within 3 s need fewer rounds and bytes. The first operator holds no narrow column, and sends a sixth less than the others.
+- A rerun aborts the healthy triples' batches in flight.
+- Gateways watch each other with `ProbeHistory`, since `FailureDetector` would lengthen its timeout after one pause. Control and the shuffler still read the system's clock directly.
+- The simulation models attempts; it does not run `WorkerQueryExecutor`, whose threads block.
+- Standby shares send about 6 bits for each of 24 code slots, of which 1.9 are used. Less needs another stored layout.

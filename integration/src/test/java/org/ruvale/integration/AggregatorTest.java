@@ -133,6 +133,27 @@ class AggregatorTest {
     }
   }
 
+  @Test
+  void rerunReusesOnlyTheBatchesThatItsThreeWorkersFinishedTogether() throws Exception {
+    List<List<NodeDescriptor>> both = List.of(getTriple(0, 0, 0), getTriple(1, 1, 1));
+    long[] expected = computeOutput(createRequest(both).setExecutionId(1), both);
+    double reusedCount = sumWorkerMetric("ruvale_aggregator_reused_batches_total");
+
+    List<List<NodeDescriptor>> mixed = List.of(getTriple(0, 1, 0), getTriple(1, 0, 1));
+    assertThat(computeOutput(createRequest(mixed).setExecutionId(1), mixed)).isEqualTo(expected);
+    assertThat(computeOutput(createRequest(both).setExecutionId(2), both)).isEqualTo(expected);
+    assertThat(sumWorkerMetric("ruvale_aggregator_reused_batches_total")).isEqualTo(reusedCount);
+
+    for (List<List<NodeDescriptor>> shards :
+        List.of(both.subList(0, 1), both.subList(1, 2), both)) {
+      assertThat(computeOutput(createRequest(shards).setExecutionId(1), shards))
+          .isEqualTo(expected);
+      double previousCount = reusedCount;
+      reusedCount = sumWorkerMetric("ruvale_aggregator_reused_batches_total");
+      assertThat(reusedCount).isGreaterThan(previousCount);
+    }
+  }
+
   /** One model's steps sum over the units, and the other's over a table of 1,024 patterns. */
   @Test
   void fitsRepeatTheirNoiseOnAnyShards() throws Exception {
@@ -171,6 +192,7 @@ class AggregatorTest {
         shards ->
             computeOutput(
                 createRequest(shards)
+                    .setExecutionId(1)
                     .setQuery(query)
                     .setQueryId(result.get("query_id").asString())
                     .setEpoch(result.get("epoch").asLong()),
@@ -179,6 +201,8 @@ class AggregatorTest {
     long[] expected = rerun.apply(List.of(getTriple(0, 0, 0)));
 
     assertThat(rerun.apply(List.of(getTriple(1, 0, 0), getTriple(0, 1, 1)))).isEqualTo(expected);
+    // This attempt takes half of its units from the previous one.
+    assertThat(rerun.apply(List.of(getTriple(0, 1, 1)))).isEqualTo(expected);
     for (JsonNode cells : result.get("measures")) {
       double coefficient = cells.requiredAt("/0/coefficients/1").doubleValue();
       assertThat(Arrays.stream(expected).mapToDouble(Double::longBitsToDouble))

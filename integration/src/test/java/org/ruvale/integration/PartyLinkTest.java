@@ -3,6 +3,8 @@ package org.ruvale.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -20,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -118,6 +121,35 @@ class PartyLinkTest {
     exchangeBytes(100);
   }
 
+  /** The peer has no session, so it answers no ping. */
+  @Test
+  void ownPauseRestartsThePeersTimeout() throws Exception {
+    AtomicLong pausedNanos = new AtomicLong();
+    AtomicLong readCount = new AtomicLong();
+    Duration peerTimeout = Duration.ofSeconds(4);
+    leftNetwork.close();
+    leftNetwork =
+        startNetwork(
+            cluster.getNode("aggregator-c-1").getDescriptor(),
+            peerTimeout,
+            new Ticker() {
+              @Override
+              public long read() {
+                readCount.incrementAndGet();
+                return System.nanoTime() + pausedNanos.get();
+              }
+            });
+    try (SessionLinks session = leftNetwork.openSession(1, List.of(right))) {
+      readCount.set(0);
+      TestCluster.waitUntil("a ping", IDLE_TIMEOUT, () -> readCount.get() > 6);
+      Stopwatch sincePause = Stopwatch.createStarted();
+      pausedNanos.set(Duration.ofMinutes(1).toNanos());
+      assertThatThrownBy(session.openStream(right, 0)::receiveMessage)
+          .hasMessageContaining("no heartbeat");
+      assertThat(sincePause.elapsed()).isGreaterThan(peerTimeout);
+    }
+  }
+
   @Test
   void exchangesNothingWithARevokedPeerOnOpenConnections() {
     exchangeBytes(100);
@@ -189,10 +221,16 @@ class PartyLinkTest {
   }
 
   private LinkNetwork startNetwork(NodeDescriptor worker) throws IOException {
+    return startNetwork(worker, IDLE_TIMEOUT, Ticker.systemTicker());
+  }
+
+  private LinkNetwork startNetwork(NodeDescriptor worker, Duration peerTimeout, Ticker ticker)
+      throws IOException {
     return new LinkNetwork(
         new InetSocketAddress(worker.host(), worker.dataPort()),
         loadIdentity(worker),
-        IDLE_TIMEOUT,
-        new SimpleMeterRegistry());
+        peerTimeout,
+        new SimpleMeterRegistry(),
+        ticker);
   }
 }

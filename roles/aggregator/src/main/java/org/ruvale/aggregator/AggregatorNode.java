@@ -11,8 +11,9 @@ import org.ruvale.aggregator.column.SliceShareCache;
 import org.ruvale.aggregator.layout.LayoutCache;
 import org.ruvale.aggregator.layout.Shard;
 import org.ruvale.aggregator.link.LinkNetwork;
+import org.ruvale.aggregator.link.RoundMeter;
 import org.ruvale.aggregator.schedule.Scheduler;
-import org.ruvale.aggregator.schedule.ThroughputMeter;
+import org.ruvale.aggregator.session.BatchCheckpoints;
 import org.ruvale.aggregator.session.CachePolicy;
 import org.ruvale.aggregator.session.ContributionSource;
 import org.ruvale.aggregator.session.DebitVerifier;
@@ -35,6 +36,8 @@ import org.ruvale.protocol.node.RoleServer;
 
 /** One worker of an aggregator operator. Its state is its keys, caches, and standby shares. */
 public final class AggregatorNode implements RoleServer {
+  private static final int CHECKPOINT_HEAP_PERCENT = 2;
+
   private final NodeContext context;
   private final ControlClient control;
   private final LinkNetwork network;
@@ -75,7 +78,8 @@ public final class AggregatorNode implements RoleServer {
               context.getListenAddress(context.self().dataPort()),
               context.tls(),
               Duration.ofMillis(settings.peerTimeoutMillis()),
-              context.metrics());
+              context.metrics(),
+              context.ticker());
     } catch (IOException e) {
       throw new UncheckedIOException("cannot listen on port " + context.self().dataPort(), e);
     }
@@ -96,20 +100,22 @@ public final class AggregatorNode implements RoleServer {
     evictor = new CacheEvictor(control, layouts, sliceShares);
     standby = new StandbyStore(context, control);
     debits = LedgerJournal.create(context, control);
-    var throughputMeter = new ThroughputMeter(System::nanoTime);
+
     worker =
         new Worker(
             network,
             new TaskLoader(context, control, layouts),
             new Scheduler(
-                settings, throughputMeter, () -> network.getDelays(context.self().organization())),
-            throughputMeter,
+                settings, context.ticker(), () -> network.getDelays(context.self().organization())),
+            new RoundMeter(context.ticker()),
             new ContributionSource(
                 new LiveContributions(rowShares),
                 new StandbyContributions(context, standby, computeThreads)),
             new RowForwarding(context, rowShares),
             sliceShares,
             new CachePolicy(),
+            new BatchCheckpoints(
+                AggregatorSettings.computeHeapBytes(CHECKPOINT_HEAP_PERCENT), context.ticker()),
             new DebitVerifier(control, debits),
             computeThreads,
             context.keys().deriveKey("operator noise key"),
@@ -134,7 +140,7 @@ public final class AggregatorNode implements RoleServer {
     // Gateways ask ten times a second, so the warm-up also starts during a network's first load.
     boolean loaded = follower.getLoadedEpoch() >= 0 && standby.hasCaughtUp();
     control.findState().ifPresent(warmUp::startIfNeeded);
-    return loaded && !warmUp.isRunning();
+    return loaded && warmUp.checkReadiness();
   }
 
   @Override

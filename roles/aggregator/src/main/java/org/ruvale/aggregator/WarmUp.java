@@ -48,6 +48,7 @@ final class WarmUp {
 
   private boolean started;
   private volatile boolean running;
+  private volatile boolean hasBeenReady;
 
   /** Starts the warm-up in the background, the first time that the sites have enough rows. */
   synchronized void startIfNeeded(NetworkState state) {
@@ -59,8 +60,15 @@ final class WarmUp {
     }
   }
 
-  boolean isRunning() {
-    return running;
+  /**
+   * Returns false while a warm-up delays the first readiness. A worker that has served keeps
+   * serving.
+   */
+  boolean checkReadiness() {
+    if (!running) {
+      hasBeenReady = true;
+    }
+    return hasBeenReady;
   }
 
   /** Runs each query once, and returns the names of the routes that its chunks took. */

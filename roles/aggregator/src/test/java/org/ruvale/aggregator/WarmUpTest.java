@@ -18,6 +18,6 @@ class WarmUpTest {
     WarmUp warmUp = new WarmUp();
     warmUp.startIfNeeded(NetworkState.EMPTY);
 
-    assertThat(warmUp.isRunning()).isFalse();
+    assertThat(warmUp.checkReadiness()).isTrue();
   }
 }

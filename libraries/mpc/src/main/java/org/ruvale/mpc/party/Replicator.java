@@ -7,8 +7,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns 2-of-2 XOR shares into replicated ones, in one round. The two holders exchange one masked
- * copy each; the third party sends and receives nothing, and both its shares are pseudorandom.
+ * Turns 2-of-2 XOR shares into replicated ones, in one round. Each holder sends one masked copy: of
+ * every second plane to the other holder, and of the rest to the third party. Otherwise the link
+ * between the holders of most columns would limit a triple.
  */
 public final class Replicator {
   /**
@@ -25,30 +26,63 @@ public final class Replicator {
   /** Returns the replicated planes. No two of {@code planes} may have the same array. */
   public static List<SharedPlane> replicate(Party party, List<PairShare> planes) {
     List<SharedPlane> results = new ArrayList<>();
+    long[] scratch = new long[planes.stream().mapToInt(PairShare::length).max().orElse(0)];
     for (PairShare plane : planes) {
-      if (party.getIndex() == plane.absentParty()) {
-        results.add(
-            new SharedPlane(
-                drawMask(party, Peer.NEXT, plane), drawMask(party, Peer.PREVIOUS, plane)));
-      } else {
-        Peer holder = findOtherHolder(party, plane);
-        long[] mask = drawMask(party, holder.getOpposite(), plane);
-        long[] share = requireNonNull(plane.share(), "a holder's share is null");
-        addInto(share, mask, plane.length());
-        party.send(holder, share, plane.length());
-        results.add(
-            holder == Peer.NEXT ? new SharedPlane(share, mask) : new SharedPlane(mask, share));
-      }
+      results.add(
+          isExchanged(results.size())
+              ? sendToHolder(party, plane)
+              : sendToAbsentParty(party, plane, scratch));
     }
     party.flush();
     for (int index = 0; index < planes.size(); index++) {
       PairShare plane = planes.get(index);
-      if (party.getIndex() != plane.absentParty()) {
-        Peer holder = findOtherHolder(party, plane);
-        party.receiveAndAdd(holder, results.get(index).getCommonShare(holder), plane.length());
+      for (Peer peer : Peer.values()) {
+        boolean isAbsent = party.getIndex() == plane.absentParty();
+        if (isExchanged(index) ? !isAbsent && peer == findOtherHolder(party, plane) : isAbsent) {
+          party.receiveAndAdd(peer, results.get(index).getCommonShare(peer), plane.length());
+        }
       }
     }
     return results;
+  }
+
+  private static boolean isExchanged(int planeIndex) {
+    return planeIndex % 2 == 0;
+  }
+
+  /** The masks are the absent party's two shares. */
+  private static SharedPlane sendToHolder(Party party, PairShare plane) {
+    if (party.getIndex() == plane.absentParty()) {
+      return new SharedPlane(
+          drawMask(party, Peer.NEXT, plane), drawMask(party, Peer.PREVIOUS, plane));
+    }
+    Peer holder = findOtherHolder(party, plane);
+    long[] mask = drawMask(party, holder.getOpposite(), plane);
+    return sendMasked(party, holder, plane, mask, mask);
+  }
+
+  /** The holders draw two independent masks, whose XOR is their common share. */
+  private static SharedPlane sendToAbsentParty(Party party, PairShare plane, long[] scratch) {
+    if (party.getIndex() == plane.absentParty()) {
+      return SharedPlane.allocate(plane.length());
+    }
+    Peer holder = findOtherHolder(party, plane);
+    long[] commonShare = drawMask(party, holder, plane);
+    party.getPrg(holder).fill(scratch, 0, plane.length());
+    if (holder == Peer.NEXT) {
+      addInto(scratch, commonShare, plane.length());
+    }
+    return sendMasked(party, holder.getOpposite(), plane, scratch, commonShare);
+  }
+
+  private static SharedPlane sendMasked(
+      Party party, Peer target, PairShare plane, long[] mask, long[] otherShare) {
+    long[] share = requireNonNull(plane.share(), "a holder's share is null");
+    addInto(share, mask, plane.length());
+    party.send(target, share, plane.length());
+    return target == Peer.NEXT
+        ? new SharedPlane(share, otherShare)
+        : new SharedPlane(otherShare, share);
   }
 
   private static long[] drawMask(Party party, Peer peer, PairShare plane) {

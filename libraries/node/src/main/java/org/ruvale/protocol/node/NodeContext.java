@@ -2,6 +2,7 @@ package org.ruvale.protocol.node;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.base.Ticker;
 import io.javalin.Javalin;
 import io.javalin.config.JavalinConfig;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -103,6 +104,11 @@ public final class NodeContext {
 
   public Clock clock() {
     return Clock.systemUTC();
+  }
+
+  /** Returns the monotonic clock, for timeouts and durations. */
+  public Ticker ticker() {
+    return Ticker.systemTicker();
   }
 
   /**

@@ -1,6 +1,5 @@
 package org.ruvale.aggregator.column;
 
-import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -58,7 +57,7 @@ final class ReplicaHealth implements AutoCloseable {
   }
 
   private ReplicaProbes getProbes(NodeDescriptor replica) {
-    return probesByReplica.computeIfAbsent(replica, _ -> new ReplicaProbes(Ticker.systemTicker()));
+    return probesByReplica.computeIfAbsent(replica, _ -> new ReplicaProbes(context.ticker()));
   }
 
   private void probeUntilAnswered(NodeDescriptor replica) {

@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.column;
 
+import com.google.common.base.Ticker;
 import io.grpc.Channel;
 import io.grpc.Status;
 import io.grpc.stub.ClientCallStreamObserver;
@@ -32,9 +33,12 @@ final class ShareCall implements ClientResponseObserver<SiteShareRequest, SiteSh
   private final List<List<ChunkShare>> chunksByRange = new ArrayList<>();
   private final CompletableFuture<List<List<ChunkShare>>> result = new CompletableFuture<>();
   private volatile @Nullable ClientCallStreamObserver<SiteShareRequest> call;
-  private volatile long lastResponseNanos = System.nanoTime();
+  private final Ticker ticker;
+  private volatile long lastResponseNanos;
 
-  ShareCall(ControlWatermark watermark, List<ColumnRange> ranges) {
+  ShareCall(ControlWatermark watermark, List<ColumnRange> ranges, Ticker ticker) {
+    this.ticker = ticker;
+    lastResponseNanos = ticker.read();
     this.watermark = watermark;
     this.ranges = ranges;
     ranges.forEach(_ -> chunksByRange.add(new ArrayList<>()));
@@ -62,7 +66,7 @@ final class ShareCall implements ClientResponseObserver<SiteShareRequest, SiteSh
   }
 
   Duration getIdleTime() {
-    return Duration.ofNanos(System.nanoTime() - lastResponseNanos);
+    return Duration.ofNanos(ticker.read() - lastResponseNanos);
   }
 
   void cancel() {
@@ -79,7 +83,7 @@ final class ShareCall implements ClientResponseObserver<SiteShareRequest, SiteSh
 
   @Override
   public void onNext(SiteShareResponse response) {
-    lastResponseNanos = System.nanoTime();
+    lastResponseNanos = ticker.read();
     if (response.getWatermark() != watermark.getRowCount()
         || !response.getChainedDigest().equals(watermark.getChainedDigest())) {
       reject("the watermark or the chained digest differs from the epoch's");

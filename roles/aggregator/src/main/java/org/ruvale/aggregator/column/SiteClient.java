@@ -94,7 +94,7 @@ final class SiteClient implements AutoCloseable {
         if (hedge && !untriedReplicas.isEmpty()) {
           hedgeCount.increment(calls.isEmpty() ? 0 : 1);
           NodeDescriptor replica = untriedReplicas.remove();
-          ShareCall call = new ShareCall(watermark, ranges);
+          ShareCall call = new ShareCall(watermark, ranges, context.ticker());
           calls.put(replica, call);
           var _ = call.getResult().whenComplete((_, _) -> completions.release());
           call.start(context.channels().getChannel(replica), request.query());

@@ -37,11 +37,13 @@ import org.slf4j.LoggerFactory;
 public final class LinkNetwork implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(LinkNetwork.class);
   private static final long PING_INTERVAL_MILLIS = 200;
+  private static final Duration STALL_INTERVAL = Duration.ofMillis(4 * PING_INTERVAL_MILLIS);
   private static final Duration MAILBOX_RETENTION = Duration.ofSeconds(60);
   private static final int MAX_TIMEOUT_FACTOR = 4;
   private static final int MAX_SIGNAL_BYTES = 1 << 20;
 
   private final TlsIdentity tls;
+  private final Ticker ticker;
   private final Duration minPeerTimeout;
   private final Counter sentBytes;
   private final ServerSocketChannel serverSocket;
@@ -55,10 +57,18 @@ public final class LinkNetwork implements AutoCloseable {
   /** The peers that were pinged last. Only the watchdog uses it. */
   private Set<PeerLinks> watchedLinks = Set.of();
 
+  private long checkedAtNanos;
+
   /** Listens on {@code address}. */
   public LinkNetwork(
-      InetSocketAddress address, TlsIdentity tls, Duration minPeerTimeout, MeterRegistry metrics)
+      InetSocketAddress address,
+      TlsIdentity tls,
+      Duration minPeerTimeout,
+      MeterRegistry metrics,
+      Ticker ticker)
       throws IOException {
+    this.ticker = ticker;
+    checkedAtNanos = ticker.read();
     this.tls = tls;
     this.minPeerTimeout = minPeerTimeout;
     sentBytes = metrics.counter("ruvale.aggregator.sent.bytes");
@@ -112,14 +122,13 @@ public final class LinkNetwork implements AutoCloseable {
             new PeerLinks(
                 peer,
                 tls,
+                ticker,
                 new FailureDetector(
-                    minPeerTimeout,
-                    minPeerTimeout.multipliedBy(MAX_TIMEOUT_FACTOR),
-                    Ticker.systemTicker())));
+                    minPeerTimeout, minPeerTimeout.multipliedBy(MAX_TIMEOUT_FACTOR), ticker)));
   }
 
   private Mailbox getMailbox(long sessionId) {
-    return mailboxes.computeIfAbsent(sessionId, _ -> new Mailbox());
+    return mailboxes.computeIfAbsent(sessionId, _ -> new Mailbox(ticker));
   }
 
   private void acceptConnections() {
@@ -174,7 +183,12 @@ public final class LinkNetwork implements AutoCloseable {
 
   private void handleSignal(String peer, AggregatorSignal signal) {
     if (signal.hasFailure()) {
-      getMailbox(signal.getSessionId()).failFromPeer(peer, new SessionFailure(signal.getFailure()));
+      AggregatorFailure failure =
+          AggregatorFailure.newBuilder()
+              .setReportingWorker(peer)
+              .mergeFrom(signal.getFailure())
+              .build();
+      getMailbox(signal.getSessionId()).failFromPeer(peer, new SessionFailure(failure));
     }
     PeerLinks links = linksByPeer.get(peer);
     if (links != null) {
@@ -188,7 +202,12 @@ public final class LinkNetwork implements AutoCloseable {
   }
 
   private void checkPeers() {
-    long now = System.nanoTime();
+    long now = ticker.read();
+    if (now - checkedAtNanos > STALL_INTERVAL.toNanos()) {
+      // This worker was paused, so it has neither sent pings nor read their answers.
+      watchedLinks = Set.of();
+    }
+    checkedAtNanos = now;
     Set<PeerLinks> activeLinks = new HashSet<>();
     mailboxes.forEach((sessionId, mailbox) -> {
       List<String> peers = mailbox.getActivePeers();
@@ -202,7 +221,7 @@ public final class LinkNetwork implements AutoCloseable {
     activeLinks.removeIf(this::failIfTimedOut);
     activeLinks.forEach(links ->
         links.sendSignal(
-            AggregatorSignal.newBuilder().setPing(true).setPingNanos(System.nanoTime()).build()));
+            AggregatorSignal.newBuilder().setPing(true).setPingNanos(ticker.read()).build()));
     watchedLinks = activeLinks;
   }
 

@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.link;
 
+import com.google.common.base.Ticker;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,13 @@ final class Mailbox {
   /** Null until the session opens. */
   private @Nullable List<String> peers;
 
-  private long changedAtNanos = System.nanoTime();
+  private final Ticker ticker;
+  private long changedAtNanos;
+
+  Mailbox(Ticker ticker) {
+    this.ticker = ticker;
+    changedAtNanos = ticker.read();
+  }
 
   /** Returns false if the session's id was used before. */
   synchronized boolean open(List<String> sessionPeers) {
@@ -33,7 +40,7 @@ final class Mailbox {
       return false;
     }
     peers = List.copyOf(sessionPeers);
-    changedAtNanos = System.nanoTime();
+    changedAtNanos = ticker.read();
     earlyAborts.forEach(this::failFromPeer);
     return true;
   }
@@ -72,7 +79,7 @@ final class Mailbox {
   /** Fails every current and later read. The first cause stays. */
   synchronized void fail(SessionFailure cause) {
     if (failure.complete(cause)) {
-      changedAtNanos = System.nanoTime();
+      changedAtNanos = ticker.read();
       for (CompletableFuture<IncomingLane> lane : lanes.values()) {
         if (!lane.cancel(false)) {
           lane.resultNow().readBytes().cancel(false);

@@ -26,10 +26,11 @@ final class PeerLinks {
   private final ReentrantLock signalLock = new ReentrantLock();
   private volatile @Nullable TlsChannel signalChannel;
   private final FailureDetector detector;
-  private final RoundTripMeter roundTrips = new RoundTripMeter(Ticker.systemTicker());
+  private final RoundTripMeter roundTrips;
   private volatile boolean hasActivity;
 
-  PeerLinks(NodeDescriptor peer, TlsIdentity tls, FailureDetector detector) {
+  PeerLinks(NodeDescriptor peer, TlsIdentity tls, Ticker ticker, FailureDetector detector) {
+    roundTrips = new RoundTripMeter(ticker);
     this.detector = detector;
     this.peer = peer;
     this.tls = tls;

@@ -30,7 +30,7 @@ import org.ruvale.protocol.security.TlsIdentity;
  * call for several records.
  */
 final class TlsChannel implements AutoCloseable {
-  private static final int PROTOCOL_VERSION = 3;
+  private static final int PROTOCOL_VERSION = 4;
   private static final long HANDSHAKE_TIMEOUT_SECONDS = 10;
   private static final int KEEPALIVE_SECONDS = 1;
   private static final int MAX_RECORD_BYTES = 17 * 1024;

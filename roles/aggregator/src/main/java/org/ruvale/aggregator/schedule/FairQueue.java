@@ -1,40 +1,45 @@
 package org.ruvale.aggregator.schedule;
 
+import com.google.common.base.Ticker;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.LongSupplier;
 
 /**
- * Gives each query a virtual finish time, as in virtual-clock fair queueing: its own estimated
- * duration after the finish time of its project's unfinished queries. Serving the earliest first
- * puts cheap plans ahead of expensive ones and light projects ahead of heavy ones, and starves
- * none, because gateways send only a few of a project's queries at a time. Background queries come
- * after those that arrive up to 15 s later.
+ * Orders a triple's queries by their arrival, which minimizes the longest wait; see
+ * journal/overload.md. A query that is much shorter than the unfinished ones passes them, and a
+ * background query yields to later ones. Both offsets are bounded, so no query starves.
  */
 public final class FairQueue {
   private static final long BACKGROUND_DELAY_NANOS = Duration.ofSeconds(15).toNanos();
 
+  private static final long SHORT_QUERY_ADVANCE_NANOS = Duration.ofSeconds(10).toNanos();
+
+  /** A short query sends less than this part of the mean of the unfinished ones. */
+  private static final double SHORT_QUERY_SHARE = 1 / 3.0;
+
   private final int maxQueryCount;
-  private final LongSupplier nanoClock;
+  private final Ticker ticker;
   private final List<Ticket> tickets = new ArrayList<>();
 
   /** An unfinished query. */
   public final class Ticket implements AutoCloseable {
     private final String project;
     private final boolean background;
-    private final long finishNanos;
+    private final long sentBytes;
+    private final long priority;
 
-    private Ticket(String project, boolean background, long finishNanos) {
+    private Ticket(String project, boolean background, long sentBytes, long priority) {
       this.project = project;
       this.background = background;
-      this.finishNanos = finishNanos;
+      this.sentBytes = sentBytes;
+      this.priority = priority;
     }
 
-    /** Returns the virtual finish time; a lower value is served first. */
+    /** Returns the virtual arrival time; a lower value is served first. */
     public long getPriority() {
-      return finishNanos + (background ? BACKGROUND_DELAY_NANOS : 0);
+      return priority;
     }
 
     boolean isBackground() {
@@ -58,27 +63,23 @@ public final class FairQueue {
    *
    * @param maxQueryCount the most unfinished queries; one project may have half of them
    */
-  public FairQueue(int maxQueryCount, LongSupplier nanoClock) {
+  public FairQueue(int maxQueryCount, Ticker ticker) {
     this.maxQueryCount = maxQueryCount;
-    this.nanoClock = nanoClock;
+    this.ticker = ticker;
   }
 
   /** Returns the query's ticket, or nothing if the queue is full. */
-  public synchronized Optional<Ticket> enqueue(
-      String project, Duration estimatedDuration, boolean background) {
-    long startNanos = nanoClock.getAsLong();
-    int projectQueryCount = 0;
-    for (Ticket ticket : tickets) {
-      if (ticket.project.equals(project)) {
-        startNanos = Math.max(startNanos, ticket.finishNanos);
-        projectQueryCount++;
-      }
-    }
-    long finishNanos = startNanos + estimatedDuration.toNanos();
+  public synchronized Optional<Ticket> enqueue(String project, long sentBytes, boolean background) {
+    long projectQueryCount =
+        tickets.stream().filter(ticket -> ticket.project.equals(project)).count();
     if (tickets.size() >= maxQueryCount || 2 * projectQueryCount >= maxQueryCount) {
       return Optional.empty();
     }
-    Ticket ticket = new Ticket(project, background, finishNanos);
+    double meanBytes = tickets.stream().mapToLong(ticket -> ticket.sentBytes).average().orElse(0);
+    boolean isShort = projectQueryCount == 0 && (double) sentBytes < SHORT_QUERY_SHARE * meanBytes;
+    long offsetNanos =
+        background ? BACKGROUND_DELAY_NANOS : isShort ? -SHORT_QUERY_ADVANCE_NANOS : 0;
+    Ticket ticket = new Ticket(project, background, sentBytes, ticker.read() + offsetNanos);
     tickets.add(ticket);
     return Optional.of(ticket);
   }

@@ -5,17 +5,22 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A weighted semaphore that serves the waiter with the lowest priority value first. */
 public final class PrioritySemaphore {
   private final long capacity;
   private final PriorityQueue<Permit> waiters =
-      new PriorityQueue<>(Comparator.comparingLong(permit -> permit.priority));
+      new PriorityQueue<>(
+          Comparator.comparingLong((Permit permit) -> permit.priority)
+              .thenComparingLong(permit -> permit.sequenceNumber));
+  private final AtomicLong requestCount = new AtomicLong();
   private long usedWeight;
 
   /** A request for capacity. Closing it returns the capacity, or withdraws the request. */
   public final class Permit implements AutoCloseable {
     private final long priority;
+    private final long sequenceNumber = requestCount.getAndIncrement();
     private long weight;
     private final CompletableFuture<Boolean> granted = new CompletableFuture<>();
     private final CompletableFuture<Boolean> closed = new CompletableFuture<>();

@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.schedule;
 
+import com.google.common.base.Ticker;
 import com.google.common.hash.HashCode;
 import java.time.Duration;
 import java.util.Set;
@@ -17,14 +18,11 @@ import org.ruvale.protocol.wire.AggregatorFailure.Kind;
  */
 public final class Scheduler {
   private static final int MAX_RUNNING_QUERIES = 12;
-  private static final Duration FIXED_DURATION = Duration.ofMillis(20);
 
   /** A batch of any size holds one thread, so it weighs at least this much. */
   private static final long MIN_BATCH_BYTES = 4 << 20;
 
   private static final long FULL_BATCH_BYTES = 16 << 20;
-
-  private static final long UNMEASURED_BYTES_PER_SECOND = 1_000_000_000;
 
   /** Beside another project's query, background batches take this many times less of the links. */
   private static final int BACKGROUND_WEIGHT_FACTOR = 3;
@@ -43,15 +41,14 @@ public final class Scheduler {
   private final PrioritySemaphore batchSemaphore;
   private final long memoryBytes;
   private final PrioritySemaphore backgroundSemaphore;
-  private final ThroughputMeter meter;
+
   private final ColumnClaims columnClaims = new ColumnClaims();
 
-  public Scheduler(
-      AggregatorSettings settings, ThroughputMeter meter, Supplier<LinkDelays> linkDelays) {
+  public Scheduler(AggregatorSettings settings, Ticker ticker, Supplier<LinkDelays> linkDelays) {
     this.linkDelays = linkDelays;
-    this.meter = meter;
+
     memoryBytes = AggregatorSettings.computeHeapBytes(settings.queryMemoryPercent());
-    queue = new FairQueue(settings.maxQueuedQueries(), System::nanoTime);
+    queue = new FairQueue(settings.maxQueuedQueries(), ticker);
     memorySemaphore = new PrioritySemaphore(memoryBytes);
     long windowBytes = settings.maxConcurrentBatches() * FULL_BATCH_BYTES;
     batchSemaphore = new PrioritySemaphore(windowBytes);
@@ -61,13 +58,9 @@ public final class Scheduler {
 
   /** Queues a query that sends {@code sentBytes}, or refuses it at once as overloaded. */
   public FairQueue.Ticket enqueueQuery(String project, long sentBytes, boolean background) {
-    long measured = meter.getBytesPerSecond();
-    long sentBytesPerSecond = measured == 0 ? UNMEASURED_BYTES_PER_SECOND : measured;
+
     return queue
-        .enqueue(
-            project,
-            FIXED_DURATION.plusNanos((long) (sentBytes * 1e9 / sentBytesPerSecond)),
-            background)
+        .enqueue(project, sentBytes, background)
         .orElseThrow(() -> new SessionFailure(Kind.OVERLOADED, "The aggregators' queue is full"));
   }
 
@@ -101,18 +94,30 @@ public final class Scheduler {
     return Math.max(2 * bytes, memoryBytes / MAX_RUNNING_QUERIES);
   }
 
-  /** Waits until a batch that sends {@code sentBytes} may start, or its session fails. */
-  public PrioritySemaphore.Permit awaitBatch(
-      FairQueue.Ticket ticket, long sentBytes, SessionLinks links) {
+  /**
+   * Queues a batch that sends {@code sentBytes}. The result blocks until the batch may start, or
+   * its session fails. A query queues all of its batches at once, or later queries would take the
+   * capacity between two of them.
+   */
+  public Supplier<PrioritySemaphore.Permit> requestBatch(
+      FairQueue.Ticket ticket, long sentBytes, int shardCount, SessionLinks links) {
     long weight = Math.clamp(sentBytes, MIN_BATCH_BYTES, FULL_BATCH_BYTES);
     long windowWeight =
         (long)
             ((double) weight
-                / computeWindowFactor(linkDelays.get(), Runtime.getRuntime().maxMemory()));
-    long priority = ticket.getPriority();
-    if (!ticket.isBackground()) {
-      return awaitPermit(batchSemaphore.request(priority, windowWeight), links);
+                / computeWindowFactor(
+                    linkDelays.get(), shardCount, Runtime.getRuntime().maxMemory()));
+    if (ticket.isBackground()) {
+      return () -> awaitBackgroundBatch(ticket, weight, windowWeight, links);
     }
+    PrioritySemaphore.Permit permit = batchSemaphore.request(ticket.getPriority(), windowWeight);
+    links.addEndListener(_ -> permit.close());
+    return () -> awaitPermit(permit, links);
+  }
+
+  private PrioritySemaphore.Permit awaitBackgroundBatch(
+      FairQueue.Ticket ticket, long weight, long windowWeight, SessionLinks links) {
+    long priority = ticket.getPriority();
     int factor = queue.hasOtherForegroundQuery(ticket.getProject()) ? BACKGROUND_WEIGHT_FACTOR : 1;
     PrioritySemaphore.Permit outer =
         awaitPermit(backgroundSemaphore.request(priority, factor * weight), links);
@@ -122,9 +127,11 @@ public final class Scheduler {
   /**
    * Returns how many times {@code max_concurrent_batches} may be in flight. More batches fill the
    * time in which others wait for the path, but on a full link they only lengthen every round.
+   * Shards share the links between their operators.
    */
-  static double computeWindowFactor(LinkDelays delays, long heapBytes) {
-    Duration idleDuration = delays.path().multipliedBy(2).minus(delays.queueing());
+  static double computeWindowFactor(LinkDelays delays, int shardCount, long heapBytes) {
+    Duration idleDuration =
+        delays.path().multipliedBy(2).dividedBy(Math.min(2, shardCount)).minus(delays.queueing());
     return Math.clamp(
         Math.min(
             1 + (double) idleDuration.toNanos() / (double) ROUND_DURATION.toNanos(),

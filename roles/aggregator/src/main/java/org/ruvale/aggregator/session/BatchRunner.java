@@ -7,6 +7,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.aggregator.link.RoundMeter;
 import org.ruvale.aggregator.link.SessionLinks;
 import org.ruvale.aggregator.link.TripleLink;
 import org.ruvale.aggregator.schedule.FairQueue;
@@ -16,12 +17,18 @@ import org.ruvale.mpc.party.Party;
 /**
  * Runs a session's protocols, each on a lane and a platform thread of its own. The three workers
  * must start them in the same order.
+ *
+ * @param roleSeed from the plan, so that message sizes are a function of the plan and the layout
  */
 record BatchRunner(
-    Worker worker, Assignment assignment, SessionLinks links, TripleChannel channel) {
+    Worker worker,
+    Assignment assignment,
+    SessionLinks links,
+    TripleChannel channel,
+    long roleSeed) {
   private static final byte[] START_SIGNAL = {1};
 
-  /** One party's steps for a batch. {@code batchIndex} is equal on the three workers. */
+  /** One party's steps for a batch. {@code batchIndex} is from {@link BatchRoles}. */
   @FunctionalInterface
   interface BatchProtocol<T, R> {
     R runBatch(Party party, List<T> batch, int batchIndex);
@@ -39,16 +46,26 @@ record BatchRunner(
       FairQueue.@Nullable Ticket ticket,
       BatchProtocol<T, R> protocol) {
     List<CompletableFuture<R>> runs = new ArrayList<>();
+    BatchRoles roles = new BatchRoles(roleSeed + assignment.shardIndex());
+    List<Long> sentBytes =
+        batches.stream().map(batch -> batch.stream().mapToLong(getBytes).sum()).toList();
+    List<Supplier<PrioritySemaphore.Permit>> permits =
+        ticket == null
+            ? List.of()
+            : sentBytes.stream()
+                .map(bytes ->
+                    worker
+                        .scheduler()
+                        .requestBatch(ticket, bytes, assignment.triples().size(), links))
+                .toList();
     for (List<T> batch : batches) {
-      long sentBytes = batch.stream().mapToLong(getBytes).sum();
-      int batchIndex = runs.size();
-      PrioritySemaphore.Permit permit = awaitBatchStart(sentBytes, ticket);
+      int batchIndex = roles.assignIndex(sentBytes.get(runs.size()));
+      PrioritySemaphore.Permit permit =
+          awaitBatchStart(ticket == null ? null : permits.get(runs.size()));
       runs.add(
           startLane(party -> {
             try (permit) {
-              return worker
-                  .throughputMeter()
-                  .measureBatch(sentBytes, () -> protocol.runBatch(party, batch, batchIndex));
+              return protocol.runBatch(party, batch, batchIndex);
             }
           }));
     }
@@ -58,10 +75,11 @@ record BatchRunner(
   /** Starts {@code protocol} at once. Its failure aborts the session. */
   <R> CompletableFuture<R> startLane(Function<Party, R> protocol) {
     TripleLink lane = channel.openLane();
-    Party party = channel.createParty(lane);
+    RoundMeter.MeteredLink meteredLane = worker.roundMeter().meterLink(lane);
+    Party party = channel.createParty(meteredLane);
     return CompletableFuture.supplyAsync(
         () -> {
-          try {
+          try (meteredLane) {
             R result = protocol.apply(party);
             party.flush();
             lane.finish();
@@ -83,12 +101,12 @@ record BatchRunner(
   }
 
   private PrioritySemaphore.@Nullable Permit awaitBatchStart(
-      long sentBytes, FairQueue.@Nullable Ticket ticket) {
-    if (ticket == null) {
+      @Nullable Supplier<PrioritySemaphore.Permit> awaitPermit) {
+    if (awaitPermit == null) {
       channel.getControlLink().getStream(assignment.getLeaderPeer()).receiveMessage();
       return null;
     }
-    PrioritySemaphore.Permit permit = worker.scheduler().awaitBatch(ticket, sentBytes, links);
+    PrioritySemaphore.Permit permit = awaitPermit.get();
     channel.getControlLink().broadcastMessage(START_SIGNAL);
     return permit;
   }

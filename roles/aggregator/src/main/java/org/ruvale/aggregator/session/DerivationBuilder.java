@@ -46,6 +46,7 @@ record DerivationBuilder(
     for (int build : builds) {
       PlannedChunk chunk = chunks.get(build / derivations.size());
       int derivationIndex = build % derivations.size();
+      party.setReshareTarget(BatchRoles.getReshareTarget(build / derivations.size()));
       inventory.publishEntry(
           inventory.getDerivationItem(derivationIndex),
           getSlice(chunk),

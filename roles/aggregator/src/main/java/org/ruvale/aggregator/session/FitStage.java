@@ -147,8 +147,10 @@ final class FitStage {
             Batches.packItems(parts, program::estimateSentBytes, batchBytes),
             program::estimateSentBytes,
             ticket,
-            (party, batch, batchIndex) ->
-                program.computeTotals(party, batchIndex % Party.COUNT, batch))
+            (party, batch, batchIndex) -> {
+              party.setReshareTarget(BatchRoles.getReshareTarget(batchIndex));
+              return program.computeTotals(party, batchIndex % Party.COUNT, batch);
+            })
         .forEach(totals::addSums);
     totals.collectAtFirstShard(isFirstShard, shardStreams, task);
     return totals.getSums();

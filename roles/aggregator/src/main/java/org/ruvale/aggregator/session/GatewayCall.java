@@ -46,9 +46,9 @@ final class GatewayCall implements Session.Caller {
   }
 
   @Override
-  public void sendOutput(Optional<SharedPlane> output, Duration evaluationDuration) {
+  public void sendOutput(Optional<SharedPlane> output) {
     output.ifPresent(shares -> Failpoints.corruptWord("aggregator.output-share", shares.own()));
-    var message = AggregatorOutput.newBuilder().setEvaluationMillis(evaluationDuration.toMillis());
+    var message = AggregatorOutput.newBuilder();
     output.ifPresent(shares ->
         message
             .addAllOwnShare(Longs.asList(shares.own()))

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNullElseGet;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.link.TripleLink;
@@ -30,28 +32,30 @@ record Handshake(Task task, TripleChannel channel) {
    * hold.
    *
    * @param receivedHellos the hellos that this worker has already read
+   * @return the peers' hellos
    */
-  void exchangeHellos(
-      ShareInventory inventory,
-      AggregatorHello leaderChoices,
-      Map<Peer, AggregatorHello> receivedHellos) {
+  List<AggregatorHello> exchangeHellos(
+      ShareInventory inventory, AggregatorHello offer, Map<Peer, AggregatorHello> receivedHellos) {
     byte[] key = new byte[PairKeys.KEY_BYTES];
     RANDOM.nextBytes(key);
     var hello =
-        leaderChoices.toBuilder()
+        offer.toBuilder()
             .setTaskDigest(task.digest())
             .addAllCachedGenerations(inventory.listGenerations());
     TripleLink link = channel.getControlLink();
     link.previous().sendMessage(hello.build().toByteArray());
     link.next().sendMessage(hello.setPairKey(ByteString.copyFrom(key)).build().toByteArray());
+    List<AggregatorHello> peerHellos = new ArrayList<>();
     for (Peer peer : Peer.values()) {
       AggregatorHello peerHello =
           requireNonNullElseGet(receivedHellos.get(peer), () -> receiveHello(peer));
+      peerHellos.add(peerHello);
       inventory.retainCommonEntries(peerHello.getCachedGenerationsList());
       if (peer == Peer.PREVIOUS) {
         channel.setKeys(new PairKeys(key, peerHello.getPairKey().toByteArray()));
       }
     }
+    return peerHellos;
   }
 
   AggregatorHello receiveHello(Peer peer) {

@@ -2,9 +2,9 @@ package org.ruvale.aggregator.session;
 
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
-import com.google.common.base.Stopwatch;
-import java.time.Duration;
+import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -24,6 +24,7 @@ import org.ruvale.aggregator.schedule.FairQueue;
 import org.ruvale.aggregator.schedule.PrioritySemaphore;
 import org.ruvale.aggregator.schedule.Scheduler;
 import org.ruvale.aggregator.schedule.ShardOrder;
+import org.ruvale.aggregator.session.BatchCheckpoints.Checkpoint;
 import org.ruvale.aggregator.session.CohortPlanner.Selected;
 import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.QueryCircuit.BatchResult;
@@ -31,6 +32,7 @@ import org.ruvale.circuit.QueryCircuit.SelectedChunk;
 import org.ruvale.circuit.compact.Capacity;
 import org.ruvale.circuit.tally.UnitPlanes;
 import org.ruvale.mpc.noise.Padding;
+import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.wire.AggregatorHello;
@@ -57,7 +59,7 @@ final class Session {
     CompletableFuture<Void> requestDebit();
 
     /** Delivers the output shares of shard 0, and nothing for another shard. */
-    void sendOutput(Optional<SharedPlane> output, Duration evaluationDuration);
+    void sendOutput(Optional<SharedPlane> output);
   }
 
   /** The leader's queue ticket, column claim and memory permit; null on the other workers. */
@@ -66,7 +68,10 @@ final class Session {
 
   /** What the three workers have agreed on. */
   private record Agreement(
-      ShareInventory inventory, AggregatorHello choices, @Nullable Admission admission) {
+      ShareInventory inventory,
+      AggregatorHello choices,
+      List<Checkpoint> checkpoints,
+      @Nullable Admission admission) {
     FairQueue.@Nullable Ticket getTicket() {
       return admission == null ? null : admission.ticket();
     }
@@ -80,7 +85,8 @@ final class Session {
     this.timer = timer;
     circuit = new QueryCircuit(task.query().plan(), assignment.partyIndex());
     channel = new TripleChannel(assignment, links);
-    runner = new BatchRunner(worker, assignment, links, channel);
+    runner =
+        new BatchRunner(worker, assignment, links, channel, task.query().plan().digest().asLong());
     rowExchange = new RowExchange(worker, assignment, links, task);
   }
 
@@ -99,13 +105,18 @@ final class Session {
         Optional.of(planner)
             .filter(CohortPlanner::hasCapacities)
             .map(_ -> runner.startLane(party -> planner.samplePaddings(party, worker.noiseKey())));
-    InputPlan plan = runner.compute(() -> InputPlan.create(task, circuit, agreement.inventory()));
+    Task remaining =
+        task.omitChunks(
+            agreement.checkpoints().stream()
+                .flatMap(checkpoint -> checkpoint.chunkIndexes().stream())
+                .collect(toSet()));
+    InputPlan plan =
+        runner.compute(() -> InputPlan.create(remaining, circuit, agreement.inventory()));
     if (agreement.admission() != null) {
       worker.scheduler().reduceMemory(agreement.admission().memory(), plan.missingBytes());
     }
     List<SiteContribution> contributions = fetchMissingColumns(plan);
     timer.endPhase("fetch");
-    Stopwatch evaluation = Stopwatch.createStarted();
 
     // The selection opens nothing, so it runs while the debit is committed.
     CompletableFuture<Void> debit =
@@ -113,7 +124,7 @@ final class Session {
             .requestDebit()
             .thenRunAsync(
                 () -> worker.debitVerifier().verifyDebit(task), Thread::startVirtualThread);
-    List<Selected> selected = selectPersons(agreement, plan, contributions);
+    List<Selected> selected = selectPersons(remaining.chunks(), agreement, plan, contributions);
     if (agreement.admission() != null) {
       agreement.admission().columns().close();
     }
@@ -129,7 +140,7 @@ final class Session {
     List<PlannedChunk> chunks = runner.compute(() -> planner.planChunks(selected, capacities));
     List<UnitPlanes> units = new ArrayList<>();
     PartialSums sums = evaluateChunks(chunks, agreement, units);
-    evaluation.stop();
+
     if (agreement.admission() != null) {
       // Waiting for other shards while holding this could deadlock with their leaders' queues.
       agreement.admission().memory().close();
@@ -139,7 +150,7 @@ final class Session {
     Failpoints.hit("aggregator.evaluated");
 
     try (FairQueue.Ticket ticket = agreement.getTicket()) {
-      caller.sendOutput(finishShard(sums, units, ticket), evaluation.elapsed());
+      caller.sendOutput(finishShard(sums, units, ticket));
     }
     timer.endPhase("release");
     timer.logIfSlow(task, plan, chunks);
@@ -162,25 +173,39 @@ final class Session {
                     ticket,
                     scheduler.awaitColumns(estimate.claimedColumns(), links),
                     scheduler.awaitMemory(ticket.getPriority(), estimate.missingBytes(), links)));
-    ShareInventory inventory = createInventory();
     AggregatorHello choices =
         AggregatorHello.newBuilder()
             .setGeneration(Handshake.createGeneration())
             .addAllAdmittedColumns(worker.cachePolicy().admitColumns(task))
             .build();
-    new Handshake(task, channel).exchangeHellos(inventory, choices, Map.of());
-    return new Agreement(inventory, choices, admission);
+    return reachAgreement(choices, admission);
   }
 
   private Agreement followHandshake() {
-    Handshake handshake = new Handshake(task, channel);
-    AggregatorHello leader = handshake.receiveHello(assignment.getLeaderPeer());
+    return reachAgreement(
+        new Handshake(task, channel).receiveHello(assignment.getLeaderPeer()), null);
+  }
+
+  private Agreement reachAgreement(AggregatorHello choices, @Nullable Admission admission) {
     ShareInventory inventory = createInventory();
-    handshake.exchangeHellos(
-        inventory,
-        AggregatorHello.getDefaultInstance(),
-        Map.of(assignment.getLeaderPeer(), leader));
-    return new Agreement(inventory, leader, null);
+    List<Checkpoint> offered = worker.checkpoints().listCheckpoints(task.computeExecutionDigest());
+    AggregatorHello offer =
+        (assignment.isLeader() ? choices.toBuilder() : AggregatorHello.newBuilder())
+            .addAllCheckpointIds(offered.stream().map(Checkpoint::id).toList())
+            .build();
+    List<AggregatorHello> peerHellos =
+        new Handshake(task, channel)
+            .exchangeHellos(
+                inventory,
+                offer,
+                assignment.isLeader() ? Map.of() : Map.of(assignment.getLeaderPeer(), choices));
+    List<Checkpoint> checkpoints =
+        BatchCheckpoints.selectCheckpoints(
+            offered,
+            peerHellos.stream().map(AggregatorHello::getCheckpointIdsList).toList(),
+            task.chunks().stream().map(Chunk::index).collect(toSet()));
+    worker.metrics().counter("ruvale.aggregator.reused.batches").increment(checkpoints.size());
+    return new Agreement(inventory, choices, checkpoints, admission);
   }
 
   private ShareInventory createInventory() {
@@ -200,7 +225,10 @@ final class Session {
 
   /** Permutes and replicates the new shares, and applies the plan's selection. */
   private List<Selected> selectPersons(
-      Agreement agreement, InputPlan plan, List<SiteContribution> contributions) {
+      List<Chunk> chunks,
+      Agreement agreement,
+      InputPlan plan,
+      List<SiteContribution> contributions) {
     boolean fitsCache = plan.missingBytes() <= worker.sliceCache().getMaxBytes() / 3 * 2;
     BatchInputs inputs =
         new BatchInputs(
@@ -212,7 +240,7 @@ final class Session {
             agreement.choices().getGeneration(),
             fitsCache ? Set.copyOf(agreement.choices().getAdmittedColumnsList()) : Set.of());
     timer.endPhase("permute");
-    List<List<Chunk>> batches = plan.packSelectionBatches(task.chunks());
+    List<List<Chunk>> batches = plan.packSelectionBatches(chunks);
     return runner
         .runBatches(
             batches,
@@ -247,19 +275,44 @@ final class Session {
               .increment(group.size());
         });
     PartialSums sums = new PartialSums(circuit.getPartialLength());
-    for (BatchResult result :
-        runner.runBatches(
-            batches,
-            chunk -> chunk.estimate().sentBytes(),
-            agreement.getTicket(),
-            (party, batch, batchIndex) ->
-                circuit.evaluateJobs(
-                    party, batch.stream().map(PlannedChunk::job).toList(), batchIndex))) {
+    List<BatchResult> results =
+        new ArrayList<>(
+            runner.runBatches(
+                batches,
+                chunk -> chunk.estimate().sentBytes(),
+                agreement.getTicket(),
+                (party, batch, batchIndex) ->
+                    evaluateBatch(party, batch, batchIndex, agreement.choices().getGeneration())));
+    agreement.checkpoints().forEach(checkpoint -> results.add(checkpoint.result()));
+    for (BatchResult result : results) {
       sums.addSums(result.totals());
       retainedUnits.addAll(result.units());
       worker.metrics().counter("ruvale.aggregator.overflows").increment(result.overflowCount());
     }
     return sums;
+  }
+
+  private BatchResult evaluateBatch(
+      Party party, List<PlannedChunk> batch, int batchIndex, long generation) {
+    BatchResult result =
+        circuit.evaluateJobs(party, batch.stream().map(PlannedChunk::job).toList(), batchIndex);
+    // The rerun of an attempt without shards is on another triple.
+    if (task.request().getExecutionId() != 0 && assignment.triples().size() > 1) {
+      long id =
+          Hashing.sha256()
+              .newHasher()
+              .putLong(generation)
+              .putLong(task.request().getSessionId())
+              .putInt(batch.getFirst().source().index())
+              .hash()
+              .asLong();
+      Set<Integer> chunkIndexes =
+          batch.stream().map(chunk -> chunk.source().index()).collect(toSet());
+      worker
+          .checkpoints()
+          .addCheckpoint(task.computeExecutionDigest(), new Checkpoint(id, chunkIndexes, result));
+    }
+    return result;
   }
 
   /** Shard 0 adds up all shards, and has the output. */

@@ -10,7 +10,6 @@ import java.util.function.BooleanSupplier;
 import org.ruvale.aggregator.column.SliceShareCache;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.link.SessionLinks;
-import org.ruvale.aggregator.schedule.ThroughputMeter;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.rpc.AccessPolicy;
@@ -51,12 +50,6 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
             "ruvale.aggregator.cached.bytes",
             worker.sliceCache(),
             SliceShareCache::countCachedBytes);
-    context
-        .metrics()
-        .gauge(
-            "ruvale.aggregator.throughput",
-            worker.throughputMeter(),
-            ThroughputMeter::getBytesPerSecond);
   }
 
   public static AccessPolicy createAccessPolicy() {
@@ -135,8 +128,8 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
             SLOT_COUNT_STEP
                 * Math.ceilDiv(worker.taskLoader().layouts().countLatestSlots(), SLOT_COUNT_STEP))
         .setCold(isCold())
-        .setQueueingDelayMillis(
-            worker.network().getDelays(context.self().organization()).queueing().toMillis())
+        .setRoundCount(worker.roundMeter().countRounds())
+        .setLaneNanos(worker.roundMeter().sumLaneNanos())
         .setSentBytes(worker.network().countSentBytes())
         .build();
   }

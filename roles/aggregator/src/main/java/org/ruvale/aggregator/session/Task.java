@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.layout.Chunk;
 import org.ruvale.aggregator.layout.RowSet;
@@ -89,6 +90,34 @@ public record Task(
         watermarks,
         excludedSites,
         ByteString.copyFrom(hasher.hash().asBytes()));
+  }
+
+  /** Returns what the attempts have in common that can reuse each other's batches. */
+  HashCode computeExecutionDigest() {
+    return Hashing.sha256()
+        .newHasher()
+        .putLong(request.getExecutionId())
+        .putBytes(query.plan().digest().asBytes())
+        .putBytes(chunkingDigest.asBytes())
+        .putString(excludedSites.toString(), UTF_8)
+        .putString(request.getQueryId(), UTF_8)
+        .hash();
+  }
+
+  /** Returns this task without the chunks at {@code chunkIndexes} of the layout. */
+  Task omitChunks(Set<Integer> chunkIndexes) {
+    return new Task(
+        request,
+        query,
+        epoch,
+        chunks.stream().filter(chunk -> !chunkIndexes.contains(chunk.index())).toList(),
+        rowSets,
+        layoutChunkCount,
+        chunkingDigest,
+        columns,
+        watermarks,
+        excludedSites,
+        digest);
   }
 
   List<Slice> listSlices() {

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.aggregator.link.SessionLinks;
 import org.ruvale.aggregator.link.TripleLink;
+import org.ruvale.mpc.party.Link;
 import org.ruvale.mpc.party.PairKeys;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
@@ -54,7 +55,7 @@ public final class TripleChannel {
    * Like {@link #openParty}, for one of many lanes: the caller flushes the party and finishes the
    * lane.
    */
-  public Party createParty(TripleLink lane) {
+  public Party createParty(Link lane) {
     return new Party(getPartyIndex(), lane, createKeys());
   }
 

@@ -5,9 +5,9 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.Executor;
 import org.ruvale.aggregator.column.SliceShareCache;
 import org.ruvale.aggregator.link.LinkNetwork;
+import org.ruvale.aggregator.link.RoundMeter;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.schedule.Scheduler;
-import org.ruvale.aggregator.schedule.ThroughputMeter;
 import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.protocol.wire.AggregatorFailure.Kind;
 import org.slf4j.Logger;
@@ -24,11 +24,12 @@ public record Worker(
     LinkNetwork network,
     TaskLoader taskLoader,
     Scheduler scheduler,
-    ThroughputMeter throughputMeter,
+    RoundMeter roundMeter,
     ContributionSource contributions,
     RowForwarding rowForwarding,
     SliceShareCache sliceCache,
     CachePolicy cachePolicy,
+    BatchCheckpoints checkpoints,
     DebitVerifier debitVerifier,
     Executor computeThreads,
     SecretBytes noiseKey,
@@ -37,7 +38,7 @@ public record Worker(
 
   /**
    * Returns what the peers and the gateway are told of an error, whose details stay in the log. A
-   * corrupt share empties the slice cache, so that the rerun has fresh shares on all three workers.
+   * corrupt share empties the caches, so that the rerun has fresh shares on all three workers.
    */
   SessionFailure handleFailure(Throwable error) {
     if (error instanceof SessionFailure failure) {
@@ -47,6 +48,7 @@ public record Worker(
     if (error instanceof CorruptShareException) {
       metrics.counter("ruvale.aggregator.corrupt.shares").increment();
       sliceCache.clear();
+      checkpoints.removeCheckpoints();
     }
     return new SessionFailure(
         Kind.TRANSIENT, "A worker failed with " + error.getClass().getSimpleName());

@@ -14,6 +14,7 @@ import org.ruvale.aggregator.column.ChunkShare;
 import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.link.TripleLink;
+import org.ruvale.aggregator.session.BatchRoles;
 import org.ruvale.aggregator.session.TaskFutures;
 import org.ruvale.aggregator.session.TripleChannel;
 import org.ruvale.aggregator.standby.ColumnCircuit.Outputs;
@@ -84,6 +85,7 @@ final class SiteEvaluation {
     for (int thread = 0; thread < threadCount; thread++) {
       TripleLink lane = channel.openLane();
       Party party = channel.createParty(lane);
+      party.setReshareTarget(BatchRoles.getReshareTarget(thread));
       int firstChunk = thread;
       runs.add(
           CompletableFuture.runAsync(

@@ -2,6 +2,7 @@ package org.ruvale.aggregator.column;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import java.util.List;
@@ -68,7 +69,9 @@ class ShareCallTest {
   private static CompletableFuture<List<List<ChunkShare>>> receiveResponse(
       SiteShareResponse.Builder response) {
     Column column = ColumnAdmissionTest.createColumn("a", 1);
-    ShareCall call = new ShareCall(WATERMARK, List.of(new ShareCall.ColumnRange(column, 0)));
+    ShareCall call =
+        new ShareCall(
+            WATERMARK, List.of(new ShareCall.ColumnRange(column, 0)), Ticker.systemTicker());
     call.onNext(response.build());
     call.onCompleted();
     return call.getResult();

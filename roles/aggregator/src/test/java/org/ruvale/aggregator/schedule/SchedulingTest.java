@@ -2,6 +2,7 @@ package org.ruvale.aggregator.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import com.google.common.hash.HashCode;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,38 +19,56 @@ import org.ruvale.aggregator.link.LinkDelays;
 
 @Timeout(value = 10, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SchedulingTest {
+  private static final long QUERY_BYTES = 100_000_000;
   private static final Duration SECOND = Duration.ofSeconds(1);
 
   private final AtomicLong clock = new AtomicLong();
-  private final FairQueue queue = new FairQueue(12, clock::get);
+  private final FairQueue queue =
+      new FairQueue(
+          12,
+          new Ticker() {
+            @Override
+            public long read() {
+              return clock.get();
+            }
+          });
 
   @Test
   void cheapQueryPassesExpensiveOneOnlyWhileThatIsRecent() {
-    long expensive = queue.enqueue("a", SECOND, false).orElseThrow().getPriority();
-    Duration cheap = Duration.ofMillis(50);
+    long expensive = queue.enqueue("a", QUERY_BYTES, false).orElseThrow().getPriority();
+    long cheap = QUERY_BYTES / 20;
     assertThat(queue.enqueue("b", cheap, false).orElseThrow().getPriority()).isLessThan(expensive);
-    clock.set(SECOND.toNanos());
+    clock.set(11 * SECOND.toNanos());
     assertThat(queue.enqueue("c", cheap, false).orElseThrow().getPriority())
         .isGreaterThan(expensive);
   }
 
   @Test
+  void similarQueriesAndAProjectsLaterOnesKeepTheOrderOfArrival() {
+    long first = queue.enqueue("a", 2 * QUERY_BYTES, false).orElseThrow().getPriority();
+    clock.set(1);
+    assertThat(queue.enqueue("b", QUERY_BYTES, false).orElseThrow().getPriority())
+        .isGreaterThan(first);
+    assertThat(queue.enqueue("b", 1, false).orElseThrow().getPriority()).isGreaterThan(first);
+  }
+
+  @Test
   void floodingProjectIsRefusedWhileAnotherIsServedEarly() {
-    FairQueue.Ticket first = queue.enqueue("flood", SECOND, false).orElseThrow();
+    FairQueue.Ticket first = queue.enqueue("flood", QUERY_BYTES, false).orElseThrow();
     for (int i = 0; i < 5; i++) {
-      assertThat(queue.enqueue("flood", SECOND, false)).isPresent();
+      assertThat(queue.enqueue("flood", QUERY_BYTES, false)).isPresent();
     }
-    assertThat(queue.enqueue("flood", SECOND, false)).isEmpty();
-    assertThat(queue.enqueue("other", SECOND, false).orElseThrow().getPriority())
+    assertThat(queue.enqueue("flood", QUERY_BYTES, false)).isEmpty();
+    assertThat(queue.enqueue("other", QUERY_BYTES, false).orElseThrow().getPriority())
         .isEqualTo(first.getPriority());
   }
 
   @Test
   void backgroundQueryYieldsToLaterQueriesOfOtherProjects() {
-    FairQueue.Ticket sweep = queue.enqueue("sweep", SECOND, true).orElseThrow();
+    FairQueue.Ticket sweep = queue.enqueue("sweep", QUERY_BYTES, true).orElseThrow();
     clock.set(10 * SECOND.toNanos());
     assertThat(queue.hasOtherForegroundQuery("sweep")).isFalse();
-    FairQueue.Ticket other = queue.enqueue("other", SECOND, false).orElseThrow();
+    FairQueue.Ticket other = queue.enqueue("other", QUERY_BYTES, false).orElseThrow();
 
     assertThat(other.getPriority()).isLessThan(sweep.getPriority());
     assertThat(queue.hasOtherForegroundQuery("sweep")).isTrue();
@@ -58,10 +77,9 @@ class SchedulingTest {
   @Test
   void finishedQueriesLeaveNoBacklog() {
     for (int i = 0; i < 200; i++) {
-      queue.enqueue("a", SECOND, false).orElseThrow().close();
+      queue.enqueue("a", QUERY_BYTES, false).orElseThrow().close();
     }
-    assertThat(queue.enqueue("a", SECOND, false).orElseThrow().getPriority())
-        .isEqualTo(SECOND.toNanos());
+    assertThat(queue.enqueue("a", QUERY_BYTES, false).orElseThrow().getPriority()).isZero();
   }
 
   @Test
@@ -146,7 +164,7 @@ class SchedulingTest {
       long pathMillis, long queueingMillis, long heapGibibytes, double expectedFactor) {
     var delays = new LinkDelays(Duration.ofMillis(pathMillis), Duration.ofMillis(queueingMillis));
 
-    assertThat(Scheduler.computeWindowFactor(delays, heapGibibytes << 30))
+    assertThat(Scheduler.computeWindowFactor(delays, 1, heapGibibytes << 30))
         .isEqualTo(expectedFactor);
   }
 

@@ -1,6 +1,5 @@
 package org.ruvale.gateway.admission;
 
-import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.ListenableFuture;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.time.Duration;
@@ -65,6 +64,6 @@ final class GatewayMonitor {
   }
 
   private ProbeHistory getHistory(String gateway) {
-    return histories.computeIfAbsent(gateway, _ -> new ProbeHistory(Ticker.systemTicker()));
+    return histories.computeIfAbsent(gateway, _ -> new ProbeHistory(context.ticker()));
   }
 }

@@ -36,7 +36,7 @@ public final class QueryAdopter implements AutoCloseable {
   private final ScheduledExecutorService scheduler =
       Executors.newScheduledThreadPool(
           2, Thread.ofPlatform().daemon().name("query-adoption").factory());
-  private final Stopwatch sinceScan = Stopwatch.createStarted();
+  private final Stopwatch sinceScan;
   private List<String> scannedGateways = List.of();
 
   public QueryAdopter(NodeContext context, LedgerClient ledger, QueryRunner runner) {
@@ -44,6 +44,7 @@ public final class QueryAdopter implements AutoCloseable {
     this.ledger = ledger;
     this.runner = runner;
     monitor = new GatewayMonitor(context);
+    sinceScan = Stopwatch.createStarted(context.ticker());
   }
 
   public void start() {

@@ -2,7 +2,6 @@ package org.ruvale.gateway.admission;
 
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
 
-import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Optional;
@@ -17,6 +16,7 @@ import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.QueryId;
 import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.error.ErrorCode;
+import org.ruvale.protocol.node.Backoff;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.wire.ControlAdmitQuery;
@@ -35,12 +35,12 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public record QueryService(
     NodeContext context, LedgerClient ledger, QueryRunner runner, QueryAdopter adopter) {
-  private static final Duration MIN_POLL_INTERVAL = Duration.ofMillis(20);
-  private static final Duration MAX_POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Backoff POLL_BACKOFF =
+      new Backoff(Duration.ofMillis(20), Duration.ofMillis(250));
 
   /** Admits a query, or finds it in the ledger, and waits for it. */
   public ControlResponse submitQuery(Submission submission, Duration wait) {
-    long waitEndNanos = System.nanoTime() + wait.toNanos();
+    long waitEndNanos = context.ticker().read() + wait.toNanos();
     QuerySettings settings = AdmittedPlans.getQuerySettings(context.network());
     CompiledQuery compiled;
     try {
@@ -83,7 +83,7 @@ public record QueryService(
     if (!response.getQueries(0).getProject().equals(project)) {
       throw new ControlException(ErrorCode.NOT_FOUND, "No such query");
     }
-    return awaitOutcome(response, System.nanoTime() + wait.toNanos());
+    return awaitOutcome(response, context.ticker().read() + wait.toNanos());
   }
 
   /**
@@ -129,33 +129,32 @@ public record QueryService(
 
   private ControlResponse awaitOutcome(ControlResponse first, long waitEndNanos) {
     ControlResponse response = first;
-    Duration pollInterval = MIN_POLL_INTERVAL;
+    int pollCount = 0;
     while (QueryStates.isOpen(response.getQueries(0))) {
       ControlQuery query = response.getQueries(0);
       Optional<CompletableFuture<ControlResponse>> run = runner.findRun(query);
       if (run.isEmpty() && !adopter.isRunElsewhere(query)) {
         run = Optional.of(runner.runAdopted(query));
       }
-      if (System.nanoTime() - waitEndNanos >= 0) {
+      if (context.ticker().read() - waitEndNanos >= 0) {
         break;
       }
       if (run.isPresent()) {
         response = awaitRun(run.get(), waitEndNanos).orElse(response);
       } else {
-        Uninterruptibles.sleepUninterruptibly(pollInterval);
-        pollInterval = Comparators.min(pollInterval.plus(MIN_POLL_INTERVAL), MAX_POLL_INTERVAL);
+        Uninterruptibles.sleepUninterruptibly(POLL_BACKOFF.computeDelay(pollCount++));
         response = ledger.readQuery(QueryId.fromQuery(query));
       }
     }
     return response;
   }
 
-  private static Optional<ControlResponse> awaitRun(
+  private Optional<ControlResponse> awaitRun(
       CompletableFuture<ControlResponse> run, long waitEndNanos) {
     try {
       return Optional.ofNullable(
           Uninterruptibles.getUninterruptibly(
-              run, waitEndNanos - System.nanoTime(), TimeUnit.NANOSECONDS));
+              run, waitEndNanos - context.ticker().read(), TimeUnit.NANOSECONDS));
     } catch (TimeoutException e) {
       return Optional.empty();
     } catch (ExecutionException e) {

@@ -93,9 +93,10 @@ final class Attempt {
   /**
    * Returns the query's output.
    *
+   * @param executionId equal for attempts that may reuse each other's batches, or 0
    * @param awaitDebit blocks after all workers have their inputs, before they open anything
    */
-  long[] run(ExecutionRequest query, boolean background, Runnable awaitDebit)
+  long[] run(ExecutionRequest query, long executionId, boolean background, Runnable awaitDebit)
       throws FailedException {
     AggregatorEvaluateRequest request =
         AggregatorEvaluateRequest.newBuilder()
@@ -106,6 +107,7 @@ final class Attempt {
             .setEpoch(query.epoch().value())
             .addAllShards(shards)
             .setSessionId(sessionId)
+            .setExecutionId(executionId)
             .setWeight(query.getPrice())
             .setBackground(background)
             .setTicket(query.ticket())
@@ -132,22 +134,6 @@ final class Attempt {
     return IntStream.range(0, triples.size())
         .filter(shard -> !getLeaderCall(shard).output.isDone())
         .mapToObj(triples::get)
-        .toList();
-  }
-
-  /** Returns the triples for which the attempt waits. The first shard waits for all others. */
-  List<Triple> listAwaitedTriples() {
-    List<Triple> unfinished =
-        listUnfinishedTriples().stream()
-            .filter(triple -> !triple.equals(triples.getFirst()))
-            .toList();
-    return unfinished.isEmpty() ? List.of(triples.getFirst()) : unfinished;
-  }
-
-  /** Returns the evaluation time of each shard, once {@link #run} has returned. */
-  List<Long> listEvaluationMillis() {
-    return IntStream.range(0, triples.size())
-        .mapToObj(shard -> getLeaderCall(shard).output.resultNow().getEvaluationMillis())
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package org.ruvale.gateway.execution;
 
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.Map;
@@ -14,12 +15,14 @@ final class SiteOutages {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
 
-  private static final class Outage {
+  private final Ticker ticker;
+
+  private final class Outage {
     final CountDownLatch ended = new CountDownLatch(1);
-    private long retryAtNanos = System.nanoTime();
+    private long retryAtNanos = ticker.read();
 
     synchronized boolean claimRetry() {
-      long now = System.nanoTime();
+      long now = ticker.read();
       if (now - retryAtNanos < 0) {
         return false;
       }
@@ -29,6 +32,10 @@ final class SiteOutages {
   }
 
   private final Map<String, Outage> outagesBySite = new ConcurrentHashMap<>();
+
+  SiteOutages(Ticker ticker) {
+    this.ticker = ticker;
+  }
 
   /** Waits until the caller may try {@code site} again, or until {@code checkActive} throws. */
   void awaitRetry(String site, Runnable checkActive) {

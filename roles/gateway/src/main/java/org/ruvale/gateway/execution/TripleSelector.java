@@ -21,26 +21,20 @@ final class TripleSelector {
   /** A rerun of shards starts with cold caches, so it waits this many times longer for a worker. */
   private static final int SHARDED_TIMEOUT_FACTOR = 3;
 
-  /** Above this part of another triple's peak rate, an attempt beats its hedge. */
-  private static final double HEDGED_RATE_SHARE = 0.125;
-
-  /** A triple has recovered if it reaches this part of the others' peak rate in a replay. */
-  private static final double RECOVERED_RATE_SHARE = 0.2;
-
   private final WorkerStates monitor;
-  private final TripleLinks links;
+  private final TripleSpeeds speeds;
 
   /** These get no query while the others suffice, until a replay shows their recovery. */
   private final Set<Triple> excludedTriples = ConcurrentHashMap.newKeySet();
 
-  /** Those of the excluded triples that have a slow link. Their running attempts move too. */
-  private final Set<Triple> congestedTriples = ConcurrentHashMap.newKeySet();
+  /** Those of the excluded triples that were too slow. Their running attempts move too. */
+  private final Set<Triple> slowTriples = ConcurrentHashMap.newKeySet();
 
   private int rotation;
 
   TripleSelector(WorkerStates monitor, Ticker ticker) {
     this.monitor = monitor;
-    links = new TripleLinks(monitor, ticker);
+    speeds = new TripleSpeeds(monitor, ticker);
   }
 
   /**
@@ -97,7 +91,7 @@ final class TripleSelector {
   /** Returns an excluded triple that is idle and healthy. */
   Optional<Triple> findExcludedTriple() {
     excludedTriples.retainAll(formAlignedTriples());
-    congestedTriples.retainAll(excludedTriples);
+    slowTriples.retainAll(excludedTriples);
     return excludedTriples.stream()
         .filter(triple -> getWeight(triple) == 0)
         .filter(triple -> triple.workers().stream().allMatch(x -> isAtLeast(x, Health.HEALTHY)))
@@ -105,77 +99,58 @@ final class TripleSelector {
   }
 
   /**
-   * Returns one of {@code running} that has a slow link and that the others can replace, and
-   * excludes it.
+   * Samples the triples' speeds, and excludes the slow ones. It is called at each report interval.
    */
-  synchronized Optional<Triple> excludeCongestedTriple(List<Triple> running) {
+  synchronized void sampleSpeeds() {
     List<Triple> serving = formBestTriples();
-    for (Triple triple : running) {
-      if (!hasSharedHosts(serving)
-          && !isCold(triple)
-          && links.pollCongestion(triple, serving)
-          && excludeTriple(triple)) {
-        congestedTriples.add(triple);
-        serving = formBestTriples();
-      }
-      if (congestedTriples.contains(triple) && !serving.contains(triple)) {
-        return Optional.of(triple);
+    List<Triple> compared =
+        hasSharedHosts(serving)
+            ? List.of()
+            : serving.stream().filter(triple -> !isCold(triple)).toList();
+    for (Triple triple : speeds.sampleSpeeds(compared)) {
+      if (excludeTriple(triple)) {
+        slowTriples.add(triple);
       }
     }
-    return Optional.empty();
   }
 
-  synchronized boolean hasSlowQueue(Triple triple) {
-    return links.hasSlowQueue(triple, formBestTriples());
+  synchronized List<Integer> listHalvingCounts(List<Triple> group) {
+    return speeds.listHalvingCounts(group);
   }
 
-  boolean isExcludedForCongestion(Triple triple) {
-    return congestedTriples.contains(triple);
+  /**
+   * Returns one of {@code running} that is too slow for a shard, and that the others can replace.
+   */
+  synchronized Optional<Triple> findSlowTriple(List<Triple> running) {
+    return running.stream()
+        .filter(triple -> isSlow(triple) && !formBestTriples().contains(triple))
+        .findFirst();
+  }
+
+  boolean isSlow(Triple triple) {
+    return slowTriples.contains(triple);
+  }
+
+  /**
+   * Returns the worker that has caused a failure between two. A stalled worker misses the
+   * heartbeats of healthy ones, so its report does not count against them.
+   */
+  NodeDescriptor chooseFailedWorker(NodeDescriptor reported, NodeDescriptor reporting) {
+    return isAtLeast(reported, Health.COLD)
+            && (!isAtLeast(reporting, Health.COLD)
+                || excludedTriples.stream().anyMatch(triple -> triple.hasWorker(reporting.name())))
+        ? reporting
+        : reported;
   }
 
   /** Returns whether {@code triple} now sends as fast as a recovered one does in a replay. */
   synchronized boolean hasRecoveredRate(Triple triple) {
-    double peakRate = formBestTriples().stream().mapToDouble(links::getPeakRate).max().orElse(0);
-    return links.getCurrentRate(triple) >= RECOVERED_RATE_SHARE * peakRate;
+    return speeds.hasServingRate(triple, formBestTriples());
   }
 
   synchronized void readmitTriple(Triple triple) {
     excludedTriples.remove(triple);
-    congestedTriples.remove(triple);
-  }
-
-  /**
-   * Acquires triples for a hedge, if the attempt waits for an excluded triple, or for one that
-   * sends much less than the others have shown that they can. An attempt that is merely large keeps
-   * its links busy, and gets no hedge.
-   *
-   * @param awaited those of {@code running} for which the attempt waits
-   */
-  synchronized List<Triple> acquireHedgeTriples(
-      List<Triple> running, List<Triple> awaited, long weight) {
-    List<Triple> serving = formBestTriples();
-    List<Triple> all = Stream.concat(serving.stream(), running.stream()).distinct().toList();
-    if (serving.isEmpty() || hasSharedHosts(all)) {
-      return List.of();
-    }
-    // The other shards wait for the slow one, so it is the one that still sends.
-    Triple straggler =
-        running.stream()
-            .filter(excludedTriples::contains)
-            .findFirst()
-            .orElseGet(
-                () -> Collections.max(awaited, Comparator.comparingDouble(links::getCurrentRate)));
-    double rate = excludedTriples.contains(straggler) ? 0 : links.getCurrentRate(straggler);
-    List<Triple> selected =
-        formGroups(serving, straggler::equals).stream()
-            .filter(group -> !group.contains(straggler))
-            .filter(group ->
-                group.stream()
-                    .allMatch(triple -> rate < HEDGED_RATE_SHARE * links.getPeakRate(triple)))
-            .min(Comparator.comparingLong(this::getGroupWeight))
-            .orElse(List.of());
-    addWeight(selected, weight);
-    return selected;
+    slowTriples.remove(triple);
   }
 
   /**

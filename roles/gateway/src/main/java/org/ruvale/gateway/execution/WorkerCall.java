@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.wire.AggregatorEvaluateRequest;
 import org.ruvale.protocol.wire.AggregatorEvaluateResponse;
+import org.ruvale.protocol.wire.AggregatorFailure;
 import org.ruvale.protocol.wire.AggregatorOutput;
 import org.ruvale.protocol.wire.AggregatorServiceGrpc;
 
@@ -42,7 +43,13 @@ final class WorkerCall implements StreamObserver<AggregatorEvaluateResponse> {
     switch (response.getEventCase()) {
       case FETCHED -> fetched.complete(null);
       case OUTPUT -> output.complete(response.getOutput());
-      case FAILURE, EVENT_NOT_SET -> fail(new Attempt.FailedException(response.getFailure()));
+      case FAILURE, EVENT_NOT_SET ->
+          fail(
+              new Attempt.FailedException(
+                  AggregatorFailure.newBuilder()
+                      .setReportingWorker(worker.name())
+                      .mergeFrom(response.getFailure())
+                      .build()));
     }
   }
 

@@ -33,11 +33,11 @@ final class WorkerMonitor implements WorkerStates, AutoCloseable {
 
   private final class WorkerState {
     final FailureDetector detector = new FailureDetector(MIN_TIMEOUT, MAX_TIMEOUT, ticker);
-    final SendRate sendRate = new SendRate(ticker);
+    final WorkerSpeed speed = new WorkerSpeed(ticker);
     final AtomicLong localWeight = new AtomicLong();
     volatile long otherWeight;
     volatile long slotCount;
-    volatile long queueingDelayMillis;
+
     volatile boolean connected = true;
     volatile boolean ready;
     volatile boolean cold;
@@ -96,13 +96,8 @@ final class WorkerMonitor implements WorkerStates, AutoCloseable {
   }
 
   @Override
-  public SendRate getSendRate(NodeDescriptor worker) {
-    return getState(worker).sendRate;
-  }
-
-  @Override
-  public long getQueueingDelayMillis(NodeDescriptor worker) {
-    return getState(worker).queueingDelayMillis;
+  public WorkerSpeed getSpeed(NodeDescriptor worker) {
+    return getState(worker).speed;
   }
 
   @Override
@@ -165,8 +160,7 @@ final class WorkerMonitor implements WorkerStates, AutoCloseable {
       state.ready = load.getReady();
       state.cold = load.getCold();
       state.slotCount = load.getSlotCount();
-      state.queueingDelayMillis = load.getQueueingDelayMillis();
-      state.sendRate.recordTotal(load.getSentBytes());
+      state.speed.recordLoad(load);
       state.detector.recordHeartbeat();
       state.connected = true;
     }

@@ -7,13 +7,18 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.error.RefusedException;
@@ -34,6 +39,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
 
   private static final Duration SUSPICION_DURATION = Duration.ofSeconds(3);
   private static final int MAX_TIMEOUT_COUNT = 16;
+  private static final long SAMPLE_INTERVAL_MILLIS = 100;
 
   /** A debit is never refunded, so its evaluation is worth finishing after the deadline. */
   private static final Duration DEBITED_GRACE = Duration.ofSeconds(10);
@@ -45,19 +51,23 @@ public final class WorkerQueryExecutor implements QueryExecutor {
   private final WorkerMonitor monitor;
   private final TripleSelector selector;
   private final WorkerWarmer warmer;
-  private final SiteOutages outages = new SiteOutages();
+  private final SiteOutages outages;
   private final QueryQueue queue;
-  private final AttemptDispatcher dispatcher;
+  private final ScheduledExecutorService speedSampler =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
   private volatile boolean closed;
 
   public WorkerQueryExecutor(NodeContext context) {
     this.context = context;
-    Ticker ticker = Ticker.systemTicker();
+    Ticker ticker = context.ticker();
+    outages = new SiteOutages(ticker);
     monitor = new WorkerMonitor(context, ticker);
     selector = new TripleSelector(monitor, ticker);
-    warmer = new WorkerWarmer(context.channels(), selector);
+    warmer = new WorkerWarmer(context.channels(), selector, ticker);
     queue = new QueryQueue(selector::countGroups, ticker);
-    dispatcher = new AttemptDispatcher(context, selector, queue, ticker);
+    var _ =
+        speedSampler.scheduleWithFixedDelay(
+            selector::sampleSpeeds, 0, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     context
         .metrics()
         .gauge("ruvale.gateway.waiting.queries", queue, QueryQueue::countWaitingQueries);
@@ -82,6 +92,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
   @Override
   public void close() {
     closed = true;
+    speedSampler.shutdown();
     warmer.close();
     monitor.close();
   }
@@ -90,6 +101,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
   private final class RetryingExecution implements Execution {
     private final ExecutionRequest request;
     private final boolean alreadyDebited;
+    private final long executionId = ThreadLocalRandom.current().nextLong();
     private final CompletableFuture<Void> inputsReady = new CompletableFuture<>();
     private final CompletableFuture<Void> debitCommitted = new CompletableFuture<>();
     private final CompletableFuture<long[]> result = new CompletableFuture<>();
@@ -190,20 +202,40 @@ public final class WorkerQueryExecutor implements QueryExecutor {
     private long[] runAttempt(List<Triple> triples) throws Attempt.FailedException {
       boolean completed = false;
       try {
+        List<Integer> halvingCounts = selector.listHalvingCounts(triples);
         long[] output =
-            dispatcher.runJob(
-                new AttemptDispatcher.Job(
-                    request,
-                    entry.isBackground(),
+            new Attempt(
+                    context.channels(),
+                    selector,
+                    triples,
+                    halvingCounts,
                     timeoutCount,
-                    this::checkActive,
-                    this::awaitDebit),
-                triples);
+                    this::checkAttempt)
+                .run(request, executionId, entry.isBackground(), this::awaitDebit);
+        if (halvingCounts.contains(1)) {
+          context.metrics().counter("ruvale.gateway.uneven.attempts").increment();
+        }
         completed = true;
         return output;
       } finally {
         attemptDeadline = Instant.MIN;
+        selector.releaseTriples(triples, request.getPrice());
         entry.releaseSlot(completed);
+      }
+    }
+
+    /** Fails an attempt that would take longer on a slow triple than a rerun takes without it. */
+    private void checkAttempt(Attempt attempt) throws Attempt.FailedException {
+      checkActive();
+      Optional<Triple> slowTriple = selector.findSlowTriple(attempt.listUnfinishedTriples());
+      if (slowTriple.isPresent()) {
+        context.metrics().counter("ruvale.gateway.moved.attempts").increment();
+        throw new Attempt.FailedException(
+            AggregatorFailure.newBuilder()
+                .setMessage(
+                    "The triple of %s is too slow"
+                        .formatted(slowTriple.get().workers().getFirst().name()))
+                .build());
       }
     }
 
@@ -239,23 +271,29 @@ public final class WorkerQueryExecutor implements QueryExecutor {
         case TRANSIENT -> timeoutCount = Math.min(2 * timeoutCount, MAX_TIMEOUT_COUNT);
         default -> {}
       }
+      Optional<NodeDescriptor> failedWorker =
+          findWorker(failure.getWorker())
+              .map(reported ->
+                  selector.chooseFailedWorker(
+                      reported, findWorker(failure.getReportingWorker()).orElse(reported)));
       // Mixed triples start with cold caches, so they are tried only for failures of workers.
       if (failure.getKind() != Kind.TRANSIENT && failureCount > 0) {
         failedTriples.clear();
       } else {
-        // Of several shards, only the triple of the worker that the failure names has failed.
+        // Of several shards, only the triple of the failed worker is avoided.
         for (Triple triple : triples) {
           if (triples.size() == 1
-              || (triple.hasWorker(failure.getWorker()) && selector.excludeTriple(triple))) {
+              || (failedWorker.filter(triple.workers()::contains).isPresent()
+                  && selector.excludeTriple(triple))) {
             failedTriples.add(triple);
           }
         }
       }
-      context
-          .network()
-          .findNode(failure.getWorker())
-          .filter(node -> node.role() == Role.AGGREGATOR)
-          .ifPresent(worker -> monitor.suspectWorker(worker, SUSPICION_DURATION));
+      failedWorker.ifPresent(worker -> monitor.suspectWorker(worker, SUSPICION_DURATION));
+    }
+
+    private Optional<NodeDescriptor> findWorker(String name) {
+      return context.network().findNode(name).filter(node -> node.role() == Role.AGGREGATOR);
     }
 
     private void checkActive() {

@@ -29,10 +29,7 @@ interface WorkerStates {
 
   boolean hasTimedOut(NodeDescriptor worker, int timeoutCount);
 
-  SendRate getSendRate(NodeDescriptor worker);
-
-  /** Returns the longest queueing delay on the worker's links to other operators. */
-  long getQueueingDelayMillis(NodeDescriptor worker);
+  WorkerSpeed getSpeed(NodeDescriptor worker);
 
   /**
    * Returns the weight of the worker's sessions: this gateway's exactly, and the others' as last

@@ -1,6 +1,7 @@
 package org.ruvale.gateway.execution;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Ticker;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -26,7 +27,7 @@ final class WorkerWarmer implements AutoCloseable {
   private static final int MAX_QUERY_COUNT = 16;
   private static final long REPLAY_INTERVAL_MILLIS = 300;
 
-  /** The range of the intervals between an excluded triple's replays. Congestion doubles them. */
+  /** The range of the intervals between an excluded triple's replays. A failure doubles them. */
   private static final int MIN_INTERVALS_PER_PROBE = 10;
 
   private static final int MAX_INTERVALS_PER_PROBE = 40;
@@ -34,8 +35,11 @@ final class WorkerWarmer implements AutoCloseable {
   /** A replay this short shows a recovery, although it sends too little to show a rate. */
   private static final Duration MAX_FAST_REPLAY_DURATION = Duration.ofSeconds(1);
 
+  private static final Duration SLOW_REPLAY_TIMEOUT = Duration.ofSeconds(10);
+
   private final RpcChannels channels;
   private final TripleSelector selector;
+  private final Ticker ticker;
 
   /** The least recently run query first. */
   private final Deque<ExecutionRequest> recentQueries = new ArrayDeque<>();
@@ -46,7 +50,8 @@ final class WorkerWarmer implements AutoCloseable {
   private int intervalCount;
   private int intervalsPerProbe = MIN_INTERVALS_PER_PROBE;
 
-  WorkerWarmer(RpcChannels channels, TripleSelector selector) {
+  WorkerWarmer(RpcChannels channels, TripleSelector selector, Ticker ticker) {
+    this.ticker = ticker;
     this.channels = channels;
     this.selector = selector;
     var _ =
@@ -86,7 +91,7 @@ final class WorkerWarmer implements AutoCloseable {
     }
     try {
       List<Triple> group = selector.formReplayGroup(triple);
-      Stopwatch duration = Stopwatch.createStarted();
+      Stopwatch duration = Stopwatch.createStarted(ticker);
       AtomicBoolean hasRecovered = new AtomicBoolean();
       new Attempt(
               channels,
@@ -95,16 +100,18 @@ final class WorkerWarmer implements AutoCloseable {
               Collections.nCopies(group.size(), 0),
               1,
               _ -> {
-                if (selector.isExcludedForCongestion(triple) && selector.hasSlowQueue(triple)) {
-                  throw new CancellationException("the link is still congested");
-                }
                 hasRecovered.compareAndSet(false, selector.hasRecoveredRate(triple));
+                if (selector.isSlow(triple)
+                    && !hasRecovered.get()
+                    && duration.elapsed().compareTo(SLOW_REPLAY_TIMEOUT) > 0) {
+                  throw new CancellationException("the triple is still slow");
+                }
               })
-          .run(query.get(), true, () -> {});
+          .run(query.get(), 0, true, () -> {});
       intervalsPerProbe = MIN_INTERVALS_PER_PROBE;
       if (hasRecovered.get()
           || (duration.elapsed().compareTo(MAX_FAST_REPLAY_DURATION) <= 0
-              && !selector.isExcludedForCongestion(triple))) {
+              && !selector.isSlow(triple))) {
         selector.readmitTriple(triple);
       }
       recordQuery(query.get());

@@ -2,6 +2,7 @@ package org.ruvale.gateway.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -12,7 +13,7 @@ import org.junit.jupiter.api.Timeout;
 class SiteOutagesTest {
   private static final int QUERY_COUNT = 1000;
 
-  private final SiteOutages outages = new SiteOutages();
+  private final SiteOutages outages = new SiteOutages(Ticker.systemTicker());
 
   @Test
   void retriesFewQueriesUntilTheOutageEndsAndThenAll() throws InterruptedException {

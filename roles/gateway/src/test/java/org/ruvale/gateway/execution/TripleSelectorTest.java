@@ -3,30 +3,24 @@ package org.ruvale.gateway.execution;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Ticker;
-import com.google.common.collect.Iterables;
-import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ruvale.gateway.execution.FakeWorkers.Activity;
 import org.ruvale.gateway.execution.WorkerStates.Health;
 import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
 
 /** The choice of shards on separate hosts. A triple is named by its position, from 0. */
 class TripleSelectorTest {
-  private static final long THREE_SHARD_SLOT_COUNT = 150_000_000;
 
   private final FakeWorkers workers = new FakeWorkers();
   private final TripleSelector selector = new TripleSelector(workers, workers);
+  private double otherRoundSeconds = 0.01;
 
   @ParameterizedTest
   @CsvSource({"DOWN, 0 2 3 4 5", "SUSPECTED, 0 2 3 4 5", "COLD, 0 2 3 4 5", "LATE, 0 1 2 3 4 5"})
@@ -64,33 +58,45 @@ class TripleSelectorTest {
         .isEqualTo("0 1 2 3 4 5");
   }
 
-  @Test
-  void hedgeOmitsTheShardThatStillSends() {
-    List<Triple> running = acquireTriples();
-    workers.sendFor(Duration.ofSeconds(5), _ -> 100);
-    assertThat(selector.acquireHedgeTriples(running, running, 1)).isEmpty();
+  @ParameterizedTest
+  @CsvSource({
+    "HEALTHY, HEALTHY, a1",
+    "HEALTHY, LATE, a0",
+    "HEALTHY, SUSPECTED, a0",
+    "DOWN, SUSPECTED, a1"
+  })
+  void stalledWorkerCannotBlameAHealthyOne(
+      Health reportedHealth, Health reportingHealth, String expectedWorker) {
+    workers.healths.putAll(Map.of("a1", reportedHealth, "a0", reportingHealth));
+    List<NodeDescriptor> leaders = workers.listWorkersByOperator().getFirst();
+    assertThat(selector.chooseFailedWorker(leaders.get(1), leaders.get(0)).name())
+        .isEqualTo(expectedWorker);
+  }
 
-    workers.sendFor(Duration.ofSeconds(3), name -> name.endsWith("4") ? 10 : 0);
-    assertThat(formatTriples(selector.acquireHedgeTriples(running, running, 1)))
-        .isEqualTo("0 1 2 3 5");
+  @Test
+  void moderatelySlowTripleGetsHalfAShardUntilItRecovers() {
+    List<Triple> all = acquireTriples();
+    assertThat(sampleSpeeds(50, 30, 0.06, all)).isEmpty();
+    assertThat(selector.listHalvingCounts(all)).containsExactly(0, 0, 1, 0, 0, 0);
+    assertThat(sampleSpeeds(310, 50, 0.01, all)).isEmpty();
+    assertThat(selector.listHalvingCounts(all)).containsOnly(0);
   }
 
   @Test
   void excludedTripleReturnsOnceItSendsFastInAReplay() {
     List<Triple> running = acquireTriples();
-    workers.sendFor(Duration.ofSeconds(5), _ -> 100);
+    var _ = sampleSpeeds(50, 100, 0.01, running);
     Triple slow = running.get(2);
     assertThat(selector.excludeTriple(slow)).isTrue();
-    List<Triple> hedge = selector.acquireHedgeTriples(running, running.subList(0, 1), 1);
-    assertThat(formatTriples(hedge)).isEqualTo("0 1 3 4 5");
+
     selector.releaseTriples(running, 1);
     assertThat(selector.findExcludedTriple()).hasValue(slow);
 
-    workers.sendFor(Duration.ofSeconds(5), name -> name.endsWith("2") ? 10 : 100);
+    var _ = sampleSpeeds(50, 10, 0.01, running);
     assertThat(selector.hasRecoveredRate(slow)).isFalse();
     assertThat(formatTriples(acquireTriples())).isEqualTo("0 1 3 4 5");
 
-    workers.sendFor(Duration.ofSeconds(1), _ -> 50);
+    var _ = sampleSpeeds(10, 50, 0.01, running);
     assertThat(selector.hasRecoveredRate(slow)).isTrue();
     selector.readmitTriple(slow);
     assertThat(acquireTriples()).isEqualTo(running);
@@ -110,36 +116,29 @@ class TripleSelectorTest {
   }
 
   @Test
-  void stalledTripleWithAStandingQueueLosesItsRunningAttempts() {
+  void saturatedSlowTripleLosesItsRunningAttempts() {
     List<Triple> running = acquireTriples();
-    workers.sendFor(Duration.ofSeconds(5), name -> name.endsWith("2") ? 10 : 100);
-    assertThat(pollCongestion(25, running)).isEmpty();
-
-    workers.delayMillis = name -> name.equals("b2") ? 60 : 5;
-    assertThat(pollCongestion(15, running)).isEmpty();
-    workers.sendFor(Duration.ofSeconds(1), name -> name.endsWith("2") ? 10 : 100);
-    assertThat(pollCongestion(15, running)).isEmpty();
-    assertThat(pollCongestion(25, running)).hasValue(running.get(2));
+    assertThat(sampleSpeeds(75, 10, 0.01, running)).isEmpty();
+    assertThat(sampleSpeeds(12, 10, 0.06, running)).isEmpty();
+    assertThat(sampleSpeeds(10, 10, 0.01, running)).isEmpty();
+    assertThat(sampleSpeeds(15, 10, 0.06, running)).isEmpty();
+    assertThat(sampleSpeeds(10, 10, 0.06, running)).hasValue(running.get(2));
     assertThat(formatTriples(acquireTriples())).isEqualTo("0 1 3 4 5");
 
-    workers.delayMillis = _ -> 0;
-    assertThat(pollCongestion(25, running)).hasValue(running.get(2));
+    assertThat(sampleSpeeds(25, 10, 0.01, running)).hasValue(running.get(2));
     selector.readmitTriple(running.get(2));
-    assertThat(pollCongestion(25, running)).isEmpty();
+    assertThat(sampleSpeeds(25, 10, 0.01, running)).isEmpty();
   }
 
   @Test
   void queueOnAFastOrSharedLinkOrOfAColdWorkerExcludesNoTriple() {
     List<Triple> running = acquireTriples();
-    workers.sendFor(Duration.ofSeconds(5), name -> name.endsWith("2") ? 10 : 100);
-
-    workers.delayMillis = name -> name.equals("b3") ? 60 : 0;
-    assertThat(pollCongestion(25, running)).isEmpty();
-    workers.delayMillis = name -> name.equals("b2") ? 90 : 40;
-    assertThat(pollCongestion(25, running)).isEmpty();
-    workers.delayMillis = name -> name.equals("b2") ? 90 : 0;
+    assertThat(sampleSpeeds(75, 100, 0.06, running)).isEmpty();
+    otherRoundSeconds = 0.04;
+    assertThat(sampleSpeeds(50, 10, 0.09, running)).isEmpty();
+    otherRoundSeconds = 0.01;
     workers.healths.put("a2", Health.COLD);
-    assertThat(pollCongestion(25, running)).isEmpty();
+    assertThat(sampleSpeeds(50, 10, 0.09, running)).isEmpty();
   }
 
   @ParameterizedTest
@@ -153,26 +152,28 @@ class TripleSelectorTest {
   }
 
   @Test
-  void congestedTripleKeepsItsAttemptsWhileTheOthersAreTooFew() {
+  void slowTripleKeepsItsAttemptsWhileTheOthersAreTooFew() {
     workers.tripleCount = 4;
     List<Triple> all = acquireTriples();
-    workers.sendFor(Duration.ofSeconds(5), name -> name.endsWith("2") ? 10 : 100);
-    workers.delayMillis = name -> name.equals("b2") ? 60 : 0;
-    assertThat(pollCongestion(25, all)).hasValue(all.get(2));
+
+    assertThat(sampleSpeeds(25, 10, 0.06, all)).hasValue(all.get(2));
 
     workers.healths.put("a0", Health.DOWN);
     assertThat(formatTriples(acquireTriples())).isEqualTo("1 2 3");
-    assertThat(pollCongestion(25, acquireTriples())).isEmpty();
+    assertThat(sampleSpeeds(25, 10, 0.06, acquireTriples())).isEmpty();
   }
 
-  /** Polls at intervals of 0.1 s while triple 2 sends slowly, and returns the last result. */
-  private Optional<Triple> pollCongestion(int pollCount, List<Triple> running) {
-    Optional<Triple> congested = Optional.empty();
-    for (int index = 0; index < pollCount; index++) {
-      workers.sendFor(Duration.ofMillis(100), name -> name.endsWith("2") ? 10 : 100);
-      congested = selector.excludeCongestedTriple(running);
+  /** Samples every 0.1 s. Triple 2 sends {@code sentBytes} in each interval, and the others 100. */
+  private Optional<Triple> sampleSpeeds(
+      int sampleCount, long sentBytes, double roundSeconds, List<Triple> running) {
+    for (int index = 0; index < sampleCount; index++) {
+      workers.reportLoads(position ->
+          position == 2
+              ? new Activity(sentBytes, 10, roundSeconds)
+              : new Activity(100, 10, otherRoundSeconds));
+      selector.sampleSpeeds();
     }
-    return congested;
+    return selector.findSlowTriple(running);
   }
 
   private List<Triple> acquireTriples() {
@@ -183,82 +184,5 @@ class TripleSelectorTest {
     return triples.stream()
         .map(triple -> triple.workers().getFirst().name().substring(1))
         .collect(joining(" "));
-  }
-
-  private static final class FakeWorkers extends Ticker implements WorkerStates {
-    final Map<String, Health> healths = new HashMap<>();
-    ToLongFunction<String> delayMillis = _ -> 0;
-    long slotCount = THREE_SHARD_SLOT_COUNT;
-    int tripleCount = 6;
-    private final Map<NodeDescriptor, Long> weights = new HashMap<>();
-    private final Map<NodeDescriptor, Long> sentBytes = new HashMap<>();
-    private final Map<NodeDescriptor, SendRate> sendRates = new HashMap<>();
-    private long nanos;
-
-    void sendFor(Duration duration, ToLongFunction<String> bytesPerReport) {
-      for (long end = nanos + duration.toNanos(); nanos < end; nanos += 100_000_000) {
-        for (NodeDescriptor worker : Iterables.concat(listWorkersByOperator())) {
-          getSendRate(worker)
-              .recordTotal(
-                  sentBytes.merge(worker, bytesPerReport.applyAsLong(worker.name()), Long::sum));
-        }
-      }
-    }
-
-    @Override
-    public long read() {
-      return nanos;
-    }
-
-    @Override
-    public List<List<NodeDescriptor>> listWorkersByOperator() {
-      return Stream.of("a", "b", "c")
-          .map(operator ->
-              IntStream.range(0, tripleCount)
-                  .mapToObj(i -> operator + i)
-                  .map(name -> new NodeDescriptor(name, Role.AGGREGATOR, operator, name, 0))
-                  .toList())
-          .toList();
-    }
-
-    @Override
-    public Health getHealth(NodeDescriptor worker) {
-      return healths.getOrDefault(worker.name(), Health.HEALTHY);
-    }
-
-    @Override
-    public boolean isOnlyLate(NodeDescriptor worker) {
-      return getHealth(worker) == Health.LATE;
-    }
-
-    @Override
-    public boolean hasTimedOut(NodeDescriptor worker, int timeoutCount) {
-      return getHealth(worker) == Health.DOWN;
-    }
-
-    @Override
-    public SendRate getSendRate(NodeDescriptor worker) {
-      return sendRates.computeIfAbsent(worker, _ -> new SendRate(this));
-    }
-
-    @Override
-    public long getQueueingDelayMillis(NodeDescriptor worker) {
-      return delayMillis.applyAsLong(worker.name());
-    }
-
-    @Override
-    public long getWeight(NodeDescriptor worker) {
-      return weights.getOrDefault(worker, 0L);
-    }
-
-    @Override
-    public void addWeight(NodeDescriptor worker, long change) {
-      weights.merge(worker, change, Long::sum);
-    }
-
-    @Override
-    public long getSlotCount(NodeDescriptor worker) {
-      return slotCount;
-    }
   }
 }
