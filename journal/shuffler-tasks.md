@@ -1,0 +1,39 @@
+# Dividing the shuffler
+
+## Problem
+
+At 126M records the lease holder carried every ciphertext (450,000 records/s, bound by its link), held over 12 GB, and
+its successor loaded for 68 s. It kept about 55 bytes a record in a hash table of tokens, an index of rows and the
+segments, and needed as much again to build a layout. At 420M that meant 16 minutes of mixing and 40 GB.
+
+## Options
+
+| option | outcome |
+|---|---|
+| 64 partitions by record token, each with a lease, a ledger and serials of its own | rejected on paper. Linkers need one sequence of mixes. A person's records lie in many partitions, so persons need a second partitioning. An epoch needs a commit across leases, and stored ledgers a conversion |
+| one holder with indexes on disk | rejected on paper: its link stays the limit |
+| indexes in memory on each file's owner | rejected on paper. A token can be in any ledger file, so a day's 450,000 corrections would be 90M random probes of 200 tables, which is no faster than reading them. A failover would rebuild them |
+| **one coordinator, and repeatable tasks that scan immutable files on their owners** | chosen. The files were already immutable, bounded and named by content, so no format changed. A failover is a repeated call |
+
+The price is that a small epoch no longer costs only its change: a correction scans all tokens, and a changed person all
+rows. That is sequential, at a few nanoseconds a record, and divides among the shufflers.
+
+## Details that matter
+
+- A first load must not look up 420M tokens. A site marks the rows of a log that has only additions. The first version marked
+  any batch of additions. That is wrong if rows can be linked out of order: a record can be added again after a withdrawal that is not linked yet.
+- Files of a running epoch or relink are unreferenced for minutes, on shufflers that know nothing of that work. So each asks the
+  holder how old its unpublished work is, and only then reads control's state. In the other order, a publication between the two calls deletes live files.
+- Segments were filled by a person's first row, which the holder no longer knows. They are now filled in order of person size.
+  A bucket then lies in one or two segments, so its first slot is as dense as before.
+- With more linkers, a search called them one after another, and 8 mixes were in flight whatever their number. The calls are now
+  concurrent, and the window is two mixes a linker. Neither gain was measured alone.
+
+## What failed
+
+- A task that throws is repeated on the holder, so that it sees the original exception. For a dead site that doubled a 2 s wait, which
+  exceeded `EpochScheduleTest`'s interval of 3 s: postponements followed each other, and no batch was acknowledged. A site that has been down for 2 s now fails at once.
+- A linker that one shuffler could not reach dropped out of the epoch, so one shuffler without links could stop all epochs. The holder now sends that mix itself.
+- The first form of the relink's shuffle kept 7,000 buffered bucket files on each shuffler, where one failed write spoils all earlier ones. It
+  was not built. A run is one file, so a lost shuffler's runs are pulled again and no others. Runs are deleted only at the end, which adds
+  up to 300 bytes a record to the peak disk use of a relink on one machine.
