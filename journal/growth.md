@@ -13,7 +13,7 @@ every mix, and one machine generated the population and held the oracle. docs/sc
 | the shuffler sent each mix to all linkers | One linker decrypts it, and the others read their frames from that one | not measured alone. With 12 linkers, the old way needed 12 times the shuffler's link, which is the bottleneck |
 | the generator and the oracle | Sites generate their own rows. The oracle splits records by linked person, and adds up the partitions' strata | 357 answers at 126M were checked in about 5 minutes on 21 machines |
 | groups of shards | one group of twice the needed triples, chosen by position | see below |
-| the shuffler | **not partitioned** | It is now the steepest growth: 304 s of the 588 s load at 126M, over 12 GB, and a failover of 75 s |
+| the shuffler | [divided later](shuffler-tasks.md) | Until then it was the steepest growth: 304 s of the 588 s load at 126M, over 12 GB, and a failover of 75 s |
 
 ## Which triples share a query
 
@@ -69,6 +69,67 @@ leader's log began right after that snapshot, and the leader had taken a newer o
 name the previous entry, and asked for a snapshot before its first entry, which the member had. The leader now asks for its newest.
 With that the stall is gone, but the catch-up still took 28 minutes: the newer snapshot shared almost no file with the first,
 probably because RocksDB had compacted the benchmark's merged state. That was not examined.
+
+## 42M and 126M records, with an undivided shuffler
+
+The [standard population and load](../docs/benchmark.md), one run of each size, at the same time on separate virtual
+machines (AMD EPYC, 4 GB for each core). Their links were tunnels that use the machines' cores, with round trips of
+2 to 5 ms. One download between two workers reached 370 to 1,670 Mbit/s, depending on the pair, and the links limited
+every wait. Both sizes got the same sequence of queries. The code was an earlier build, with one group of all triples;
+it sent most bytes to one peer, so today's waits on these links may be shorter.
+
+| machines × cores | 42M | 126M |
+|---|---|---|
+| workers, of all three operators | 6 × 8 | 18 × 8 |
+| linkers | 4 × 6 | 12 × 6 |
+| 200 site replicas | 7 × 8 | 21 × 8 |
+| shufflers; control and gateways; client | 2 × 8; 3 × 2; 1 × 4 | the same |
+
+| figure | 42M | 126M | ratio; the goal is 1.5 at 420M |
+|---|---|---|---|
+| p99 at 1 query/s, first and second minute | 13.6, 16.5 s | 14.6, 22.7 s | 1.08, 1.38 |
+| p50 | 3.2, 3.2 s | 4.9, 3.7 s | |
+| MB that an operator sends for a query | 198, 179 | 600, 530 | 3.0 |
+| load, from the first byte to the last epoch | 394 s | 588 s | 1.49 |
+| of which the shuffler mixed | 191 s | 304 s | |
+| peak memory of a worker | 8.6 GB | 8.4 GB | 0.97 |
+| of a linker | 5.9 GB | 6.2 GB | 1.05 |
+| of a site replica | 0.9 GB | 1.5 GB | 1.7 |
+| of the shuffler | 5.9 GB | at least 12.3 GB | **at least 2.1** |
+| of any process | 8.6 GB | at least 12.3 GB | at least 1.43 |
+| a day's batches at all sites, until published | 250,000 rows in 18 s | 750,000 rows in 29 s | |
+| linkage: precision, recall, F1 | 0.996, 0.983, 0.989 | 0.993, 0.979, 0.986 | |
+| cross-site F1, person-count error | 0.986, +1.8% | 0.982, +2.1% | |
+| answers checked, wrong | 601, 0 | 357, 0 | |
+
+At 17 sites, 42M records gave an F1 of 0.993, a cross-site F1 of 0.990 and a person-count error of +1.4%.
+
+The shuffler's peak at 126M was last read a minute before the end of the load. The load ratio flatters the larger run: at 42M, 29 replicas shared each site machine and slowed the mix. At 126M the
+shuffler mixed 450,000 records a second, sending 1.3 to 1.8 Gbit/s. At that rate 420M records would need 16 minutes for the mix alone, and
+about 40 GB on the lease holder. **So the goals for load time and memory would be missed at 420M.**
+
+## Losing machines at 126M
+
+At 1 query/s, which nearly saturated the links. The machines were cut off silently, and stayed so until the end.
+
+| lost | queries | refused | p50 / longest answer | batches |
+|---|---|---|---|---|
+| a worker | 60 | 1 | 11.2 / 28.9 s | within 2.1 s |
+| also a machine of about 10 site replicas, a linker, the lease holder, and a gateway with two control members | 60 | 0 | 8.8 / 25.6 s | the other shuffler published after 75 s, of which it loaded for 68 s |
+
+A site that had lost one of its two replicas accepted its batch only after the replica's return, because a batch needs two copies.
+Within 42 s of that epoch the other linkers had copied 19 shards, of 128 copies; the lost linker had about 11.
+
+## 420M records
+
+One run of commit 7de0d4fc, beside one at 42M; docs/scaling.md has the figures. Ingest needed no retry, but queries collapsed.
+
+- That build called a triple congested if its pings queued while it sent far less than the others' peak. With 20 triples on full links
+  some triple often looked so: 18 did. Each verdict failed all running attempts, and moved shards to triples that had not cached them, whose
+  heaps then filled. An answer cost 20 to 50 times the bytes of 42M, not 10. Another 25 attempts waited in vain for their debit.
+  This explanation comes from the logs; no run without that rule confirms it. The rule has since been replaced.
+- Linkage recall fell from 0.982 to 0.960, as it had begun to at 126M. The cause was not examined.
+- The load's four epochs ran one after another, and the two before the large one took 116 s. The link step ran at half of the sampled linker's CPU.
 
 ## Still open
 

@@ -18,6 +18,21 @@ segments, and needed as much again to build a layout. At 420M that meant 16 minu
 The price is that a small epoch no longer costs only its change: a correction scans all tokens, and a changed person all
 rows. That is sequential, at a few nanoseconds a record, and divides among the shufflers.
 
+## Gain
+
+On separate machines at 100 sites, one run each. The earlier runs had other machines and an older build, so this is no alternating comparison.
+
+| | before, 42M | after, 42M | before, 126M | after, 420M |
+|---|---|---|---|---|
+| shufflers | 2 | 2 | 2 | 20 |
+| load | 394 s | 361 s | 588 s | 726 s |
+| records mixed in a second | | | 450,000 | about 1,900,000 in the largest epoch |
+| peak memory of the busiest shuffler | 5.9 GB | 3.4 GB | over 12.3 GB | 7.3 GB; 4.5 GB on the holder after the largest epoch |
+| from the holder's loss to the next epoch; of which loading | | | 75 s; 68 s | 21 s; 5 s |
+
+What is left: a full segment is built by one shuffler, so the layouts of the load took 169 s. The load on one machine was not measured again.
+A former holder that returned from a partition began to load the newer epoch before it noticed that it had no lease; it published nothing.
+
 ## Details that matter
 
 - A first load must not look up 420M tokens. A site marks the rows of a log that has only additions. The first version marked
