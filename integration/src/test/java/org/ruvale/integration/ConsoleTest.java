@@ -426,6 +426,8 @@ class ConsoleTest {
       browser.findElement("#history .cancel").click();
       browser.waitForDialog().accept();
       browser.waitForText("#history", "cancelled");
+      // This alert moves the buttons, so a click during its arrival would miss.
+      browser.waitForText("#error", "The query was cancelled");
     } finally {
       for (var replica : replicas) {
         replica.resume();

@@ -16,6 +16,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -27,6 +29,7 @@ import tools.jackson.databind.json.JsonMapper;
  * Draws cohorts from a fixed population, and checks that each interval covers the population's
  * value, which R computes from exact times and values. It prints the accuracy table of the manual.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class CoverageTest {
   private static final int RUN_COUNT = Integer.getInteger("coverage.runs", 200);
   private static final List<Integer> COHORT_SIZES = List.of(1_000, 5_000, 50_000, 1_000_000);
