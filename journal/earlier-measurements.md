@@ -313,7 +313,8 @@ compares the baseline with an earlier version.
 
 ## Builds behind the manual's figures
 
-The comparison with release 0.1.0 ran commit ef4d458. On slow links, workers and gateways ran faaab47 in series A and
+The starred figures on one machine are from shortly before commit a95225a9. The comparison with release 0.1.0 ran commit
+172e8766 with a capacity epsilon of 0.025. On slow links, workers and gateways ran faaab47 in series A and
 f633baa in series B, and the other nodes 7e785f2.
 
 ## Slow links before the balanced replication
@@ -344,3 +345,31 @@ Commit `a95225a9` and slightly earlier builds, on 21 machines with 10 ms to all 
 | the minute after its return, with one unplanned heartbeat timeout | A | 0.5 | 30 | 0 | 6.3 / 26.3 s |
 | all workers restarted, with empty caches | A* | 0.7 | 28 | 0 | 3.7 / 7.8 s |
 | the same | B* | 0.7 | 28 | 0 | 3.8 / 7.2 s |
+
+## On a slower machine
+
+Three runs on another idle machine with 32 threads, at 42M records, shortly before commit a95225a9. Each starts all nodes. The oracle did not check these answers.
+
+| phase | refused | answers' p99, in seconds | core-s a query | MB a query |
+|---|---|---|---|---|
+| 40 queries at 1 query/s | 0, 0, 0 | 9.3, 9.0, 4.2 | 15.8, 13.1, 12.5 | 168, 149, 181 |
+| 250 at 5 queries/s | 21, 7, 0 | 32, 18, 13 | 7.3, 6.6, 6.2 | 141, 147, 152 |
+| 250 more | 0, 0, 0 | 8.4, 4.4, 15.1 | 6.2, 4.9, 5.8 | 143, 137, 149 |
+
+That build's `dense` load (commit ef4d458) had a p99 of 3.2 to 3.9 s, and 15 to 24 s with refusals in its first 30 s. On the fast
+machine, its standard load had a p99 of 1.3 to 1.6 s at 150 MB a query, 2.6 s in the first minute, and 4.3 s for a killed worker.
+
+## Each class against the baseline
+
+Commit 388e861 against 172e8766 with the later changes of compaction and batches. Medians of three alternating runs at 41.3M records,
+with unchecked answers. Each run starts all nodes and warms up with three queries, so the first classes still build matrices.
+
+| baseline, new | p50 in seconds | core-s | MB |
+|---|---|---|---|
+| `count` | 0.23, 0.18 | 3.6, 5.1 | 20, 113 |
+| `readmission` | 0.58, 0.48 | 10.4, 8.8 | 280, 378 |
+| `groups300` | 2.61, 0.62 | 46.7, 9.8 | 1,278, 363 |
+| `mean` | 0.92, 0.29 | 17.3, 4.5 | 705, 100 |
+| `survival` | 1.02, 0.28 | 16.5, 3.7 | 651, 58 |
+| `regression` | 1.96, 0.72 | 33.8, 14.0 | 1,224, 524 |
+| `logistic` | 8.93, 0.99 | 132, 14.3 | 3,020, 574 |
