@@ -373,3 +373,16 @@ with unchecked answers. Each run starts all nodes and warms up with three querie
 | `survival` | 1.02, 0.28 | 16.5, 3.7 | 651, 58 |
 | `regression` | 1.96, 0.72 | 33.8, 14.0 | 1,224, 524 |
 | `logistic` | 8.93, 0.99 | 132, 14.3 | 3,020, 574 |
+
+The same build against commit dec2177 at 467,000 records, on a busy host. All 378 answers were right. Only the wait of `logistic` lies outside
+the old commit's range.
+
+| dec2177, new | p50 in seconds | core-s | MB |
+|---|---|---|---|
+| `count` | 0.11, 0.14 | 1.5, 1.4 | 0.3, 0.3 |
+| `readmission` | 0.16, 0.20 | 1.5, 1.8 | 2.4, 3.6 |
+| `groups300` | 0.20, 0.22 | 1.6, 1.8 | 9.1, 5.0 |
+| `mean` | 0.17, 0.19 | 1.2, 1.6 | 6.5, 3.6 |
+| `survival` | 0.15, 0.20 | 1.1, 1.7 | 4.5, 2.3 |
+| `regression` | 0.22, 0.24 | 1.6, 2.3 | 9.4, 5.7 |
+| `logistic` | 0.30, 0.47 | 1.8, 3.1 | 23, 13 |
