@@ -386,3 +386,6 @@ the old commit's range.
 | `survival` | 0.15, 0.20 | 1.1, 1.7 | 4.5, 2.3 |
 | `regression` | 0.22, 0.24 | 1.6, 2.3 | 9.4, 5.7 |
 | `logistic` | 0.30, 0.47 | 1.8, 3.1 | 23, 13 |
+
+Against the baseline at that size, with a shorter warm-up, the medians of those seven classes were 0.14, 0.21, 0.25, 0.22, 0.21, 0.25
+and 0.44 s. The baseline's were 0.15, 0.26, 0.37, 0.24, 0.22, 0.28 and 0.50 s. The new build's 84 answers were right.
