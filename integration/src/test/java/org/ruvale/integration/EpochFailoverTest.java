@@ -1,15 +1,14 @@
 package org.ruvale.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.ruvale.integration.PublishedPersons.readPersons;
 import static org.ruvale.integration.TestCluster.SITES;
 import static org.ruvale.integration.TestCluster.waitUntil;
 
 import com.google.common.io.MoreFiles;
-import com.google.common.primitives.Longs;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -60,11 +59,11 @@ class EpochFailoverTest {
   static void stopCluster() throws Exception {
     try {
       // Whatever the tests did, the persons equal those of a relink after the loss of all state.
-      var persons = readPersons().keySet();
+      var persons = readPersons(links).keySet();
       long epoch = links.readLatestEpoch();
       wipeNodes("shuffler-1", "shuffler-2", "linker-1", "linker-2", "linker-3");
       waitUntil("a relink", TIMEOUT, () -> links.readLatestEpoch() > epoch);
-      assertThat(readPersons().keySet().equals(persons)).as("equal persons").isTrue();
+      assertThat(readPersons(links).keySet().equals(persons)).as("equal persons").isTrue();
       ingestDailyBatch();
     } finally {
       links.close();
@@ -112,11 +111,11 @@ class EpochFailoverTest {
     ingestDailyBatch();
     NodeProcess successor = findLeaseHolder();
     assertThat(successor.getDescriptor()).isNotEqualTo(holder.getDescriptor());
-    var persons = readPersons();
+    var persons = readPersons(links);
     waitUntilRepaired();
     wipeNodes(successor.getDescriptor().name());
     waitUntilRepaired();
-    assertThat(readPersons().equals(persons)).as("equal persons and ids").isTrue();
+    assertThat(readPersons(links).equals(persons)).as("equal persons and ids").isTrue();
     ingestDailyBatch();
   }
 
@@ -169,7 +168,7 @@ class EpochFailoverTest {
 
   @Test
   void corruptFilesAreFetchedFromTheOtherShuffler() throws Exception {
-    var persons = readPersons();
+    var persons = readPersons(links);
     waitUntilRepaired();
     NodeProcess holder = findLeaseHolder();
     holder.kill();
@@ -184,7 +183,7 @@ class EpochFailoverTest {
     waitUntilRepaired();
     wipeNodes(holder.getDescriptor().name().equals("shuffler-1") ? "shuffler-2" : "shuffler-1");
     waitUntilRepaired();
-    assertThat(readPersons().equals(persons)).as("equal persons and ids").isTrue();
+    assertThat(readPersons(links).equals(persons)).as("equal persons and ids").isTrue();
   }
 
   @Test
@@ -230,14 +229,14 @@ class EpochFailoverTest {
   @Test
   void keyRotationKeepsNearlyAllPersonsAndTheirIds() throws Exception {
     cluster.createSiteClient(SITES.getFirst()).rotateLinkageKey();
-    var before = readPersons();
+    var before = readPersons(links);
     ingestDailyBatch();
     waitUntil(
         "key version 2",
         TIMEOUT,
         () -> getDetail(findLeaseHolder().getDescriptor().name(), "key_version") == 2);
     waitUntilRepaired();
-    var after = readPersons();
+    var after = readPersons(links);
     assertThat(after.entrySet().stream().filter(before.entrySet()::contains).count())
         .isGreaterThan((long) (0.98 * before.size()));
   }
@@ -272,16 +271,6 @@ class EpochFailoverTest {
     var upload = new FutureTask<>(() -> cluster.createSiteClient(site).ingestFile(file));
     Thread.startVirtualThread(upload);
     return upload;
-  }
-
-  /** Returns each person's id by its rows, in the latest epoch. */
-  private static Map<List<Long>, Long> readPersons() throws Exception {
-    Map<List<Long>, Long> persons = new HashMap<>();
-    links
-        .readSnapshot(links.readLatestEpoch())
-        .layout()
-        .forEachPerson((personId, rowIds) -> persons.put(Longs.asList(rowIds), personId));
-    return persons;
   }
 
   private static void wipeNodes(String... names) throws Exception {

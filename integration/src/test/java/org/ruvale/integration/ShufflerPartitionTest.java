@@ -1,6 +1,7 @@
 package org.ruvale.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.ruvale.integration.PublishedPersons.readPersons;
 import static org.ruvale.integration.TestCluster.SITES;
 import static org.ruvale.integration.TestCluster.waitUntil;
 
@@ -8,13 +9,11 @@ import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -75,7 +74,7 @@ class ShufflerPartitionTest {
   static void stopCluster() throws Exception {
     try {
       // The persons equal those of a relink, during which the shuffler with the first run crashes.
-      var persons = readPersons();
+      var persons = readPersons(links);
       long epoch = links.readLatestEpoch();
       crashDuring(
           "mix-prepared",
@@ -84,7 +83,7 @@ class ShufflerPartitionTest {
             waitUntil("a relink", TIMEOUT, () -> links.readLatestEpoch() > epoch);
             return null;
           });
-      assertThat(readPersons().equals(persons)).as("equal persons and ids").isTrue();
+      assertThat(readPersons(links).equals(persons)).as("equal persons and ids").isTrue();
     } finally {
       links.close();
       cluster.close();
@@ -93,7 +92,7 @@ class ShufflerPartitionTest {
 
   @Test
   void onlyTheFilesOfALostOrAddedShufflerMove() throws Exception {
-    var persons = readPersons();
+    var persons = readPersons(links);
     SetMultimap<String, String> before = waitForTwoCopies(SHUFFLERS);
     String lost = before.values().iterator().next();
     cluster.local.getNode(lost).kill();
@@ -104,7 +103,7 @@ class ShufflerPartitionTest {
     assertThat(Sets.difference(before.entries(), after.entries()))
         .extracting(Map.Entry::getValue)
         .containsOnly(lost);
-    assertThat(readPersons().equals(persons)).as("equal persons and ids").isTrue();
+    assertThat(readPersons(links).equals(persons)).as("equal persons and ids").isTrue();
     wipeNodes(lost);
     assertThat(waitForTwoCopies(SHUFFLERS)).isEqualTo(before);
   }
@@ -199,16 +198,6 @@ class ShufflerPartitionTest {
     files.writeDailyBatch(POPULATION, batchNumber, 500);
     cluster.ingestFiles(files);
     return files;
-  }
-
-  /** Returns each person's id by its rows, in the latest epoch. */
-  private static Map<List<Long>, Long> readPersons() throws Exception {
-    Map<List<Long>, Long> persons = new HashMap<>();
-    links
-        .readSnapshot(links.readLatestEpoch())
-        .layout()
-        .forEachPerson((personId, rowIds) -> persons.put(Longs.asList(rowIds), personId));
-    return persons;
   }
 
   private static void wipeNodes(String... names) throws Exception {

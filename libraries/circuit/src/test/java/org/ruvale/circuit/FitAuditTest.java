@@ -21,7 +21,6 @@ import org.ruvale.query.fit.WeightedRows;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.simulation.PlaintextRecord;
 import org.ruvale.query.simulation.PlaintextRelease;
-import org.ruvale.query.simulation.PlaintextTally;
 
 /**
  * Estimates the privacy loss of whole Newton fits for one added person, an outlier. The three
@@ -158,22 +157,10 @@ class FitAuditTest {
 
   private static WeightedRows tallyRecords(
       Plan plan, List<PlaintextRecord> records, long[] totals) {
-    var rows = new ArrayList<long[]>();
-    var tally = new PlaintextTally(plan);
-    var sink =
-        new PlaintextTally.Sink() {
-          @Override
-          public void addToTotal(int totalIndex, long addend) {
-            totals[totalIndex] += addend;
-          }
-
-          @Override
-          public void addUnit(long[] fitColumns) {
-            rows.add(fitColumns);
-          }
-        };
-    records.forEach(record -> tally.addPerson(List.of(record.evaluateColumns(plan)), sink));
-    return WeightedRows.of(rows);
+    return PlaintextRelease.tallyPersons(
+        plan,
+        records.stream().map(record -> List.of(record.evaluateColumns(plan))).toList(),
+        totals);
   }
 
   private static PlaintextRecord createRecord(long age, long sex, long days, boolean hasDied) {

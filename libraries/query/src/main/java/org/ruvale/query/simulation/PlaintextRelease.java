@@ -32,6 +32,13 @@ public final class PlaintextRelease {
   public static long[] releasePersons(
       Plan plan, Iterable<List<long[]>> persons, RandomGenerator random) {
     long[] totals = new long[plan.tabulation().getGroupCount() * plan.tabulation().getTotalCount()];
+    WeightedRows rows = tallyPersons(plan, persons, totals);
+    return releaseCohort(plan, totals, rows, random);
+  }
+
+  /** Adds {@code persons} to {@code totals}, and returns their units' fit columns. */
+  public static WeightedRows tallyPersons(
+      Plan plan, Iterable<List<long[]>> persons, long[] totals) {
     List<long[]> rows = new ArrayList<>();
     var tally = new PlaintextTally(plan);
     var sink =
@@ -50,7 +57,7 @@ public final class PlaintextRelease {
       checkNotInterrupted();
       tally.addPerson(records, sink);
     }
-    return releaseCohort(plan, totals, WeightedRows.of(rows), random);
+    return WeightedRows.of(rows);
   }
 
   /** Returns the output in the layout that {@link Plan} describes. */
