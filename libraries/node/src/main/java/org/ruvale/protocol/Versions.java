@@ -2,12 +2,12 @@ package org.ruvale.protocol;
 
 /** The versions of this release and of its protocols. */
 public final class Versions {
-  public static final String RELEASE = "0.2.0";
+  public static final String RELEASE = "0.3.0";
 
   /**
    * Nodes refuse calls of another protocol version. Raise it when two releases cannot interoperate.
    */
-  public static final String PROTOCOL = "2";
+  public static final String PROTOCOL = "3";
 
   private Versions() {}
 }
