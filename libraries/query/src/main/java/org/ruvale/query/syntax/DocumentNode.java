@@ -1,5 +1,7 @@
 package org.ruvale.query.syntax;
 
+import static org.ruvale.query.QueryLimits.MAX_DOCUMENT_LENGTH;
+
 import com.google.common.base.Ascii;
 import java.math.BigDecimal;
 import java.util.Collections;
@@ -7,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.query.InvalidQueryException;
@@ -25,7 +29,9 @@ public final class DocumentNode {
   private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z_]\\w{0,63}");
   private static final int MAX_DIGITS = 30;
 
-  private final String path;
+  /** Is formatted only for an error, since each of many nodes would repeat long keys. */
+  private final Supplier<String> path;
+
   private final int line;
   private final JsonToken token;
   private final String text;
@@ -34,19 +40,26 @@ public final class DocumentNode {
   private @Nullable JsonNode canonicalValue;
   private boolean ordered;
 
+  /** The characters of all parsed expressions of the document, which share it. */
+  private final AtomicLong expandedLength;
+
+  private @Nullable Syntax expression;
+
   DocumentNode(
-      String path,
+      Supplier<String> path,
       int line,
       JsonToken token,
       String text,
       Map<String, DocumentNode> fields,
-      List<DocumentNode> items) {
+      List<DocumentNode> items,
+      AtomicLong expandedLength) {
     this.path = path;
     this.line = line;
     this.token = token;
     this.text = text;
     this.fields = fields;
     this.items = items;
+    this.expandedLength = expandedLength;
   }
 
   public static boolean isIdentifier(String name) {
@@ -196,8 +209,30 @@ public final class DocumentNode {
   }
 
   public Syntax readExpression() {
+    if (expression == null) {
+      expression = parseExpression();
+    }
+    canonicalValue = JSON.stringNode(expression.format());
+    return expression;
+  }
+
+  /**
+   * Workers read the canonical text, in which each {@code WHEN} repeats the subject of its CASE.
+   */
+  private Syntax parseExpression() {
     Syntax syntax = new ExpressionParser(this, readString()).parse();
-    canonicalValue = JSON.stringNode(syntax.format());
+    String reason = "with the subject of each CASE repeated in each of its WHEN branches, ";
+    if (expandedLength.addAndGet(syntax.countCharacters()) > MAX_DOCUMENT_LENGTH) {
+      throw createError(
+          reason + "the document is longer than " + MAX_DOCUMENT_LENGTH + " characters");
+    }
+    String canonicalText = syntax.format();
+    try {
+      var _ =
+          canonicalText.equals(text) ? syntax : new ExpressionParser(this, canonicalText).parse();
+    } catch (InvalidQueryException e) {
+      throw createError(reason + "the expression has too many tokens or levels; define a variable");
+    }
     return syntax;
   }
 
@@ -232,13 +267,14 @@ public final class DocumentNode {
   }
 
   private String formatExample() {
+    String path = this.path.get();
     boolean isVariable = path.matches("variables\\.\\w+");
     return FieldExamples.formatExample(
         isVariable ? "variables" : path.substring(path.lastIndexOf('.') + 1));
   }
 
   private String formatPosition() {
-    return path.isEmpty() ? "query" : path + " (line " + line + ")";
+    return path.get().isEmpty() ? "query" : path.get() + " (line " + line + ")";
   }
 
   private Map<String, DocumentNode> getFields() {

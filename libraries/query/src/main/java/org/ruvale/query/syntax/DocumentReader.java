@@ -5,6 +5,8 @@ import static org.ruvale.query.QueryLimits.MAX_DOCUMENT_LENGTH;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.ruvale.query.InvalidQueryException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -48,7 +50,7 @@ public final class DocumentReader {
       if (parser.nextToken() == null) {
         throw new InvalidQueryException("query", "the document is empty");
       }
-      DocumentNode root = readNode(parser, "", 0);
+      DocumentNode root = readNode(parser, () -> "", 0, new AtomicLong());
       if (parser.nextToken() != null) {
         throw root.createError("expected one document but found more");
       }
@@ -63,12 +65,14 @@ public final class DocumentReader {
     }
   }
 
-  private static DocumentNode readNode(JsonParser parser, String path, int depth) {
+  private static DocumentNode readNode(
+      JsonParser parser, Supplier<String> path, int depth, AtomicLong expandedLength) {
     JsonToken token = Objects.requireNonNullElse(parser.currentToken(), JsonToken.VALUE_NULL);
     var fields = new LinkedHashMap<String, DocumentNode>();
     var items = new ArrayList<DocumentNode>();
     int line = parser.currentTokenLocation().getLineNr();
-    var node = new DocumentNode(path, line, token, "" + parser.getString(), fields, items);
+    var node =
+        new DocumentNode(path, line, token, "" + parser.getString(), fields, items, expandedLength);
     if (depth > MAX_DEPTH) {
       throw node.createError("the document is nested deeper than " + MAX_DEPTH + " levels");
     }
@@ -78,13 +82,16 @@ public final class DocumentReader {
     while (token == JsonToken.START_OBJECT && parser.nextToken() != JsonToken.END_OBJECT) {
       String name = parser.currentName();
       parser.nextToken();
-      DocumentNode field = readNode(parser, path.isEmpty() ? name : path + "." + name, depth + 1);
+      DocumentNode field =
+          readNode(
+              parser, () -> depth == 0 ? name : path.get() + "." + name, depth + 1, expandedLength);
       if (fields.put(name, field) != null) {
         throw field.createError("the field appears twice");
       }
     }
     while (token == JsonToken.START_ARRAY && parser.nextToken() != JsonToken.END_ARRAY) {
-      items.add(readNode(parser, path + "[" + items.size() + "]", depth + 1));
+      int index = items.size();
+      items.add(readNode(parser, () -> path.get() + "[" + index + "]", depth + 1, expandedLength));
     }
     return node;
   }

@@ -48,6 +48,11 @@ public record Syntax(Kind kind, String text, List<Syntax> children, int offset, 
     return children.get(index);
   }
 
+  /** Returns a lower bound of the length of {@link #format}, without building that text. */
+  long countCharacters() {
+    return Math.max(1, text.length()) + children.stream().mapToLong(Syntax::countCharacters).sum();
+  }
+
   /** Returns the canonical text, which parses to the same tree. */
   public String format() {
     return switch (kind) {
