@@ -55,6 +55,10 @@ send_request <- function(client, path, body = NULL, timeout = 0, method = NULL) 
 send_to_gateway <- function(client, url, body, method, timeout) {
   handle <- curl::new_handle(cainfo = client$ca_certificate, timeout_ms = ceiling(timeout * 1000))
   curl::handle_setopt(handle, followlocation = FALSE)
+  revocation_lists <- file.path(dirname(client$ca_certificate), "crl.pem")
+  if (file.exists(revocation_lists)) {
+    curl::handle_setopt(handle, crlfile = revocation_lists)
+  }
   curl::handle_setheaders(
     handle,
     Authorization = paste("Bearer", client$token),

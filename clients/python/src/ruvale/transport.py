@@ -8,6 +8,7 @@ import time
 import urllib.request
 from collections.abc import Sequence
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any
 
 from ruvale.errors import GatewayUnreachableError, RefusalError, create_refusal
@@ -38,6 +39,10 @@ class Transport:
         self._opener = urllib.request.OpenerDirector()
         self._opener.add_handler(urllib.request.ProxyHandler())
         tls = ssl.create_default_context(cafile=ca_certificate)
+        revocation_lists = Path(ca_certificate).with_name("crl.pem")
+        if revocation_lists.exists():
+            tls.load_verify_locations(revocation_lists)
+            tls.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
         self._opener.add_handler(urllib.request.HTTPSHandler(context=tls))
         self._opener.add_handler(urllib.request.UnknownHandler())
         self._headers = {

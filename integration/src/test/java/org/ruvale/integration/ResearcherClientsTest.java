@@ -22,6 +22,11 @@ import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.Profile;
 import org.ruvale.cluster.NodeProcess;
+import org.ruvale.cluster.provision.NetworkAuthority;
+import org.ruvale.cluster.provision.Profiles;
+import org.ruvale.protocol.config.ConfigFiles;
+import org.ruvale.protocol.config.NetworkConfig;
+import org.ruvale.protocol.security.PemFiles;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -248,6 +253,29 @@ class ResearcherClientsTest {
         assertThat(runQuery(client, profile, Map.of("HTTPS_PROXY", proxy.getUrl())))
             .contains("suppressed", "count");
         assertThat(proxy.tunnelCount).hasPositiveValue();
+      }
+    });
+  }
+
+  @Test
+  void clientsSendNothingToAServerWithARevokedCertificate() throws Exception {
+    Path authorityDirectory = cluster.local.getDirectory().resolve("authority");
+    var authority = new NetworkAuthority(authorityDirectory);
+    ConfigFiles.write(authority.getNetworkFile(), cluster.local.getNetwork());
+    Path certificateFile = cluster.local.getNode("gateway-1").getDirectory().getCertificateFile();
+    NetworkConfig network =
+        authority.editNetwork(
+            editor -> editor.revokeCertificate(PemFiles.readCertificate(certificateFile)));
+    checkEveryClient(client -> {
+      for (String name : List.of("gateway-1", "gateway-2")) {
+        try (var gateway = new ScriptedGateway(cluster.local.getNode(name), "site_unavailable")) {
+          Path profile = Files.createTempDirectory(directory, "profile");
+          Profiles.writeProfile(profile, network);
+          Profile.write(profile, List.of(gateway.getUri()), Map.of())
+              .saveProjectToken(PROJECT, "token");
+          assertThat(runQuery(client, profile, Map.of()))
+              .containsIgnoringCase(name.equals("gateway-1") ? "revoked" : "scripted");
+        }
       }
     });
   }

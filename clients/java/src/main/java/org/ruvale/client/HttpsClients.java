@@ -4,15 +4,21 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.cert.CertStore;
 import java.security.cert.CertificateFactory;
+import java.security.cert.CollectionCertStoreParameters;
+import java.security.cert.PKIXBuilderParameters;
+import java.security.cert.X509CertSelector;
+import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
 /**
- * Creates HTTP clients that trust only the network's certificate authority, and honour {@code
- * HTTPS_PROXY}.
+ * Creates HTTP clients that trust only the network's certificate authority, refuse the certificates
+ * that it has revoked, and honour {@code HTTPS_PROXY}.
  */
 public final class HttpsClients {
   private HttpsClients() {}
@@ -25,7 +31,7 @@ public final class HttpsClients {
         authorities.setCertificateEntry("ca-" + authorities.size(), authority);
       }
       TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
-      trust.init(authorities);
+      trust.init(new CertPathTrustManagerParameters(createParameters(authorities, profile)));
       SSLContext tls = SSLContext.getInstance("TLSv1.3");
       tls.init(null, trust.getTrustManagers(), null);
       HttpClient.Builder builder =
@@ -33,7 +39,22 @@ public final class HttpsClients {
       EnvironmentProxy.read(System.getenv()).ifPresent(proxy -> proxy.configureClient(builder));
       return builder.build();
     } catch (GeneralSecurityException e) {
-      throw new IOException("invalid CA certificate " + profile.getCaCertificateFile(), e);
+      throw new IOException("invalid ca.pem or crl.pem in " + profile.directory(), e);
     }
+  }
+
+  private static PKIXBuilderParameters createParameters(KeyStore authorities, Profile profile)
+      throws IOException, GeneralSecurityException {
+    var parameters = new PKIXBuilderParameters(authorities, new X509CertSelector());
+    Path file = profile.directory().resolve(Profile.REVOCATION_LIST_FILE);
+    parameters.setRevocationEnabled(Files.exists(file));
+    if (parameters.isRevocationEnabled()) {
+      try (InputStream input = Files.newInputStream(file)) {
+        var lists = CertificateFactory.getInstance("X.509").generateCRLs(input);
+        parameters.addCertStore(
+            CertStore.getInstance("Collection", new CollectionCertStoreParameters(lists)));
+      }
+    }
+    return parameters;
   }
 }

@@ -15,10 +15,13 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * A user's directory of addresses and credentials: {@code profile.json}, {@code ca.pem}, and one
- * bearer token in each of {@code tokens/projects/NAME} and {@code tokens/sites/NAME}.
+ * A user's directory of addresses and credentials: {@code profile.json}, {@code ca.pem}, {@code
+ * crl.pem} if any certificate is revoked, and one bearer token in each of {@code
+ * tokens/projects/NAME} and {@code tokens/sites/NAME}.
  */
 public record Profile(Path directory, List<URI> gateways, Map<String, List<URI>> sites) {
+  public static final String REVOCATION_LIST_FILE = "crl.pem";
+
   private static final int FORMAT_VERSION = 1;
   private static final String FILE_NAME = "profile.json";
   private static final Pattern TOKEN_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,127}");

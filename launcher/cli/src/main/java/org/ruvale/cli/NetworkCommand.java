@@ -116,9 +116,7 @@ final class NetworkCommand {
         .editNetwork(editor -> editor.revokeCertificate(PemFiles.readCertificate(certificateFile)));
   }
 
-  @Command(
-      name = "remove",
-      description = "Remove a node; no member accepts its certificates any more.")
+  @Command(name = "remove", description = "Remove a node; its certificates are revoked.")
   void removeNode(@Mixin AuthorityOption authority, @Parameters(paramLabel = "NODE") String name)
       throws IOException {
     authority.open().editNetwork(editor -> editor.removeNode(name));

@@ -115,13 +115,13 @@ final class OrganizationCommand {
             .mapToInt(node -> node.port() + NodeDescriptor.PORT_COUNT)
             .max()
             .orElse(7400);
+    String prefix = organization + "-" + role.getLabel() + "-";
     long number = earlierNodes.stream().filter(node -> node.role() == role).count() + 1;
+    while (earlierNodes.stream().map(NodeDescriptor::name).toList().contains(prefix + number)) {
+      number++;
+    }
     return new NodeDescriptor(
-        organization + "-" + role.getLabel() + "-" + number,
-        role,
-        organization,
-        address.getHost(),
-        address.getPortOrDefault(nextPort));
+        prefix + number, role, organization, address.getHost(), address.getPortOrDefault(nextPort));
   }
 
   static void printRequestFile(Path file) {

@@ -175,6 +175,7 @@ public final class ClusterOptions {
         0,
         authority.getCertificatePem(),
         List.of(),
+        null,
         List.of(),
         List.of(),
         List.of(),

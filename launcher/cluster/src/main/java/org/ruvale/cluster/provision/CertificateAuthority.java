@@ -13,17 +13,21 @@ import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Date;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.CRLReason;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v2CRLBuilder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v2CRLBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -96,6 +100,17 @@ public final class CertificateAuthority {
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
             .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature));
     addUsage(builder, request.host());
+    return CertificateKeys.formatPem(builder.build(CertificateKeys.createSigner(privateKey)));
+  }
+
+  /** Returns a PEM revocation list that is valid as long as this authority. */
+  String signRevocationList(Collection<String> hexadecimalSerialNumbers) throws IOException {
+    Date start = Date.from(Instant.now().minus(CLOCK_SKEW_ALLOWANCE));
+    X509v2CRLBuilder builder =
+        new JcaX509v2CRLBuilder(certificate, start).setNextUpdate(certificate.getNotAfter());
+    for (String serialNumber : hexadecimalSerialNumbers) {
+      builder.addCRLEntry(new BigInteger(serialNumber, 16), start, CRLReason.unspecified);
+    }
     return CertificateKeys.formatPem(builder.build(CertificateKeys.createSigner(privateKey)));
   }
 

@@ -7,9 +7,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import javax.security.auth.x500.X500Principal;
@@ -21,6 +23,7 @@ import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.file.AtomicFiles;
 import org.ruvale.protocol.security.PemFiles;
+import org.ruvale.protocol.security.Principal;
 
 /**
  * The directory of the organization that keeps the network description and the CA key. Its
@@ -48,6 +51,9 @@ public record NetworkAuthority(Path directory) {
       if (request.formatVersion() != MembershipRequest.FORMAT_VERSION) {
         throw new ConfigException(
             "the request has the unknown format_version " + request.formatVersion());
+      }
+      if (request.role() == Role.ADMIN && readNetwork().findNode(request.name()).isPresent()) {
+        throw new ConfigException("administrator " + request.name() + " has the name of a node");
       }
       if (certificates.put(request.name(), authority.issueCertificate(request, validity)) != null) {
         throw new ConfigException("two requests have the name " + request.name());
@@ -79,6 +85,12 @@ public record NetworkAuthority(Path directory) {
     NetworkConfig current = readNetwork();
     NetworkEditor editor = new NetworkEditor(current);
     change.accept(editor);
+    revokeRemovedNodes(editor, current);
+    List<CertificateAuthority> authorities = new ArrayList<>();
+    for (X509Certificate trusted : PemFiles.parseCertificates(editor.build().caCertificate())) {
+      findCertificateAuthority(trusted).ifPresent(authorities::add);
+    }
+    editor.signRevocationLists(authorities);
     NetworkConfig next = editor.build();
     if (NetworkValidator.listErrors(current).isEmpty()) {
       NetworkValidator.validate(next);
@@ -120,24 +132,47 @@ public record NetworkAuthority(Path directory) {
     editNetwork(NetworkEditor::retireOldAuthority);
   }
 
+  /**
+   * Revokes the certificates of each name that is no node before or after the edit. Membership is
+   * by name, so they would be valid again once another node gets that name.
+   */
+  private void revokeRemovedNodes(NetworkEditor editor, NetworkConfig current) throws IOException {
+    NetworkConfig next = editor.build();
+    for (Path file : MoreFiles.listFiles(Files.createDirectories(getIssuedDirectory()))) {
+      if (MoreFiles.getFileExtension(file).equals("pem")) {
+        X509Certificate certificate = PemFiles.readCertificate(file);
+        Principal member = Principal.fromCertificate(certificate);
+        if (member.role() != Role.ADMIN
+            && (current.findNode(member.name()).isEmpty()
+                || next.findNode(member.name()).isEmpty())) {
+          editor.revokeCertificate(certificate);
+        }
+      }
+    }
+  }
+
   private NetworkConfig readNetwork() {
     NetworkConfig network = ConfigFiles.read(getNetworkFile(), NetworkConfig.class);
     NetworkValidator.validateIncomplete(network);
     return network;
   }
 
-  /**
-   * Opens the newest authority of {@code network}: the first is in this directory, later ones
-   * below.
-   */
+  /** Opens the newest authority of {@code network}. */
   private CertificateAuthority openCertificateAuthority(NetworkConfig network) throws IOException {
-    X509Certificate newest = PemFiles.parseCertificate(network.caCertificate());
+    return findCertificateAuthority(PemFiles.parseCertificate(network.caCertificate()))
+        .orElseThrow(() ->
+            new ConfigException(directory + " lacks the key of the description's ca_certificate"));
+  }
+
+  /** The first authority is in this directory, and later ones below. */
+  private Optional<CertificateAuthority> findCertificateAuthority(X509Certificate certificate)
+      throws IOException {
     for (Path candidate : Iterables.concat(List.of(directory), MoreFiles.listFiles(directory))) {
       Path file = candidate.resolve(CertificateAuthority.CERTIFICATE_FILE);
-      if (Files.exists(file) && PemFiles.readCertificate(file).equals(newest)) {
-        return new CertificateAuthority(candidate);
+      if (Files.exists(file) && PemFiles.readCertificate(file).equals(certificate)) {
+        return Optional.of(new CertificateAuthority(candidate));
       }
     }
-    throw new ConfigException(directory + " lacks the key of the description's ca_certificate");
+    return Optional.empty();
   }
 }

@@ -1,8 +1,12 @@
 package org.ruvale.cluster.provision;
 
+import java.io.IOException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.config.ConfigException;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NodeDescriptor;
@@ -14,7 +18,8 @@ import org.ruvale.protocol.security.PemFiles;
 public final class NetworkEditor {
   private final NetworkConfig base;
   private String caCertificate;
-  private final List<String> revokedCertificates;
+  private final Set<String> revokedCertificates;
+  private @Nullable String revocationLists;
   private final List<Organization> organizations;
   private final List<String> sites;
   private final List<String> aggregatorOperators;
@@ -23,7 +28,8 @@ public final class NetworkEditor {
   public NetworkEditor(NetworkConfig base) {
     this.base = base;
     caCertificate = base.caCertificate();
-    revokedCertificates = new ArrayList<>(base.revokedCertificates());
+    revokedCertificates = new LinkedHashSet<>(base.revokedCertificates());
+    revocationLists = base.revocationLists();
     organizations = new ArrayList<>(base.organizations());
     sites = new ArrayList<>(base.sites());
     aggregatorOperators = new ArrayList<>(base.aggregatorOperators());
@@ -60,6 +66,15 @@ public final class NetworkEditor {
     revokedCertificates.add(certificate.getSerialNumber().toString(16));
   }
 
+  /** Replaces the clients' revocation lists with one from each of {@code authorities}. */
+  void signRevocationLists(List<CertificateAuthority> authorities) throws IOException {
+    StringBuilder lists = new StringBuilder();
+    for (CertificateAuthority authority : authorities) {
+      lists.append(authority.signRevocationList(revokedCertificates));
+    }
+    revocationLists = revokedCertificates.isEmpty() ? null : lists.toString();
+  }
+
   /** Trusts the authority {@code pem} beside the current one, and issues with it from now on. */
   void addAuthority(String pem) {
     if (PemFiles.parseCertificates(caCertificate).size() > 1) {
@@ -79,6 +94,7 @@ public final class NetworkEditor {
         base.version() + 1,
         caCertificate,
         List.copyOf(revokedCertificates),
+        revocationLists,
         List.copyOf(organizations),
         List.copyOf(sites),
         List.copyOf(aggregatorOperators),

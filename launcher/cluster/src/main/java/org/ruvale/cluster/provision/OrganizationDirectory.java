@@ -64,13 +64,17 @@ public record OrganizationDirectory(Path path) {
   }
 
   /**
-   * Returns the file that requests new certificates for all nodes, with new keys, and the
+   * Returns the file that requests new certificates for all admitted nodes, with new keys, and the
    * administrator.
    */
   public Path requestRenewals() throws IOException {
+    NetworkConfig network = NetworkConfig.read(path.resolve(Profiles.NETWORK_FILE));
     List<MembershipRequest> requests = new ArrayList<>();
     for (Path directory : listNodeDirectories()) {
-      requests.add(new NodeDirectory(directory).requestRenewal());
+      NodeDirectory node = new NodeDirectory(directory);
+      if (network.findNode(node.readConfig().name()).isPresent()) {
+        requests.add(node.requestRenewal());
+      }
     }
     findAdminRequest().ifPresent(requests::add);
     return writeRequests(requests);

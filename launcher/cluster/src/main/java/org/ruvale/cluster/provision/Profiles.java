@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.ruvale.client.Profile;
+import org.ruvale.protocol.config.ConfigException;
 import org.ruvale.protocol.config.ConfigFiles;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NodeDescriptor;
@@ -34,6 +35,7 @@ public final class Profiles {
   /** Writes or refreshes the public part of the profile in {@code directory}; tokens stay. */
   public static Profile writeProfile(Path directory, NetworkConfig network) throws IOException {
     Files.createDirectories(directory);
+    writeRevocationLists(directory.resolve(Profile.REVOCATION_LIST_FILE), network);
     AtomicFiles.writeString(
         directory.resolve(CertificateAuthority.CERTIFICATE_FILE), network.caCertificate());
     ConfigFiles.write(directory.resolve(NETWORK_FILE), network);
@@ -51,6 +53,18 @@ public final class Profiles {
       AtomicFiles.write(target.resolve(nameTable), Files.readAllBytes(source.resolve(nameTable)));
     }
     ConfigFiles.write(target.resolve(NETWORK_FILE), network);
+  }
+
+  private static void writeRevocationLists(Path file, NetworkConfig network) throws IOException {
+    if (network.revokedCertificates().isEmpty()) {
+      Files.deleteIfExists(file);
+    } else if (network.revocationLists() != null) {
+      AtomicFiles.writeString(file, network.revocationLists());
+    } else {
+      throw new ConfigException(
+          "the description has revoked_certificates, but no revocation_lists for clients; the"
+              + " authority adds them with 'ruvale network upgrade'");
+    }
   }
 
   private static List<URI> listUris(List<NodeDescriptor> nodes) {

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,6 +98,45 @@ class NetworkAuthorityTest {
     checkTrust(loadIdentity("mixing"), newCertificate);
     assertThatThrownBy(() -> checkTrust(loadIdentity("mixing"), oldCertificate))
         .isInstanceOf(CertificateException.class);
+  }
+
+  @Test
+  void certificatesOfARemovedNodeStayRefusedAfterAnotherGetsItsName() throws Exception {
+    X509Certificate removedCertificate = loadIdentity("north").getCertificate();
+    Path requestFile = directory.resolve("north/north-1/request.yaml");
+    authority.editNetwork(editor -> editor.removeNode("north-1"));
+    admitRequests(requestFile);
+    installIssuedFiles();
+
+    checkTrust(loadIdentity("mixing"), loadIdentity("north").getCertificate());
+    assertThatThrownBy(() -> checkTrust(loadIdentity("mixing"), removedCertificate))
+        .isInstanceOf(CertificateException.class);
+  }
+
+  @Test
+  void renewsTheRemainingNodesAfterARemoval() throws Exception {
+    authority.editNetwork(editor -> editor.removeNode("portal-3"));
+    installIssuedFiles();
+
+    Path requestFile = new OrganizationDirectory(directory.resolve("portal")).requestRenewals();
+
+    assertThat(RequestFile.readRequests(requestFile))
+        .extracting(MembershipRequest::name)
+        .containsExactly("portal-1", "portal-2");
+  }
+
+  @Test
+  void bothAuthoritiesOfARotationListARevokedCertificateForClients() throws Exception {
+    X509Certificate revoked = loadIdentity("north").getCertificate();
+    authority.editNetwork(editor -> editor.revokeCertificate(revoked));
+    authority.rotateAuthority();
+    installIssuedFiles();
+
+    try (var input = Files.newInputStream(directory.resolve("portal/profile/crl.pem"))) {
+      assertThat(CertificateFactory.getInstance("X.509").generateCRLs(input))
+          .hasSize(2)
+          .anyMatch(list -> list.isRevoked(revoked));
+    }
   }
 
   private Path prepareNodes(String organization, Role role, int count) throws IOException {

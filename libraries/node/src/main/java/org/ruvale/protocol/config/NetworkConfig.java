@@ -20,6 +20,8 @@ import tools.jackson.databind.JsonNode;
  * @param caCertificate the PEM certificate of the network's certificate authority; during a
  *     rotation, those of the new and the old one
  * @param revokedCertificates hexadecimal serial numbers that no node accepts
+ * @param revocationLists those serial numbers for clients, as a PEM list that each authority has
+ *     signed; null without any, and before format version 3
  * @param sites the site names; a site's index in this append-only list is its position
  * @param aggregatorOperators the three aggregator organizations, in party order
  * @param orderChecksum detects a manual edit of the two lists; null in format version 1
@@ -30,6 +32,7 @@ public record NetworkConfig(
     long version,
     String caCertificate,
     List<String> revokedCertificates,
+    @Nullable String revocationLists,
     List<Organization> organizations,
     List<String> sites,
     List<String> aggregatorOperators,
@@ -39,7 +42,7 @@ public record NetworkConfig(
     PrivacyLimits privacy,
     LinkageSettings linkage,
     Map<String, JsonNode> settings) {
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
 
   /** Reads and validates a network description. */
   public static NetworkConfig read(Path file) {
