@@ -79,6 +79,11 @@ public final class DocumentReader {
     if (parser instanceof YAMLParser yaml && yaml.isCurrentAlias()) {
       throw node.createError("YAML aliases are not supported; use code_lists or repeat the text");
     }
+    if (parser instanceof YAMLParser yaml
+        && yaml.getRawTag() != null
+        && yaml.getRawTag().startsWith("!")) {
+      throw node.createError("YAML reads a leading ! as a tag; write NOT for a negation");
+    }
     while (token == JsonToken.START_OBJECT && parser.nextToken() != JsonToken.END_OBJECT) {
       String name = parser.currentName();
       parser.nextToken();

@@ -6,6 +6,7 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Reads the patterns of {@code has_code} in the notations of published code lists. A notation with
@@ -31,6 +32,8 @@ public final class CodePatterns {
   private static final Pattern AMBIGUOUS_X =
       Pattern.compile(".*[A-Z].*x.*|\\d[\\d-]*\\.[xX].*|.*\\.[xX]+|\\d+x+");
 
+  private static final int DIAGNOSIS_CATEGORY_LENGTH = 3;
+
   private CodePatterns() {}
 
   /**
@@ -54,10 +57,33 @@ public final class CodePatterns {
         "'%s' can be one code or a range; write the code as '%s', or list the range's prefixes",
         pattern,
         first + last);
+    checkArgument(
+        !canReplaceSuffix(first, last, column),
+        "the end of '%s' can be a prefix or an abbreviation; write both ends in full",
+        pattern);
     var range = new CodeRange(first, last);
     checkArgument(
         !OPS_CHAPTER.matcher(range.toString()).find(), "write both ends of '%s' in full", pattern);
     return range;
+  }
+
+  /** Returns whether {@code last} can mean the last characters of {@code first}, as in C09A-D. */
+  private static boolean canReplaceSuffix(String first, String last, String column) {
+    int omittedCount = first.length() - last.length();
+    if (omittedCount <= 0
+        || first.startsWith(last)
+        || (isDiagnosis(column) && last.length() >= DIAGNOSIS_CATEGORY_LENGTH)
+        || (omittedCount == 1 && first.charAt(0) == last.charAt(0))) {
+      return false;
+    }
+    return IntStream.range(0, last.length())
+        .allMatch(index ->
+            Character.isDigit(last.charAt(index))
+                == Character.isDigit(first.charAt(omittedCount + index)));
+  }
+
+  private static boolean isDiagnosis(String column) {
+    return column.equals("diagnoses") || column.equals("principal_diagnosis");
   }
 
   private static String parsePrefix(String text, String column) {
@@ -65,8 +91,7 @@ public final class CodePatterns {
         CharMatcher.whitespace().matchesNoneOf(text),
         "the code pattern '%s' contains a space; write each code as a pattern of its own",
         text);
-    boolean isDiagnosis = column.equals("diagnoses") || column.equals("principal_diagnosis");
-    String prefix = isDiagnosis ? TRAILING_X.matcher(text).replaceFirst("") : text;
+    String prefix = isDiagnosis(column) ? TRAILING_X.matcher(text).replaceFirst("") : text;
     checkArgument(
         !AMBIGUOUS_X.matcher(prefix).matches(),
         "the x of '%s' can be a wildcard or part of the code; a pattern is a prefix, so leave a"
