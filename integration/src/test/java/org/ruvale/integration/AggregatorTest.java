@@ -260,6 +260,21 @@ class AggregatorTest {
   }
 
   @Test
+  void outputDoesNotDependOnTheGatewaysTripleCount() {
+    List<List<NodeDescriptor>> shards = List.of(getTriple(0, 0, 0), getTriple(1, 1, 1));
+    long[] expected = computeOutput(shards);
+    for (int tripleCount = 3; tripleCount <= 5; tripleCount++) {
+      var request = createRequest(shards).setTripleCount(tripleCount);
+      request.getShardsBuilder(0).setTriplePosition(tripleCount - 1);
+      assertThat(computeOutput(request, shards)).isEqualTo(expected);
+    }
+    assertRefused(
+        gatewayChannels,
+        createRequest(shards).setTripleCount(1).build(),
+        Status.Code.INVALID_ARGUMENT);
+  }
+
+  @Test
   void refusesTripleWithTwoWorkersOfOneOperator() {
     List<NodeDescriptor> triple =
         List.of(
@@ -377,10 +392,12 @@ class AggregatorTest {
             .setQueryId(released.get("query_id").asString())
             .setQuery(readmission)
             .setEpoch(released.get("epoch").asLong())
+            .setTripleCount(2)
             .setSessionId(SESSION_IDS.nextLong());
     for (List<NodeDescriptor> triple : shards) {
       request.addShards(
           AggregatorShard.newBuilder()
+              .setTriplePosition(triple.getFirst().equals(getWorker(0, 0).getDescriptor()) ? 0 : 1)
               .addAllWorkers(triple.stream().map(NodeDescriptor::name).toList()));
     }
     return request;

@@ -103,6 +103,7 @@ public final class AggregatorNode implements RoleServer {
 
     worker =
         new Worker(
+            context.self().name(),
             network,
             new TaskLoader(context, control, layouts),
             new Scheduler(
@@ -116,7 +117,7 @@ public final class AggregatorNode implements RoleServer {
             new CachePolicy(),
             new BatchCheckpoints(
                 AggregatorSettings.computeHeapBytes(CHECKPOINT_HEAP_PERCENT), context.ticker()),
-            new DebitVerifier(control, debits),
+            new DebitVerifier(context.self().name(), control, debits),
             computeThreads,
             context.keys().deriveKey("operator noise key"),
             context.metrics());

@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * One triple's part of a query. Slices and sites are dealt to the triples by consecutive keys. The
  * parts are even, and adding or losing a triple moves only the keys of that triple.
  *
- * @param tripleCount the triples that the network describes
+ * @param tripleCount the triples in the gateway's network description
  * @param triplePositions for each shard of the query, the position of its triple among those
  * @param halvingCounts for each shard, how often its part is halved; 0 for at least one
  * @param index this shard's index in {@code triplePositions}
@@ -20,7 +20,8 @@ public record Shard(
     int tripleCount, List<Integer> triplePositions, List<Integer> halvingCounts, int index) {
   public static final int MAX_HALVING_COUNT = 8;
 
-  private static final int KEY_COUNT = 4096;
+  public static final int KEY_COUNT = 4096;
+
   private static final Map<Integer, int[]> HOME_POSITIONS = new ConcurrentHashMap<>();
 
   /** The only shard of a query. */

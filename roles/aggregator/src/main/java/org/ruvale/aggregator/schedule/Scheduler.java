@@ -72,15 +72,13 @@ public final class Scheduler {
     return claim;
   }
 
+  /** Returns the most bytes of shares that one query may replicate. */
+  public long getMaxQueryBytes() {
+    return 2 * memoryBytes;
+  }
+
   /** Waits until a query that replicates {@code bytes} of shares may run, or its session fails. */
   public PrioritySemaphore.Permit awaitMemory(long priority, long bytes, SessionLinks links) {
-    if (bytes > 2 * memoryBytes) {
-      // The researcher reads this message, and bytes would reveal the number of records.
-      throw new SessionFailure(
-          Kind.INVALID_QUERY,
-          "The query's columns need more than %d MB on each worker; use fewer values"
-              .formatted((2 * memoryBytes) >> 20));
-    }
     return awaitPermit(memorySemaphore.request(priority, getMemoryWeight(bytes)), links);
   }
 

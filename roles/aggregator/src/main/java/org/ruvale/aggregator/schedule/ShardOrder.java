@@ -1,16 +1,17 @@
 package org.ruvale.aggregator.schedule;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 import org.ruvale.aggregator.link.SessionLinks;
 import org.ruvale.protocol.config.NodeDescriptor;
 
 /**
- * Admits a query's shards in the order of their index. A shard holds its memory until all shards
+ * Admits a query's shards in the order of their leaders' names, on which all gateways agree. A shard holds its memory until all shards
  * have their inputs, so without a common order two queries could each hold the memory for which the
  * other waits.
  *
- * @param awaitPreviousShard blocks until the shard with the next lower index is admitted
+ * @param awaitPreviousShard blocks until the previous shard is admitted
  */
 public record ShardOrder(Runnable awaitPreviousShard, Runnable signalNextShard) {
   private static final byte[] ADMITTED_SIGNAL = {1};
@@ -21,15 +22,18 @@ public record ShardOrder(Runnable awaitPreviousShard, Runnable signalNextShard) 
   /** Connects the shard at {@code shardIndex} with its neighbors among {@code leaders}. */
   public static ShardOrder connectLeaders(
       SessionLinks links, List<NodeDescriptor> leaders, int shardIndex) {
+    List<NodeDescriptor> ordered =
+        leaders.stream().sorted(Comparator.comparing(NodeDescriptor::name)).toList();
+    int rank = ordered.indexOf(leaders.get(shardIndex));
     return new ShardOrder(
         () -> {
-          if (shardIndex > 0) {
-            links.openStream(leaders.get(shardIndex - 1), LANE).receiveMessage();
+          if (rank > 0) {
+            links.openStream(ordered.get(rank - 1), LANE).receiveMessage();
           }
         },
         () -> {
-          if (shardIndex + 1 < leaders.size()) {
-            links.openStream(leaders.get(shardIndex + 1), LANE).sendMessage(ADMITTED_SIGNAL);
+          if (rank + 1 < ordered.size()) {
+            links.openStream(ordered.get(rank + 1), LANE).sendMessage(ADMITTED_SIGNAL);
           }
         });
   }

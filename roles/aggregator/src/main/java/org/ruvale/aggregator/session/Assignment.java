@@ -1,5 +1,7 @@
 package org.ruvale.aggregator.session;
 
+import org.ruvale.protocol.wire.AggregatorEvaluateRequest;
+import org.ruvale.aggregator.link.SessionFailure;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,10 +25,14 @@ record Assignment(List<List<NodeDescriptor>> triples, Shard shard, int partyInde
 
   /**
    * Checks that each shard has one worker of each operator, so that no request can route two shares
-   * to one operator, or any share to another role.
+   * to one operator, or any share to another role. The division into shards comes from the request
+   * alone, because workers can have different versions of the network description.
+   *
+   * @throws SessionFailure naming a worker that {@code network} lacks, so that a rerun avoids it
    */
   static Assignment create(
-      List<AggregatorShard> shards, NodeDescriptor self, NetworkConfig network) {
+      AggregatorEvaluateRequest request, NodeDescriptor self, NetworkConfig network) {
+    List<AggregatorShard> shards = request.getShardsList();
     List<List<NodeDescriptor>> triples = new ArrayList<>();
     Set<String> names = new HashSet<>();
     int shardIndex = -1;
@@ -34,6 +40,11 @@ record Assignment(List<List<NodeDescriptor>> triples, Shard shard, int partyInde
       checkRequest(shard.getWorkersCount() == Party.COUNT, "a shard needs three workers");
       List<NodeDescriptor> triple = new ArrayList<>();
       for (String name : shard.getWorkersList()) {
+        if (network.findNode(name).isEmpty()) {
+          throw SessionFailure.forWorker(
+              name, "is not in version %d of the network description, which %s has"
+                  .formatted(network.version(), self.name()));
+        }
         String operator = network.aggregatorOperators().get(triple.size());
         List<NodeDescriptor> workers = network.getNodes(Role.AGGREGATOR, operator);
         var worker = workers.stream().filter(node -> node.name().equals(name)).findFirst();
@@ -47,10 +58,15 @@ record Assignment(List<List<NodeDescriptor>> triples, Shard shard, int partyInde
       triples.add(triple);
     }
     checkRequest(shardIndex >= 0, "no shard names " + self.name());
-    List<NodeDescriptor> leaders =
-        network.getNodes(Role.AGGREGATOR, network.aggregatorOperators().getFirst());
-    List<Integer> positions =
-        triples.stream().map(triple -> leaders.indexOf(triple.getFirst())).toList();
+    int tripleCount = request.getTripleCount();
+    List<Integer> positions = shards.stream().map(AggregatorShard::getTriplePosition).toList();
+    checkRequest(
+        tripleCount <= Shard.KEY_COUNT
+            && Collections.min(positions) >= 0
+            && Collections.max(positions) < tripleCount
+            && Set.copyOf(positions).size() == positions.size(),
+        "triple positions %s must be distinct and below triple_count %d, which is at most %d"
+            .formatted(positions, tripleCount, Shard.KEY_COUNT));
     List<Integer> halvingCounts = shards.stream().map(AggregatorShard::getHalvingCount).toList();
     checkRequest(
         Collections.min(halvingCounts) == 0
@@ -59,7 +75,7 @@ record Assignment(List<List<NodeDescriptor>> triples, Shard shard, int partyInde
             .formatted(halvingCounts, Shard.MAX_HALVING_COUNT));
     return new Assignment(
         triples,
-        new Shard(leaders.size(), positions, halvingCounts, shardIndex),
+        new Shard(tripleCount, positions, halvingCounts, shardIndex),
         network.aggregatorOperators().indexOf(self.organization()));
   }
 

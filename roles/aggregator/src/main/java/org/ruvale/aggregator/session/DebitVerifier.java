@@ -13,7 +13,7 @@ import org.ruvale.protocol.wire.AggregatorFailure.Kind;
 import org.ruvale.protocol.wire.ControlQuery;
 
 /** Checks a query's debit, before a worker opens anything or computes an output share. */
-public record DebitVerifier(ControlClient control, LedgerJournal debits) {
+public record DebitVerifier(String workerName, ControlClient control, LedgerJournal debits) {
   /** Returns once a linearizable read has shown the debit of exactly {@code task}. */
   void verifyDebit(Task task) {
     ControlQuery debit;
@@ -27,8 +27,9 @@ public record DebitVerifier(ControlClient control, LedgerJournal debits) {
               task.query().delta());
     } catch (ControlException e) {
       boolean refused = e.hasCode(ErrorCode.NOT_DEBITED) || e.hasCode(ErrorCode.NOT_FOUND);
-      throw new SessionFailure(
-          refused ? Kind.NOT_DEBITED : Kind.TRANSIENT, e.getError().getMessage());
+      throw refused
+          ? new SessionFailure(Kind.NOT_DEBITED, e.getError().getMessage())
+          : SessionFailure.forWorker(workerName, e.getError().getMessage());
     }
     // The sites' policies were applied to this project.
     if (!debit.getProject().equals(task.request().getProject())) {

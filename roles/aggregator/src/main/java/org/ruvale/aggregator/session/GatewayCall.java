@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.session;
 
+import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.primitives.Longs;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
@@ -16,14 +17,17 @@ import org.ruvale.protocol.wire.AggregatorOutput;
 /** The worker's end of one {@code Evaluate} call. Only the session's thread sends. */
 final class GatewayCall implements Session.Caller {
   /** A session holds memory while it waits, so a paused gateway must not keep it for long. */
-  private static final Duration DEBIT_TIMEOUT = Duration.ofSeconds(10);
+  static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(10);
 
   private final StreamObserver<AggregatorEvaluateResponse> responses;
   private final CompletableFuture<Void> debit = new CompletableFuture<>();
   private final CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+  private final AtomicLong heartbeatCount = new AtomicLong();
+  private final Duration heartbeatTimeout;
 
-  GatewayCall(StreamObserver<AggregatorEvaluateResponse> responses) {
+  GatewayCall(StreamObserver<AggregatorEvaluateResponse> responses, Duration heartbeatTimeout) {
     this.responses = responses;
+    this.heartbeatTimeout = heartbeatTimeout;
   }
 
   /** Completes, with whether the session has succeeded, before the last response is sent. */
@@ -35,14 +39,12 @@ final class GatewayCall implements Session.Caller {
     debit.complete(null);
   }
 
+
   @Override
   public CompletableFuture<Void> requestDebit() {
     responses.onNext(AggregatorEvaluateResponse.newBuilder().setFetched(true).build());
-    return debit
-        .orTimeout(DEBIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-        .exceptionally(_ -> {
-          throw new SessionFailure(Kind.TRANSIENT, "The gateway has not committed the debit");
-        });
+    restartTimeout();
+    return debit;
   }
 
   @Override
@@ -58,6 +60,18 @@ final class GatewayCall implements Session.Caller {
 
   void sendFailure(SessionFailure failure) {
     finish(AggregatorEvaluateResponse.newBuilder().setFailure(failure.getFailure()).build());
+  }
+
+  /** Starts the timeout of the debit again. Each heartbeat of the gateway does that. */
+  void restartTimeout() {
+    long count = heartbeatCount.incrementAndGet();
+    CompletableFuture.delayedExecutor(heartbeatTimeout.toMillis(), TimeUnit.MILLISECONDS)
+        .execute(() -> {
+          if (heartbeatCount.get() == count) {
+            debit.completeExceptionally(
+                new SessionFailure(Kind.TRANSIENT, "The gateway has not committed the debit"));
+          }
+        });
   }
 
   private void finish(AggregatorEvaluateResponse response) {

@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.session;
 
+import org.ruvale.aggregator.column.SliceShareCache;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.HashCode;
@@ -87,8 +88,7 @@ record InputPlan(
         for (Slice slice : chunk.slices()) {
           if (!inventory.hasPlanes(column, slice)) {
             missingSlices.computeIfAbsent(column, _ -> new ArrayList<>()).add(slice);
-            long planeBytes = 2L * Long.BYTES * slice.getPlaneWordCount();
-            chunkMissingBytes += planeBytes * task.columns().get(column).getPlaneCount();
+            chunkMissingBytes += computePlaneBytes(slice) * task.columns().get(column).getPlaneCount();
           }
         }
       }
@@ -106,6 +106,20 @@ record InputPlan(
               * (circuit.hasCapacity(wordCount) ? USUAL_COMPACTED_SHARE : 1);
     }
     return new InputPlan(inputsByChunk, missingSlices, missingBytes, (long) evaluationBytes);
+  }
+
+  /** Returns whether {@code task} replicates at most {@code maxBytes}, even if nothing is cached. */
+  static boolean fitsWithoutCache(Task task, QueryCircuit circuit, long maxBytes) {
+    long allColumnBytes =
+        task.listSlices().stream().mapToLong(InputPlan::computePlaneBytes).sum()
+            * task.columns().stream().mapToLong(Column::getPlaneCount).sum();
+    return allColumnBytes <= maxBytes
+        || create(
+                    task,
+                    circuit,
+                    new ShareInventory(new SliceShareCache(0), task, circuit.listDerivations()))
+                .missingBytes()
+            <= maxBytes;
   }
 
   Estimate getEstimate(Task task) {
@@ -136,6 +150,10 @@ record InputPlan(
 
   ChunkInputs getInputs(Chunk chunk) {
     return requireNonNull(inputsByChunk.get(chunk));
+  }
+
+  private static long computePlaneBytes(Slice slice) {
+    return 2L * Long.BYTES * slice.getPlaneWordCount();
   }
 
   private long estimateSelectionWork(Chunk chunk) {

@@ -1,5 +1,7 @@
 package org.ruvale.aggregator.session;
 
+import org.ruvale.protocol.wire.AggregatorFailure.Kind;
+import org.ruvale.aggregator.link.SessionFailure;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
@@ -140,6 +142,9 @@ final class Session {
     List<PlannedChunk> chunks = runner.compute(() -> planner.planChunks(selected, capacities));
     List<UnitPlanes> units = new ArrayList<>();
     PartialSums sums = evaluateChunks(chunks, agreement, units);
+    ChunkCoverage coverage = new ChunkCoverage(task.layoutChunkCount());
+    chunks.forEach(chunk -> coverage.addChunk(chunk.source().index()));
+    agreement.checkpoints().forEach(reused -> reused.chunkIndexes().forEach(coverage::addChunk));
 
     if (agreement.admission() != null) {
       // Waiting for other shards while holding this could deadlock with their leaders' queues.
@@ -150,14 +155,26 @@ final class Session {
     Failpoints.hit("aggregator.evaluated");
 
     try (FairQueue.Ticket ticket = agreement.getTicket()) {
-      caller.sendOutput(finishShard(sums, units, ticket));
+      caller.sendOutput(finishShard(sums, coverage, units, ticket));
     }
     timer.endPhase("release");
     timer.logIfSlow(task, plan, chunks);
     buildDerivations(chunks, agreement);
   }
 
+  /** The caches do not count, so a query that passes before its debit also passes in a rerun. */
+  private void checkShardSize() {
+    long maxBytes = worker.scheduler().getMaxQueryBytes();
+    if (!runner.compute(() -> InputPlan.fitsWithoutCache(task, circuit, maxBytes))) {
+      // The researcher reads this message, and the needed size would reveal the number of records.
+      throw new SessionFailure(
+          Kind.SHARD_TOO_LARGE,
+          "The query's columns need more than %d MB on each available worker".formatted(maxBytes >> 20));
+    }
+  }
+
   private Agreement leadHandshake(InputPlan.Estimate estimate) {
+    checkShardSize();
     FairQueue.Ticket ticket =
         worker
             .scheduler()
@@ -317,10 +334,11 @@ final class Session {
 
   /** Shard 0 adds up all shards, and has the output. */
   private Optional<SharedPlane> finishShard(
-      PartialSums sums, List<UnitPlanes> units, FairQueue.@Nullable Ticket ticket) {
+      PartialSums sums, ChunkCoverage coverage, List<UnitPlanes> units, FairQueue.@Nullable Ticket ticket) {
     List<PeerStream> shardStreams =
         assignment.listShardPeers().stream().map(peer -> links.openStream(peer, 0)).toList();
     sums.collectAtFirstShard(assignment.shardIndex() == 0, shardStreams, task);
+    coverage.checkAtFirstShard(assignment.shardIndex() == 0, shardStreams);
     Optional<SharedPlane> released = releaseSums(sums);
     return task.query().plan().tabulation().fits().isEmpty()
         ? released

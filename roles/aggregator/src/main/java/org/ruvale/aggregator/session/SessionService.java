@@ -66,7 +66,7 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
   @Override
   public StreamObserver<AggregatorEvaluateRequest> evaluate(
       StreamObserver<AggregatorEvaluateResponse> responses) {
-    GatewayCall call = new GatewayCall(responses);
+    GatewayCall call = new GatewayCall(responses, GatewayCall.HEARTBEAT_TIMEOUT);
     CompletableFuture<Void> cancellation = new CompletableFuture<>();
     ((ServerCallStreamObserver<?>) responses).setOnCancelHandler(() -> cancellation.complete(null));
     return new StreamObserver<>() {
@@ -78,9 +78,13 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
           if (!hasRequest) {
             hasRequest = true;
             startSession(request, call, cancellation);
+          } else {
+            call.restartTimeout();
           }
         } catch (StatusRuntimeException e) {
           responses.onError(e);
+        } catch (SessionFailure e) {
+          call.sendFailure(e);
         }
       }
 
@@ -99,7 +103,7 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
   private void startSession(
       AggregatorEvaluateRequest request, GatewayCall call, CompletableFuture<Void> cancellation) {
     Assignment assignment =
-        Assignment.create(request.getShardsList(), context.self(), context.network());
+        Assignment.create(request, context.self(), context.network());
     SessionLinks links =
         worker.network().openSession(request.getSessionId(), assignment.listAllPeers());
     sessionCount.incrementAndGet();

@@ -76,8 +76,6 @@ public record Task(
             .putBytes(chunkingDigest.asBytes())
             .putString(excludedSites.toString(), UTF_8)
             .putBytes(request.toByteArray());
-    // A release without this field would keep it in the request's bytes, but cut other shards.
-    request.getShardsList().forEach(other -> hasher.putInt(other.getHalvingCount()));
     return new Task(
         request,
         query,

@@ -46,13 +46,13 @@ public record TaskLoader(NodeContext context, ControlClient control, LayoutCache
     return Task.create(request, query, epoch, shardLayout, network);
   }
 
-  private static CompiledQuery compileQuery(
+  private CompiledQuery compileQuery(
       AggregatorEvaluateRequest request, NetworkConfig network) {
     try {
       return AdmittedPlans.compileQuery(network, request.getQuery(), request.getAdmittedPlan())
           .orElseThrow(() ->
-              new SessionFailure(
-                  Kind.TRANSIENT, "A worker's release or network description gives another plan"));
+              SessionFailure.forWorker(
+                  context.self().name(), "its release or network description gives another plan"));
     } catch (InvalidQueryException e) {
       throw new SessionFailure(Kind.INVALID_QUERY, "A worker rejects the query: " + e.getMessage());
     }

@@ -16,11 +16,13 @@ import org.slf4j.LoggerFactory;
 /**
  * What the sessions of one worker have in common.
  *
+ * @param name this worker's, in the network description
  * @param computeThreads starts each task at once on a platform thread; the leaders bound their
  *     count
  * @param noiseKey the operator's long-lived contribution to all noise
  */
 public record Worker(
+    String name,
     LinkNetwork network,
     TaskLoader taskLoader,
     Scheduler scheduler,
@@ -50,7 +52,6 @@ public record Worker(
       sliceCache.clear();
       checkpoints.removeCheckpoints();
     }
-    return new SessionFailure(
-        Kind.TRANSIENT, "A worker failed with " + error.getClass().getSimpleName());
+    return SessionFailure.forWorker(name, "failed with " + error.getClass().getSimpleName());
   }
 }

@@ -1,5 +1,6 @@
 package org.ruvale.gateway.execution;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -21,6 +22,7 @@ import org.ruvale.protocol.wire.AggregatorShard;
 /** One run of a query on fixed triples, under a fresh session id. */
 final class Attempt {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
   private static final SecureRandom RANDOM = new SecureRandom();
 
   /** The attempt has failed; another one may succeed. */
@@ -60,6 +62,8 @@ final class Attempt {
   private final long sessionId = RANDOM.nextLong();
   private final List<WorkerCall> calls = new ArrayList<>();
   private final List<AggregatorShard> shards = new ArrayList<>();
+  private final int tripleCount;
+  private final Stopwatch sinceHeartbeat = Stopwatch.createStarted();
 
   /**
    * Prepares an attempt.
@@ -81,9 +85,12 @@ final class Attempt {
     this.selector = selector;
     this.triples = triples;
     this.checkActive = checkActive;
+    List<NodeDescriptor> leaders = selector.listLeaders(triples);
+    tripleCount = leaders.size();
     for (Triple triple : triples) {
       shards.add(
           AggregatorShard.newBuilder()
+              .setTriplePosition(leaders.indexOf(triple.workers().getFirst()))
               .setHalvingCount(halvingCounts.get(shards.size()))
               .addAllWorkers(triple.workers().stream().map(NodeDescriptor::name).toList())
               .build());
@@ -106,6 +113,7 @@ final class Attempt {
             .setAdmittedPlan(query.admittedPlan())
             .setEpoch(query.epoch().value())
             .addAllShards(shards)
+            .setTripleCount(tripleCount)
             .setSessionId(sessionId)
             .setExecutionId(executionId)
             .setWeight(query.getPrice())
@@ -118,10 +126,10 @@ final class Attempt {
           calls.add(new WorkerCall(worker, channels.getChannel(worker), request));
         }
       }
-      awaitCalls(call -> call.fetched);
+      awaitCalls(call -> call.fetched, this::sendHeartbeats);
       awaitDebit.run();
       calls.forEach(WorkerCall::announceDebit);
-      awaitCalls(call -> call.output);
+      awaitCalls(call -> call.output, () -> {});
       int operatorCount = triples.getFirst().workers().size();
       return reconstructOutput(
           calls.stream().limit(operatorCount).map(call -> call.output.resultNow()).toList());
@@ -158,8 +166,15 @@ final class Attempt {
     return output;
   }
 
+  private void sendHeartbeats() {
+    if (sinceHeartbeat.elapsed().compareTo(HEARTBEAT_INTERVAL) >= 0) {
+      sinceHeartbeat.reset().start();
+      calls.forEach(WorkerCall::sendHeartbeat);
+    }
+  }
+
   /** Waits for one step of all calls, and throws at the first failure of any. */
-  private void awaitCalls(Function<WorkerCall, CompletableFuture<?>> step) throws FailedException {
+  private void awaitCalls(Function<WorkerCall, CompletableFuture<?>> step, Runnable onPoll) throws FailedException {
     Semaphore completions = new Semaphore(0);
     for (WorkerCall call : calls) {
       var _ = step.apply(call).whenComplete((_, _) -> completions.release());
@@ -176,6 +191,7 @@ final class Attempt {
         return;
       }
       checkActive.checkAttempt(this);
+      onPoll.run();
       var replaceable = selector.findReplaceableWorker(triples, timeoutCount);
       if (replaceable.isPresent()) {
         throw new FailedException(replaceable.get(), "does not answer");

@@ -74,6 +74,22 @@ final class TripleSelector {
     return formGroups(formBestTriples(), _ -> false).size();
   }
 
+  /** Returns the first operator's workers, and those of {@code triples} that were just removed. */
+  List<NodeDescriptor> listLeaders(List<Triple> triples) {
+    return Stream.concat(
+            monitor.listWorkersByOperator().getFirst().stream(),
+            triples.stream().map(triple -> triple.workers().getFirst()))
+        .distinct()
+        .toList();
+  }
+
+  /** Returns whether an attempt on {@code triples} has shards as small as without any failure. */
+  synchronized boolean isWholeGroup(List<Triple> triples) {
+    return listHalvingCounts(triples).stream().allMatch(count -> count == 0)
+        && formGroups(formAlignedTriples(), _ -> false).stream()
+            .anyMatch(group -> group.size() <= triples.size());
+  }
+
   /** Excludes a slow or failing triple, and returns false if the others are too few for that. */
   synchronized boolean excludeTriple(Triple triple) {
     List<Triple> others = new ArrayList<>(formBestTriples());
@@ -151,6 +167,11 @@ final class TripleSelector {
   synchronized void readmitTriple(Triple triple) {
     excludedTriples.remove(triple);
     slowTriples.remove(triple);
+  }
+
+  /** Ends all exclusions, for a query whose shards are too large without those triples. */
+  synchronized void readmitAllTriples() {
+    List.copyOf(excludedTriples).forEach(this::readmitTriple);
   }
 
   /**

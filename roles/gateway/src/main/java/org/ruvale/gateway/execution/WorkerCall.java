@@ -1,5 +1,6 @@
 package org.ruvale.gateway.execution;
 
+import java.util.concurrent.Future;
 import io.grpc.Channel;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
@@ -25,6 +26,13 @@ final class WorkerCall implements StreamObserver<AggregatorEvaluateResponse> {
     this.worker = worker;
     requests = AggregatorServiceGrpc.newStub(channel).evaluate(this);
     requests.onNext(request);
+  }
+
+  /** Keeps a worker that has its inputs waiting for the debit. */
+  void sendHeartbeat() {
+    if (fetched.state() == Future.State.SUCCESS) {
+      requests.onNext(AggregatorEvaluateRequest.getDefaultInstance());
+    }
   }
 
   void announceDebit() {

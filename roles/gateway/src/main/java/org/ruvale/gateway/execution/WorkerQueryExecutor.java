@@ -201,6 +201,9 @@ public final class WorkerQueryExecutor implements QueryExecutor {
 
     private long[] runAttempt(List<Triple> triples) throws Attempt.FailedException {
       boolean completed = false;
+      if (isDebited()) {
+        extendAttemptDeadline();
+      }
       try {
         List<Integer> halvingCounts = selector.listHalvingCounts(triples);
         long[] output =
@@ -247,7 +250,15 @@ public final class WorkerQueryExecutor implements QueryExecutor {
         inputsReady.complete(null);
         awaitStep(debitCommitted);
       }
+      extendAttemptDeadline();
+    }
+
+    private void extendAttemptDeadline() {
       attemptDeadline = context.clock().instant().plus(MAX_DEBITED_ATTEMPT_DURATION);
+    }
+
+    private boolean isDebited() {
+      return alreadyDebited || debitCommitted.isDone();
     }
 
     /** Throws if no other attempt should follow. */
@@ -260,13 +271,19 @@ public final class WorkerQueryExecutor implements QueryExecutor {
           .metrics()
           .counter("ruvale.gateway.failed.attempts", "kind", failure.getKind().name())
           .increment();
-      boolean debited = alreadyDebited || debitCommitted.isDone();
       switch (failure.getKind()) {
         case SITE_DENIED, EPOCH_EXPIRED, INVALID_QUERY -> throw createRefusal(failure);
         case OVERLOADED -> {
-          if (!debited) {
+          if (!isDebited()) {
             throw createRefusal(failure);
           }
+        }
+        case SHARD_TOO_LARGE -> {
+          if (!isDebited() && selector.isWholeGroup(triples)) {
+            throw new RefusedException(
+                ErrorCode.INVALID_QUERY, failure.getMessage() + "; use fewer values");
+          }
+          selector.readmitAllTriples();
         }
         case TRANSIENT -> timeoutCount = Math.min(2 * timeoutCount, MAX_TIMEOUT_COUNT);
         default -> {}
@@ -277,7 +294,12 @@ public final class WorkerQueryExecutor implements QueryExecutor {
                   selector.chooseFailedWorker(
                       reported, findWorker(failure.getReportingWorker()).orElse(reported)));
       // Mixed triples start with cold caches, so they are tried only for failures of workers.
-      if (failure.getKind() != Kind.TRANSIENT && failureCount > 0) {
+      if (failure.getKind() == Kind.SITE_UNAVAILABLE && triples.size() > 1) {
+        // The site may be unreachable only for the reporting worker.
+        triples.stream()
+            .filter(triple -> triple.hasWorker(failure.getReportingWorker()))
+            .forEach(failedTriples::add);
+      } else if (failure.getKind() != Kind.TRANSIENT && failureCount > 0) {
         failedTriples.clear();
       } else {
         // Of several shards, only the triple of the failed worker is avoided.
@@ -338,7 +360,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
           case OVERLOADED -> ErrorCode.OVERLOADED;
           case EPOCH_EXPIRED -> ErrorCode.EPOCH_EXPIRED;
           case INVALID_QUERY -> ErrorCode.INVALID_QUERY;
-          case TRANSIENT, NOT_DEBITED, UNRECOGNIZED -> ErrorCode.AGGREGATOR_UNAVAILABLE;
+          case TRANSIENT, NOT_DEBITED, SHARD_TOO_LARGE, UNRECOGNIZED -> ErrorCode.AGGREGATOR_UNAVAILABLE;
         };
     return new RefusedException(
         code,

@@ -33,6 +33,13 @@ class TripleSelectorTest {
   }
 
   @Test
+  void groupIsWholeOnlyWithAllOfItsTriples() {
+    assertThat(selector.isWholeGroup(acquireTriples())).isTrue();
+    workers.healths.put("b1", Health.DOWN);
+    assertThat(selector.isWholeGroup(acquireTriples())).isFalse();
+  }
+
+  @Test
   void lostTripleChangesNoOtherGroup() {
     workers.tripleCount = 12;
     workers.healths.put("c2", Health.DOWN);
