@@ -64,10 +64,10 @@ class ShardedWorkersTest {
     cluster =
         TestCluster.start(
             "sharded-workers", directory -> initializeWithOwnDescriptions(directory, options));
-    cluster.loadPopulation(20_000, 7);
+    cluster.loadPopulation(35_000, 7);
     client = cluster.createProject("study");
     personCount = countPersons();
-    assertThat(personCount).isBetween(19_000L, 21_000L);
+    assertThat(personCount).isBetween(34_000L, 36_000L);
   }
 
   @AfterAll
@@ -132,7 +132,7 @@ class ShardedWorkersTest {
     cluster.local.start();
     cluster.local.getNode("aggregator-a-2").kill();
     cluster.local.getNode("aggregator-a-3").kill();
-    String query = createWideQuery(60);
+    String query = createWideQuery(25);
     QueryOptions options = QueryOptions.DEFAULT.withTimeout(Duration.ofSeconds(10));
     try {
       assertThatThrownBy(() -> client.runQuery(query, options, _ -> {}))
@@ -175,11 +175,11 @@ class ShardedWorkersTest {
     return IntStream.range(0, columnCount)
             .mapToObj(index ->
                 "  v%d: {aggregate: max, value: \"LEAST(GREATEST(COALESCE(cost, 0), 1), %d)\"}\n"
-                    .formatted(index, 1_000_000 + index))
+                    .formatted(index, 999_000 + index))
             .collect(joining("", "variables:\n", ""))
         + IntStream.range(0, columnCount)
-            .mapToObj("v%d > 5"::formatted)
-            .collect(joining(" OR ", "cohort: ", " OR v0 <= 5\n"))
+            .mapToObj("COALESCE(v%d, 0)"::formatted)
+            .collect(joining(" + ", "cohort: ", " <> 7\n"))
         + "measure: {type: count}\nepsilon: 1e15\n";
   }
 
