@@ -9,8 +9,10 @@ import com.google.common.io.MoreFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
@@ -184,6 +186,38 @@ class EpochFailoverTest {
     wipeNodes(holder.getDescriptor().name().equals("shuffler-1") ? "shuffler-2" : "shuffler-1");
     waitUntilRepaired();
     assertThat(readPersons(links).equals(persons)).as("equal persons and ids").isTrue();
+  }
+
+  @Test
+  void layoutWithAWrongRowIsReplacedBeforeItIsPublished() throws Exception {
+    Path armedFile = cluster.directory.resolve("shuffler.row-id");
+    for (NodeProcess shuffler : cluster.local.getNodes(Role.SHUFFLER)) {
+      shuffler.kill();
+      shuffler.start(
+          List.of(), List.of("-D" + Failpoints.DIRECTORY_PROPERTY + "=" + cluster.directory));
+    }
+    waitUntilRepaired();
+    long epoch = links.readLatestEpoch();
+    List<Long> rowsBefore = listPublishedRows();
+    StringBuilder csv = new StringBuilder("record_id,given_name,family_name,birth_date\n");
+    for (int index = 0; index < 20; index++) {
+      csv.append("wrong-row-%d,Odile,Vantongeren,19%d-03-04\n".formatted(index, 30 + 3 * index));
+    }
+    Path file = Files.writeString(cluster.directory.resolve("additions.csv"), csv);
+    Files.createFile(armedFile);
+
+    cluster.createSiteClient(SITES.getFirst()).ingestFile(file);
+
+    assertThat(armedFile).doesNotExist();
+    Set<Long> rows = new HashSet<>(listPublishedRows());
+    assertThat(rows.size()).isEqualTo(rowsBefore.size() + 20);
+    assertThat(rows.containsAll(rowsBefore)).as("all earlier rows").isTrue();
+    assertThat(links.readLatestEpoch()).isGreaterThan(epoch);
+    waitUntilRepaired();
+  }
+
+  private static List<Long> listPublishedRows() throws Exception {
+    return readPersons(links).keySet().stream().flatMap(List::stream).toList();
   }
 
   @Test

@@ -84,7 +84,13 @@ class ShardedWorkersTest {
   /** Each pattern selects the nodes that have the description without a worker. */
   @ParameterizedTest
   @ValueSource(
-      strings = {"aggregator-.-2", "aggregator-a-.", "aggregator-[bc]-.", "aggregator-.*", "gateway-.*"})
+      strings = {
+        "aggregator-.-2",
+        "aggregator-a-.",
+        "aggregator-[bc]-.",
+        "aggregator-.*",
+        "gateway-.*"
+      })
   void countsEachPersonOnceWhileTheRemovalOfAWorkerIsInstalled(String nodePattern)
       throws Exception {
     cluster.local.getNode("aggregator-a-1").kill();
@@ -197,7 +203,10 @@ class ShardedWorkersTest {
         Files.writeString(
             cluster.directory.resolve("person.csv"),
             "record_id,given_name,family_name,birth_date,sex\nadded-%d,%s,Quenneville,19%d1-02-03,female\n"
-                .formatted(index, List.of("Oda", "Brisa", "Ylva", "Tamsin", "Ines", "Zuri").get(index), 3 + index));
+                .formatted(
+                    index,
+                    List.of("Oda", "Brisa", "Ylva", "Tamsin", "Ines", "Zuri").get(index),
+                    3 + index));
     cluster.createSiteClient(SITE).ingestFile(file);
     personCount++;
   }

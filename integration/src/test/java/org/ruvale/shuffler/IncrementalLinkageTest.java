@@ -140,7 +140,7 @@ class IncrementalLinkageTest {
     try (TestLinkage linkage = new TestLinkage(directory, sites, 2, 64)) {
       Mixer mixer = linkage.builder.mixer().withSource(sites, linkage.shufflers.getLast()::close);
 
-      Generation mixed = mixer.remixRows(sites.getRange(Generation.createEmpty(1, 1)), _ -> true);
+      Generation mixed = mixer.remixRows(sites.getRange(Generation.createEmpty(1, 1)));
 
       assertThat(Longs.asList(linkage.readRowIds(mixed)))
           .containsExactlyInAnyOrderElementsOf(sites.getLiveEncodings().keySet());
@@ -223,8 +223,7 @@ class IncrementalLinkageTest {
       assertThat(linkage.generation.hasObsoleteEncodings(1_000_000)).isTrue();
 
       appendRows(random, 200, 600, 0);
-      linkage.generation =
-          linkage.builder.replaceEncodings(linkage.generation, _ -> true, 1_000_000);
+      linkage.generation = linkage.builder.replaceEncodings(linkage.generation, 1_000_000);
       linkage.publishDraft(linkage.linkNewRows());
       Map<List<Long>, Long> persons = linkage.readPersons();
       assertThat(persons.keySet()).isEqualTo(linkAllPairs(linkage.generation.state().getModel()));
@@ -342,7 +341,7 @@ class IncrementalLinkageTest {
     appendRows(new Random(16), 3000, 1_000_000, 0);
     try (TestLinkage linkage = new TestLinkage(directory, sites, 2, 300)) {
       RowRange range = sites.getRange(Generation.createEmpty(1, 1));
-      long[] rowIds = linkage.readRowIds(linkage.builder.mixer().remixRows(range, _ -> true));
+      long[] rowIds = linkage.readRowIds(linkage.builder.mixer().remixRows(range));
       // Each site has about 1,000 rows. Mixes in the order of the logs would start with a mean of
       // 50.
       assertThat(

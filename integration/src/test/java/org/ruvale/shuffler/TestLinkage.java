@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.ruvale.linker.InProcessLinker;
 import org.ruvale.protocol.layout.LayoutReader;
@@ -174,8 +173,7 @@ final class TestLinkage implements AutoCloseable {
                 EpochBuilder.createGenerationId(), keyVersion, generation.countRows()),
             generation.state().getRowCountsList(),
             generation.countRows());
-    LongPredicate isLive = editor.createLiveRowFilter();
-    return () -> builder.relinkRows(range, isLive);
+    return () -> builder.relinkRows(range);
   }
 
   Draft catchUp(Draft result) throws Exception {

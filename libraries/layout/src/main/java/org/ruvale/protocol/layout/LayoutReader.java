@@ -84,6 +84,17 @@ public final class LayoutReader {
   private Map<ByteString, BitSet> readLiveMasks(
       ControlEpoch epoch, Map<ByteString, Integer> personCounts) throws IOException {
     LayoutManifest manifest = parseManifest(epoch);
+    Map<ByteString, BitSet> liveMasks = readLiveMasks(manifest, personCounts);
+    // Later epochs never return to a tombstone file that was absorbed.
+    if (highestEpochNumber.getAndAccumulate(epoch.getNumber(), Math::max) < epoch.getNumber()) {
+      tombstoneFiles.asMap().keySet().retainAll(manifest.getTombstoneDigestsList());
+    }
+    return liveMasks;
+  }
+
+  /** Returns the live persons of each segment in {@code personCounts}. */
+  public Map<ByteString, BitSet> readLiveMasks(
+      LayoutManifest manifest, Map<ByteString, Integer> personCounts) throws IOException {
     Map<ByteString, BitSet> liveMasks = new HashMap<>();
     personCounts.forEach((digest, personCount) ->
         liveMasks.computeIfAbsent(digest, _ -> new BitSet(personCount)).set(0, personCount));
@@ -98,10 +109,6 @@ public final class LayoutReader {
           }
         }
       }
-    }
-    // Later epochs never return to a tombstone file that was absorbed.
-    if (highestEpochNumber.getAndAccumulate(epoch.getNumber(), Math::max) < epoch.getNumber()) {
-      tombstoneFiles.asMap().keySet().retainAll(manifest.getTombstoneDigestsList());
     }
     return liveMasks;
   }

@@ -33,6 +33,13 @@ public final class Failpoints {
     }
   }
 
+  /** Like {@link #corruptWord}, but inverts only the lowest bit. */
+  public static void corruptBit(String name, long[] words) {
+    if (words.length > 0 && isArmed(name)) {
+      words[0] ^= 1;
+    }
+  }
+
   /** Like {@link #hit}, but returns {@code bytes} without the first one instead of halting. */
   public static ByteString corruptBytes(String name, ByteString bytes) {
     return !bytes.isEmpty() && isArmed(name) ? bytes.substring(1) : bytes;

@@ -7,9 +7,9 @@ import org.ruvale.aggregator.link.SessionLinks;
 import org.ruvale.protocol.config.NodeDescriptor;
 
 /**
- * Admits a query's shards in the order of their leaders' names, on which all gateways agree. A shard holds its memory until all shards
- * have their inputs, so without a common order two queries could each hold the memory for which the
- * other waits.
+ * Admits a query's shards in the order of their leaders' names, on which all gateways agree. A
+ * shard holds its memory until all shards have their inputs, so without a common order two queries
+ * could each hold the memory for which the other waits.
  *
  * @param awaitPreviousShard blocks until the previous shard is admitted
  */

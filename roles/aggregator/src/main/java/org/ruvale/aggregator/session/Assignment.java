@@ -1,7 +1,5 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.protocol.wire.AggregatorEvaluateRequest;
-import org.ruvale.aggregator.link.SessionFailure;
 import io.grpc.Status;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,11 +7,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.ruvale.aggregator.layout.Shard;
+import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.wire.AggregatorEvaluateRequest;
 import org.ruvale.protocol.wire.AggregatorShard;
 
 /**
@@ -42,7 +42,8 @@ record Assignment(List<List<NodeDescriptor>> triples, Shard shard, int partyInde
       for (String name : shard.getWorkersList()) {
         if (network.findNode(name).isEmpty()) {
           throw SessionFailure.forWorker(
-              name, "is not in version %d of the network description, which %s has"
+              name,
+              "is not in version %d of the network description, which %s has"
                   .formatted(network.version(), self.name()));
         }
         String operator = network.aggregatorOperators().get(triple.size());

@@ -1,12 +1,12 @@
 package org.ruvale.aggregator.session;
 
-import java.util.concurrent.atomic.AtomicLong;
 import com.google.common.primitives.Longs;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.protocol.node.Failpoints;
@@ -38,7 +38,6 @@ final class GatewayCall implements Session.Caller {
   void announceDebit() {
     debit.complete(null);
   }
-
 
   @Override
   public CompletableFuture<Void> requestDebit() {

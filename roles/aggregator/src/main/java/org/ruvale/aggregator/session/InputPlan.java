@@ -1,6 +1,5 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.aggregator.column.SliceShareCache;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.HashCode;
@@ -13,6 +12,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.ruvale.aggregator.column.Column;
+import org.ruvale.aggregator.column.SliceShareCache;
 import org.ruvale.aggregator.layout.Chunk;
 import org.ruvale.aggregator.layout.Slice;
 import org.ruvale.circuit.Chunk.Shape;
@@ -88,7 +88,8 @@ record InputPlan(
         for (Slice slice : chunk.slices()) {
           if (!inventory.hasPlanes(column, slice)) {
             missingSlices.computeIfAbsent(column, _ -> new ArrayList<>()).add(slice);
-            chunkMissingBytes += computePlaneBytes(slice) * task.columns().get(column).getPlaneCount();
+            chunkMissingBytes +=
+                computePlaneBytes(slice) * task.columns().get(column).getPlaneCount();
           }
         }
       }
@@ -108,7 +109,9 @@ record InputPlan(
     return new InputPlan(inputsByChunk, missingSlices, missingBytes, (long) evaluationBytes);
   }
 
-  /** Returns whether {@code task} replicates at most {@code maxBytes}, even if nothing is cached. */
+  /**
+   * Returns whether {@code task} replicates at most {@code maxBytes}, even if nothing is cached.
+   */
   static boolean fitsWithoutCache(Task task, QueryCircuit circuit, long maxBytes) {
     long allColumnBytes =
         task.listSlices().stream().mapToLong(InputPlan::computePlaneBytes).sum()

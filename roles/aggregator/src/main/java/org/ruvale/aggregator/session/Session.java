@@ -1,7 +1,5 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.protocol.wire.AggregatorFailure.Kind;
-import org.ruvale.aggregator.link.SessionFailure;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
@@ -20,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.aggregator.column.SiteContribution;
 import org.ruvale.aggregator.layout.Chunk;
 import org.ruvale.aggregator.link.PeerStream;
+import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.link.SessionLinks;
 import org.ruvale.aggregator.schedule.ColumnClaims;
 import org.ruvale.aggregator.schedule.FairQueue;
@@ -37,6 +36,7 @@ import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.protocol.node.Failpoints;
+import org.ruvale.protocol.wire.AggregatorFailure.Kind;
 import org.ruvale.protocol.wire.AggregatorHello;
 
 /**
@@ -169,7 +169,8 @@ final class Session {
       // The researcher reads this message, and the needed size would reveal the number of records.
       throw new SessionFailure(
           Kind.SHARD_TOO_LARGE,
-          "The query's columns need more than %d MB on each available worker".formatted(maxBytes >> 20));
+          "The query's columns need more than %d MB on each available worker"
+              .formatted(maxBytes >> 20));
     }
   }
 
@@ -334,7 +335,10 @@ final class Session {
 
   /** Shard 0 adds up all shards, and has the output. */
   private Optional<SharedPlane> finishShard(
-      PartialSums sums, ChunkCoverage coverage, List<UnitPlanes> units, FairQueue.@Nullable Ticket ticket) {
+      PartialSums sums,
+      ChunkCoverage coverage,
+      List<UnitPlanes> units,
+      FairQueue.@Nullable Ticket ticket) {
     List<PeerStream> shardStreams =
         assignment.listShardPeers().stream().map(peer -> links.openStream(peer, 0)).toList();
     sums.collectAtFirstShard(assignment.shardIndex() == 0, shardStreams, task);

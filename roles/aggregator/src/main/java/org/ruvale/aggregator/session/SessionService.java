@@ -102,8 +102,7 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
 
   private void startSession(
       AggregatorEvaluateRequest request, GatewayCall call, CompletableFuture<Void> cancellation) {
-    Assignment assignment =
-        Assignment.create(request, context.self(), context.network());
+    Assignment assignment = Assignment.create(request, context.self(), context.network());
     SessionLinks links =
         worker.network().openSession(request.getSessionId(), assignment.listAllPeers());
     sessionCount.incrementAndGet();

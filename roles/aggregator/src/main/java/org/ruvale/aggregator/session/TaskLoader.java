@@ -46,8 +46,7 @@ public record TaskLoader(NodeContext context, ControlClient control, LayoutCache
     return Task.create(request, query, epoch, shardLayout, network);
   }
 
-  private CompiledQuery compileQuery(
-      AggregatorEvaluateRequest request, NetworkConfig network) {
+  private CompiledQuery compileQuery(AggregatorEvaluateRequest request, NetworkConfig network) {
     try {
       return AdmittedPlans.compileQuery(network, request.getQuery(), request.getAdmittedPlan())
           .orElseThrow(() ->

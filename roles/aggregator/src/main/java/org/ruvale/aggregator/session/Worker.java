@@ -9,7 +9,6 @@ import org.ruvale.aggregator.link.RoundMeter;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.schedule.Scheduler;
 import org.ruvale.mpc.party.CorruptShareException;
-import org.ruvale.protocol.wire.AggregatorFailure.Kind;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -174,7 +174,8 @@ final class Attempt {
   }
 
   /** Waits for one step of all calls, and throws at the first failure of any. */
-  private void awaitCalls(Function<WorkerCall, CompletableFuture<?>> step, Runnable onPoll) throws FailedException {
+  private void awaitCalls(Function<WorkerCall, CompletableFuture<?>> step, Runnable onPoll)
+      throws FailedException {
     Semaphore completions = new Semaphore(0);
     for (WorkerCall call : calls) {
       var _ = step.apply(call).whenComplete((_, _) -> completions.release());

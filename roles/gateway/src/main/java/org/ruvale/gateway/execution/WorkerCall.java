@@ -1,10 +1,10 @@
 package org.ruvale.gateway.execution;
 
-import java.util.concurrent.Future;
 import io.grpc.Channel;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.wire.AggregatorEvaluateRequest;
 import org.ruvale.protocol.wire.AggregatorEvaluateResponse;

@@ -360,7 +360,8 @@ public final class WorkerQueryExecutor implements QueryExecutor {
           case OVERLOADED -> ErrorCode.OVERLOADED;
           case EPOCH_EXPIRED -> ErrorCode.EPOCH_EXPIRED;
           case INVALID_QUERY -> ErrorCode.INVALID_QUERY;
-          case TRANSIENT, NOT_DEBITED, SHARD_TOO_LARGE, UNRECOGNIZED -> ErrorCode.AGGREGATOR_UNAVAILABLE;
+          case TRANSIENT, NOT_DEBITED, SHARD_TOO_LARGE, UNRECOGNIZED ->
+              ErrorCode.AGGREGATOR_UNAVAILABLE;
         };
     return new RefusedException(
         code,

@@ -7,9 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
-import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.layout.RowIds;
 import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
@@ -164,17 +162,12 @@ final class BackgroundLinkage implements AutoCloseable {
                 keyVersion,
                 Generation.computeNetworkSize(watermarks))
             .withSalt(hasNewBatches || isRotation ? Mixer.createNonce() : old.state().getSalt());
-    LongPredicate isLive =
-        published.hasLayout() ? published.editor().createLiveRowFilter() : _ -> true;
-    LongPredicate isNew =
-        rowId -> RowIds.getRowIndex(rowId) >= old.getRowCount(RowIds.getSiteIndex(rowId));
     unpublishedGenerations = Set.of(empty.getPosition().getGeneration());
     relinkedWatermarks = watermarks;
     startLinkage(() -> {
       Generation base =
           hasNewBatches ? EpochBuilder.selectBlocks(new RowRange(empty, watermarks), sites) : empty;
-      return (usable ? builder : urgentBuilder)
-          .relinkRows(new RowRange(base, watermarks), isLive.or(isNew));
+      return (usable ? builder : urgentBuilder).relinkRows(new RowRange(base, watermarks));
     });
   }
 

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.function.LongPredicate;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.ShufflerGeneration;
@@ -46,8 +45,7 @@ public record EpochBuilder(
    * Mixes the rows of a small network again, as a new generation of a network that has grown to
    * {@code networkRowCount} rows. It has no model, so {@link #linkMixedRows} clusters all of it.
    */
-  public Generation replaceEncodings(
-      Generation small, LongPredicate isIncluded, long networkRowCount)
+  public Generation replaceEncodings(Generation small, long networkRowCount)
       throws IOException, InterruptedException {
     Generation empty =
         Generation.createEmpty(createGenerationId(), small.state().getKeyVersion())
@@ -58,8 +56,7 @@ public record EpochBuilder(
             empty,
             small.state().getRowCountsList(),
             networkRowCount,
-            small.state().getDeferredRowsList()),
-        isIncluded);
+            small.state().getDeferredRowsList()));
   }
 
   /** Returns the base of {@code range}, with the blocks that a small network needs at its end. */
@@ -95,13 +92,11 @@ public record EpochBuilder(
 
   /**
    * Links the rows of {@code range} from scratch, in its empty generation. That keeps its model
-   * unless a refit is due, so recovering lost state changes no person.
-   *
-   * @param isIncluded can leave out the rows that are known to be replaced or withdrawn
+   * unless a refit is due, so recovering lost state changes no person. Only the sites' rows decide
+   * which records are live, so it also repairs a wrong layout.
    */
-  public Draft relinkRows(RowRange range, LongPredicate isIncluded)
-      throws IOException, InterruptedException {
-    Generation generation = mixer.remixRows(range, isIncluded);
+  public Draft relinkRows(RowRange range) throws IOException, InterruptedException {
+    Generation generation = mixer.remixRows(range);
     Failpoints.hit("shuffler.relink-mixed");
     if (ModelSelector.isRefitDue(generation, generation.getNetworkSize())) {
       generation =
@@ -140,7 +135,7 @@ public record EpochBuilder(
     Generation next =
         base.getPosition().getGeneration() == published.getPosition().getGeneration()
             ? published.withModelOf(base.state())
-            : mixer.remixRows(new RowRange(withBlocks, watermarks), _ -> true);
+            : mixer.remixRows(new RowRange(withBlocks, watermarks));
     next.rollBackLedger();
     View view = View.createIncremental(next, base.state(), 0);
     ClusterSet clusters = LinkJob.computeClusters(linkers, view);

@@ -4,13 +4,16 @@ import java.io.IOException;
 import java.util.List;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.node.Failpoints;
+import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.protocol.wire.ControlEpoch;
+import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.LayoutManifest;
 import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.protocol.wire.ShufflerPlan;
 import org.ruvale.protocol.wire.ShufflerState;
 import org.ruvale.shuffler.layout.LayoutEditor;
-import org.ruvale.shuffler.layout.StoredSegment;
+import org.ruvale.shuffler.layout.StoredRows;
+import org.ruvale.shuffler.ledger.Generation;
 
 /** Stores the layout of a draft, and publishes it in one fenced control entry. */
 final class EpochCommitter {
@@ -18,8 +21,8 @@ final class EpochCommitter {
   static final class InconsistentClustersException extends IOException {
     private static final long serialVersionUID = 1;
 
-    InconsistentClustersException(long rowCount, long expectedRowCount) {
-      super("The layout has " + rowCount + " live rows, expected " + expectedRowCount);
+    InconsistentClustersException(String message) {
+      super(message);
     }
   }
 
@@ -46,14 +49,8 @@ final class EpochCommitter {
         generation.getPosition().getGeneration() != before.getPosition().getGeneration();
     LayoutManifest manifest =
         editor.applyClusters(
-            draft.clusters(),
-            draft.removedSerials(),
-            draft.generation(),
-            isNewGeneration && draft.generation().countRows() > previous.generation().countRows());
-    long rowCount = editor.listSegments().stream().mapToLong(StoredSegment::getLiveRowCount).sum();
-    if (rowCount != draft.generation().countLiveRecords()) {
-      throw new InconsistentClustersException(rowCount, draft.generation().countLiveRecords());
-    }
+            draft.clusters(), draft.removedSerials(), draft.generation(), isNewGeneration);
+    checkLiveRows(editor.summarizeStoredRows(manifest), draft.generation(), plan);
     context.status().recordPhase("layout", startNanos);
     Failpoints.hit("shuffler.layout-replicated");
 
@@ -82,7 +79,32 @@ final class EpochCommitter {
                 .build());
     context.status().recordPhase("publish", startNanos);
     Failpoints.hit("shuffler.epoch-published");
-    return new PublishedState(epoch, draft.generation(), editor, draft.viewId(), true, true);
+    return new PublishedState(epoch, draft.generation(), editor, draft.viewId(), true);
+  }
+
+  /** Compares the stored layout with the ledger, and with what each site's last batch says. */
+  private void checkLiveRows(StoredRows.Summary rows, Generation generation, ShufflerPlan plan)
+      throws InconsistentClustersException {
+    if (rows.rowCount() != generation.countLiveRecords()) {
+      throw new InconsistentClustersException(
+          "The layout has %d live rows, expected %d"
+              .formatted(rows.rowCount(), generation.countLiveRecords()));
+    }
+    for (int site = 0; site < plan.getWatermarksCount(); site++) {
+      ControlWatermark end = plan.getWatermarks(site);
+      // A batch's digest covers all earlier batches, also the deferred ones.
+      if (end.getBatchCount() == 0 || end.getDeferredCount() > 0) {
+        continue;
+      }
+      ControlBatch last =
+          context.control().listBatches(end.getSite(), end.getBatchCount() - 1).getFirst();
+      if (last.hasLiveRowDigest()
+          && last.getLiveRowDigest() != rows.digestsBySite().getOrDefault(site, 0L)) {
+        throw new InconsistentClustersException(
+            "The layout's rows of %s differ from the live_row_digest of its batch %d"
+                .formatted(end.getSite(), last.getSequence()));
+      }
+    }
   }
 
   private ControlEpoch publishEpoch(ControlEpoch epoch, ShufflerState state) {

@@ -204,8 +204,7 @@ public final class EpochPublisher {
         && !planner.base().hasObsoleteEncodings(base.getNetworkSize())
         && current.epoch().getWatermarksList().stream()
             .allMatch(end -> end.getRowCount() == 0 || sites.isAvailable(end.getSite()))) {
-      return builder.replaceEncodings(
-          base, current.editor().createLiveRowFilter(), range.networkRowCount());
+      return builder.replaceEncodings(base, range.networkRowCount());
     }
     return base;
   }

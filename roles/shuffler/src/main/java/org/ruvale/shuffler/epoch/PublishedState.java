@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * The lease holder's copy of the latest epoch.
  *
  * @param viewId a view of this epoch that the linkers may have, or 0
- * @param hasLayout false if the layout's files are lost, and {@code editor} is empty
+ * @param editor is empty if the layout's files are lost
  * @param hasLedger false if the generation cannot be continued, and must be replaced by a relink
  */
 record PublishedState(
@@ -28,7 +28,6 @@ record PublishedState(
     Generation generation,
     LayoutEditor editor,
     long viewId,
-    boolean hasLayout,
     boolean hasLedger) {
   private static final Logger LOGGER = LoggerFactory.getLogger(PublishedState.class);
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(250), Duration.ofSeconds(1));
@@ -59,7 +58,7 @@ record PublishedState(
             "Loaded epoch {} in {} ms",
             epoch.getNumber(),
             context.status().recordPhase("load", startNanos));
-        return new PublishedState(epoch, generation, editor, 0, true, true);
+        return new PublishedState(epoch, generation, editor, 0, true);
       } catch (IOException e) {
         LOGGER.warn("Loading epoch {} failed: {}", epoch.getNumber(), e.getMessage());
       }
@@ -69,7 +68,6 @@ record PublishedState(
             new Generation(state.getGeneration(), new RecordLedger()),
             hasLayout ? editor : createEditor(context, state),
             0,
-            hasLayout,
             false);
       }
       BACKOFF.sleepBeforeRetry(retryCount);

@@ -1,5 +1,7 @@
 package org.ruvale.shuffler.layout;
 
+import static java.util.stream.Collectors.toMap;
+
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
@@ -10,10 +12,10 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.layout.Layout;
@@ -39,6 +41,7 @@ import org.ruvale.shuffler.runtime.OrderedTasks;
 public final class LayoutEditor implements AutoCloseable {
   private final ShufflerFiles files;
   private final SegmentClient client;
+  private final StoredRows storedRows;
   private final MergePolicy policy;
   private final List<StoredSegment> segments = new ArrayList<>();
   private final TombstoneLog tombstones = new TombstoneLog();
@@ -52,6 +55,7 @@ public final class LayoutEditor implements AutoCloseable {
     this.policy = policy;
     this.nextPersonId = nextPersonId;
     client = new SegmentClient(files.getPool());
+    storedRows = new StoredRows(files, client);
   }
 
   /** Replaces the empty layout with that of {@code epoch}. */
@@ -64,7 +68,7 @@ public final class LayoutEditor implements AutoCloseable {
     try (var loads =
         new OrderedTasks<StoredSegment>(
             files.getPool().listLiveShufflers().size(), segments::add)) {
-      for (ByteString digest : manifest.getSegmentDigestsList()) {
+      for (ByteString digest : new LinkedHashSet<>(manifest.getSegmentDigestsList())) {
         BitSet maskedPersons = tombstones.listMaskedPersons(digest);
         loads.submitTask(() -> client.openSegment(digest, maskedPersons));
       }
@@ -92,21 +96,20 @@ public final class LayoutEditor implements AutoCloseable {
     };
   }
 
-  /** Returns an immutable, thread-safe test for the rows that belong to a live person now. */
-  public LongPredicate createLiveRowFilter() throws IOException, InterruptedException {
-    List<BitSet> liveRows =
-        client.listLiveRows(segments.stream().map(StoredSegment::createSnapshot).toList());
-    return rowId ->
-        RowIds.getSiteIndex(rowId) < liveRows.size()
-            && liveRows.get(RowIds.getSiteIndex(rowId)).get(RowIds.getRowIndex(rowId));
+  /** Reads the files of {@code manifest} as aggregators do, and summarizes their live rows. */
+  public StoredRows.Summary summarizeStoredRows(LayoutManifest manifest)
+      throws IOException, InterruptedException {
+    return storedRows.summarizeLayout(
+        manifest,
+        segments.stream().collect(toMap(StoredSegment::getDigest, StoredSegment::getPersonCount)));
   }
 
   /**
    * Stores the layout in which {@code clusters} replace the persons that have their rows or a
    * removed row. A cluster that equals a person leaves that person where it is.
    *
-   * @param isComplete whether {@code clusters} have all live records, and so replace all persons. A
-   *     relink has no serials for the published records that its new rows replace or withdraw.
+   * @param isComplete whether {@code clusters} have all live records, and so replace all persons,
+   *     whatever rows those have
    */
   public LayoutManifest applyClusters(
       ClusterSet clusters, int[] removedSerials, Generation generation, boolean isComplete)
@@ -152,14 +155,15 @@ public final class LayoutEditor implements AutoCloseable {
         writer.addSegment(merged.createSnapshot(), merged.getLiveSlotCount());
         segments.remove(merged);
       }
-      segments.addAll(writer.finishSegments());
+      for (StoredSegment segment : writer.finishSegments()) {
+        addSegment(segment);
+      }
     }
     startBackgroundMerge();
-    List<ByteString> segmentDigests = listDigests(segments);
     return LayoutManifest.newBuilder()
         .setFormatVersion(Layout.FORMAT_VERSION)
-        .addAllSegmentDigests(segmentDigests)
-        .addAllTombstoneDigests(tombstones.writeTombstones(segmentDigests, files))
+        .addAllSegmentDigests(listDigests(segments))
+        .addAllTombstoneDigests(tombstones.writeTombstones(segments, files))
         .build();
   }
 
@@ -197,7 +201,6 @@ public final class LayoutEditor implements AutoCloseable {
   private void maskPerson(StoredSegment segment, int personIndex, int rowCount) {
     if (segment.isLive(personIndex)) {
       segment.maskPerson(personIndex, rowCount);
-      tombstones.addTombstone(segment.getDigest(), personIndex);
     }
   }
 
@@ -259,13 +262,25 @@ public final class LayoutEditor implements AutoCloseable {
     }
     backgroundMerge = null;
     List<BitSet> outdatedRows = client.listLiveRows(merge.selectOutdatedPersons());
+    segments.removeAll(merge.sources());
     for (StoredSegment result : TaskGroup.awaitResult(merge.result())) {
       // No epoch has referenced the file, so nothing has repaired it since the merge.
       StoredSegment segment = client.openSegment(result.getDigest(), new BitSet());
       maskRows(segment, outdatedRows);
-      segments.add(segment);
+      addSegment(segment);
     }
-    segments.removeAll(merge.sources());
+  }
+
+  /** A layout names each digest once, so two segments with equal content become one. */
+  private void addSegment(StoredSegment segment) throws IOException, InterruptedException {
+    int index = listDigests(segments).indexOf(segment.getDigest());
+    if (index < 0) {
+      segments.add(segment);
+    } else {
+      BitSet maskedPersons = segment.copyMaskedPersons();
+      maskedPersons.and(segments.get(index).copyMaskedPersons());
+      segments.set(index, client.openSegment(segment.getDigest(), maskedPersons));
+    }
   }
 
   private static List<ByteString> listDigests(List<StoredSegment> segments) {

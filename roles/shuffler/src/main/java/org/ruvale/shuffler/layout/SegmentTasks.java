@@ -2,6 +2,7 @@ package org.ruvale.shuffler.layout;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.ruvale.protocol.control.LiveRowDigest;
 import org.ruvale.protocol.layout.Bucket;
 import org.ruvale.protocol.layout.MaskedSegment;
 import org.ruvale.protocol.layout.RowIds;
@@ -100,31 +102,39 @@ public final class SegmentTasks {
 
   private static ResolvedClusters resolveRows(ShufflerClusters clusters, LedgerFiles ledger)
       throws IOException, InterruptedException {
-    return new ResolvedClusters(
-        clusters, ledger.readRowIds(clusters.getSerialsCount(), clusters::getSerials));
+    long[] rowIds = ledger.readRowIds(clusters.getSerialsCount(), clusters::getSerials);
+    Failpoints.corruptBit("shuffler.row-id", rowIds);
+    return new ResolvedClusters(clusters, rowIds);
   }
 
   private static ShufflerSegmentSummary summarizeSegment(Segment segment, BitSet maskedPersons) {
     var summary = ShufflerSegmentSummary.newBuilder().setDigest(segment.digest());
     int[] endRows = new int[0];
+    long[] liveRowDigests = new long[0];
     long rowCount = 0;
     for (Bucket bucket : segment.buckets()) {
       summary.addSlotCounts(bucket.slotCount()).addPersonCounts(bucket.getPersonCount());
       for (int element = 0; element < bucket.rowIndexes().length; element++) {
         int site = bucket.siteIndexes()[element];
-        if (site >= 0) {
-          endRows = site < endRows.length ? endRows : Arrays.copyOf(endRows, site + 1);
-          endRows[site] = Math.max(endRows[site], bucket.rowIndexes()[element] + 1);
+        if (site < 0) {
+          continue;
+        }
+        if (site >= endRows.length) {
+          endRows = Arrays.copyOf(endRows, site + 1);
+          liveRowDigests = Arrays.copyOf(liveRowDigests, site + 1);
+        }
+        endRows[site] = Math.max(endRows[site], bucket.rowIndexes()[element] + 1);
+        if (!maskedPersons.get(bucket.firstPersonIndex() + element % bucket.getPersonCount())) {
+          liveRowDigests[site] += LiveRowDigest.hashRow(bucket.rowIndexes()[element]);
           rowCount++;
         }
       }
-      int start = bucket.firstPersonIndex();
-      rowCount -=
-          maskedPersons.get(start, start + bucket.getPersonCount()).stream()
-              .mapToLong(person -> countRows(bucket, person))
-              .sum();
     }
-    return summary.setLiveRowCount(rowCount).addAllEndRows(Ints.asList(endRows)).build();
+    return summary
+        .setLiveRowCount(rowCount)
+        .addAllEndRows(Ints.asList(endRows))
+        .addAllLiveRowDigests(Longs.asList(liveRowDigests))
+        .build();
   }
 
   private ShufflerRowSets listLiveRows(ShufflerMaskedSegment request) throws IOException {

@@ -1,7 +1,8 @@
 package org.ruvale.shuffler.layout;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -21,14 +22,9 @@ final class TombstoneLog {
   private record TombstoneFile(ByteString digest, LayoutTombstones content) {}
 
   private final List<TombstoneFile> tombstoneFiles = new ArrayList<>();
-  private final Map<ByteString, IntArrayList> pendingIndexes = new LinkedHashMap<>();
 
   void addFile(ByteString digest, LayoutTombstones content) {
     tombstoneFiles.add(new TombstoneFile(digest, content));
-  }
-
-  void addTombstone(ByteString segmentDigest, int personIndex) {
-    pendingIndexes.computeIfAbsent(segmentDigest, _ -> new IntArrayList()).add(personIndex);
   }
 
   /** Returns the persons that the stored tombstones mask out of a segment. */
@@ -41,42 +37,60 @@ final class TombstoneLog {
     return maskedPersons;
   }
 
-  /** Stores the new tombstones, and returns the files for a layout of {@code segmentDigests}. */
-  List<ByteString> writeTombstones(List<ByteString> segmentDigests, ShufflerFiles files)
+  /**
+   * Returns files that mask exactly the persons who are masked in {@code segments}. A later segment
+   * can have the content, and thus the digest, of an earlier one, so a stored file stays only if
+   * all of its tombstones still apply.
+   */
+  List<ByteString> writeTombstones(List<StoredSegment> segments, ShufflerFiles files)
       throws IOException, InterruptedException {
-    // A later segment can have the content, and thus the digest, of one that left the layout. So
-    // the tombstones of a segment must leave with it.
-    int firstStaleIndex = 0;
-    while (firstStaleIndex < tombstoneFiles.size()
-        && tombstoneFiles.get(firstStaleIndex).content().getEntriesList().stream()
-            .allMatch(entry -> segmentDigests.contains(entry.getSegmentDigest()))) {
-      firstStaleIndex++;
+    Map<ByteString, BitSet> unstoredMasks = new LinkedHashMap<>();
+    segments.forEach(
+        segment -> unstoredMasks.put(segment.getDigest(), segment.copyMaskedPersons()));
+    int validCount = 0;
+    while (validCount < tombstoneFiles.size()
+        && isContained(tombstoneFiles.get(validCount), unstoredMasks)) {
+      setTombstones(tombstoneFiles.get(validCount++), unstoredMasks, false);
     }
-    pendingIndexes.keySet().retainAll(segmentDigests);
+    tombstoneFiles.subList(validCount, tombstoneFiles.size()).clear();
     while (!tombstoneFiles.isEmpty()
-        && (tombstoneFiles.size() > firstStaleIndex
-            || countTombstones(tombstoneFiles.getLast()) <= 2 * countPendingTombstones())) {
-      for (LayoutTombstones.Entry entry : tombstoneFiles.removeLast().content().getEntriesList()) {
-        if (segmentDigests.contains(entry.getSegmentDigest())) {
-          decodeEntry(entry, personIndex -> addTombstone(entry.getSegmentDigest(), personIndex));
-        }
-      }
+        && countTombstones(tombstoneFiles.getLast()) <= 2 * countPersons(unstoredMasks)) {
+      setTombstones(tombstoneFiles.removeLast(), unstoredMasks, true);
     }
-    if (!pendingIndexes.isEmpty()) {
-      LayoutTombstones content = encodePendingTombstones();
+    unstoredMasks.values().removeIf(BitSet::isEmpty);
+    if (!unstoredMasks.isEmpty()) {
+      LayoutTombstones content = encodeTombstones(unstoredMasks);
       addFile(files.writeFile(content.toByteArray()), content);
-      pendingIndexes.clear();
     }
     return tombstoneFiles.stream().map(TombstoneFile::digest).toList();
   }
 
-  private LayoutTombstones encodePendingTombstones() {
+  private static boolean isContained(TombstoneFile file, Map<ByteString, BitSet> masks) {
+    for (LayoutTombstones.Entry entry : file.content().getEntriesList()) {
+      BitSet unmaskedPersons = new BitSet();
+      decodeEntry(entry, unmaskedPersons::set);
+      unmaskedPersons.andNot(masks.getOrDefault(entry.getSegmentDigest(), new BitSet()));
+      if (!unmaskedPersons.isEmpty()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static void setTombstones(
+      TombstoneFile file, Map<ByteString, BitSet> masks, boolean value) {
+    for (LayoutTombstones.Entry entry : file.content().getEntriesList()) {
+      BitSet mask = requireNonNull(masks.get(entry.getSegmentDigest()));
+      decodeEntry(entry, personIndex -> mask.set(personIndex, value));
+    }
+  }
+
+  private static LayoutTombstones encodeTombstones(Map<ByteString, BitSet> masks) {
     var content = LayoutTombstones.newBuilder().setFormatVersion(Layout.FORMAT_VERSION);
-    pendingIndexes.forEach((segmentDigest, personIndexes) -> {
+    masks.forEach((segmentDigest, mask) -> {
       var entry = content.addEntriesBuilder().setSegmentDigest(segmentDigest);
-      personIndexes.unstableSort(null);
       int previousIndex = 0;
-      for (int personIndex : personIndexes.toIntArray()) {
+      for (int personIndex : mask.stream().toArray()) {
         entry.addPersonIndexDeltas(personIndex - previousIndex);
         previousIndex = personIndex;
       }
@@ -92,8 +106,8 @@ final class TombstoneLog {
     }
   }
 
-  private long countPendingTombstones() {
-    return pendingIndexes.values().stream().mapToLong(IntArrayList::size).sum();
+  private static long countPersons(Map<ByteString, BitSet> masks) {
+    return masks.values().stream().mapToLong(BitSet::cardinality).sum();
   }
 
   private static long countTombstones(TombstoneFile file) {

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.LongPredicate;
 import org.ruvale.protocol.layout.RowIds;
 import org.ruvale.protocol.wire.SiteCiphertextRun;
 import org.ruvale.shuffler.ledger.RecordToken;
@@ -16,9 +15,8 @@ import org.ruvale.shuffler.ledger.RecordToken;
  * @param isAddition whether the record is known to have no earlier serial
  */
 record MixRow(long rowId, RecordToken token, ByteString ciphertext, boolean isAddition) {
-  /** Appends those rows of a site's {@code runs} that {@code isIncluded} selects by row id. */
-  static void unpackRuns(
-      int siteIndex, List<SiteCiphertextRun> runs, LongPredicate isIncluded, List<MixRow> rows) {
+  /** Appends the rows of a site's {@code runs}. */
+  static void unpackRuns(int siteIndex, List<SiteCiphertextRun> runs, List<MixRow> rows) {
     for (SiteCiphertextRun run : runs) {
       BitSet withdrawals = BitSet.valueOf(run.getWithdrawals().asReadOnlyByteBuffer());
       ByteBuffer tokens = run.getRecordTokens().asReadOnlyByteBuffer();
@@ -26,16 +24,14 @@ record MixRow(long rowId, RecordToken token, ByteString ciphertext, boolean isAd
       for (int index = 0; index < run.getRowCount(); index++) {
         long rowId = RowIds.packRowId(siteIndex, (int) run.getFirstRow() + index);
         RecordToken token = RecordToken.readToken(tokens);
-        if (isIncluded.test(rowId)) {
-          rows.add(
-              new MixRow(
-                  rowId,
-                  token,
-                  withdrawals.get(index)
-                      ? ByteString.EMPTY
-                      : run.getCiphertexts().substring(index * size, (index + 1) * size),
-                  run.getAdditionsOnly()));
-        }
+        rows.add(
+            new MixRow(
+                rowId,
+                token,
+                withdrawals.get(index)
+                    ? ByteString.EMPTY
+                    : run.getCiphertexts().substring(index * size, (index + 1) * size),
+                run.getAdditionsOnly()));
       }
     }
   }

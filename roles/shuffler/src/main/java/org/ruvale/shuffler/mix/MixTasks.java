@@ -9,10 +9,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import org.ruvale.protocol.layout.RowIds;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.security.SecretKeys;
@@ -148,14 +146,8 @@ public final class MixTasks {
         pull.getChunksCount() == 0
             ? sites.pullRows(pull.getSiteIndex(), pull.getRows())
             : StoredCiphertexts.readChunks(pool, pull.getChunksList(), pull.getRows());
-    BitSet excludedRows = BitSet.valueOf(pull.getExcludedRows().asReadOnlyByteBuffer());
-    int firstRow = (int) pull.getRows().getFirstRow();
     List<MixRow> rows = new ArrayList<>();
-    MixRow.unpackRuns(
-        pull.getSiteIndex(),
-        runs,
-        rowId -> !excludedRows.get(RowIds.getRowIndex(rowId) - firstRow),
-        rows);
+    MixRow.unpackRuns(pull.getSiteIndex(), runs, rows);
     return rows;
   }
 

@@ -7,7 +7,6 @@ import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Optional;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.node.TaskGroup;
@@ -74,23 +73,19 @@ public record Mixer(
         index ->
             ShufflerMixRequest.newBuilder()
                 .setNonce(nonce)
-                .setPart(range.describePart(source, index, mixCount, _ -> true))
+                .setPart(range.describePart(source, index, mixCount))
                 .build());
   }
 
   /**
    * Mixes rows that linkers may have seen before, in one uniform shuffle of all of them. Mixes that
    * followed the sites' logs would let a linker match records with those of earlier mixes.
-   *
-   * @param isIncluded selects rows by row id
    */
-  public Generation remixRows(RowRange range, LongPredicate isIncluded)
-      throws IOException, InterruptedException {
+  public Generation remixRows(RowRange range) throws IOException, InterruptedException {
     int mixCount = range.countParts((int) Math.ceil(maxMixRows * MEAN_BUCKET_FRACTION));
     ByteString nonce = createNonce();
     try (var shuffle =
-        new ExternalShuffle(
-            pool, mixCount, index -> range.describePart(source, index, mixCount, isIncluded))) {
+        new ExternalShuffle(pool, mixCount, index -> range.describePart(source, index, mixCount))) {
       shuffle.writeAllRuns();
       return sendMixes(
           range,

@@ -3,7 +3,6 @@ package org.ruvale.shuffler.mix;
 import com.google.common.collect.DiscreteDomain;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
-import com.google.protobuf.ByteString;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -16,9 +15,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
-import org.ruvale.protocol.layout.RowIds;
 import org.ruvale.protocol.mix.CollisionEstimate;
 import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.wire.ControlDeferredRows;
@@ -141,22 +138,15 @@ public record RowRange(
     return Math.toIntExact(Math.ceilDiv(countRows(), maxPartRows));
   }
 
-  /** Returns the same fraction of every site's rows, as far as {@code isIncluded} selects them. */
-  ShufflerPart describePart(
-      EncodingSource source, int index, int partCount, LongPredicate isIncluded) {
+  /** Returns the same fraction of every site's rows. */
+  ShufflerPart describePart(EncodingSource source, int index, int partCount) {
     ShufflerPart.Builder part = ShufflerPart.newBuilder();
     for (int site = 0; site < endRows.size(); site++) {
       for (SiteEncodingRequest.Builder request : createRequests(site, index, partCount)) {
-        int firstRow = (int) request.getFirstRow();
-        BitSet excludedRows = new BitSet();
-        for (int row = firstRow; row < request.getEndRow(); row++) {
-          excludedRows.set(row - firstRow, !isIncluded.test(RowIds.packRowId(site, row)));
-        }
         part.addPullsBuilder()
             .setSiteIndex(site)
             .setRows(request)
-            .addAllChunks(source.listChunks(site, firstRow, request.getEndRow()))
-            .setExcludedRows(ByteString.copyFrom(excludedRows.toByteArray()));
+            .addAllChunks(source.listChunks(site, request.getFirstRow(), request.getEndRow()));
       }
     }
     return part.build();

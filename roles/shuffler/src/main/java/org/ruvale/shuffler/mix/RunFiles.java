@@ -6,6 +6,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.zip.CRC32C;
 import org.ruvale.protocol.mix.TransportCipher;
 import org.ruvale.protocol.node.Caches;
 import org.ruvale.protocol.wire.ShufflerBucketRequest;
@@ -31,8 +33,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * This shuffler's temporary files of an external shuffle. Each has some rows, partitioned into
- * buckets by record token, after a table of the buckets' offsets. Tokens are pseudorandom, so a
- * bucket says nothing about a row's site, age or earlier mix. Thread-safe.
+ * buckets by record token, after a table of the buckets' offsets. A bucket ends in a CRC32C. Tokens
+ * are pseudorandom, so a bucket says nothing about a row's site, age or earlier mix. Thread-safe.
  */
 final class RunFiles {
   private static final Logger LOGGER = LoggerFactory.getLogger(RunFiles.class);
@@ -60,16 +62,24 @@ final class RunFiles {
     int bucketCount = request.getBucketCount();
     int[] offsets = new int[bucketCount + 1];
     offsets[0] = offsets.length * Integer.BYTES;
+    Arrays.fill(offsets, 1, offsets.length, Integer.BYTES);
     rows.forEach(
         row -> offsets[getBucket(row, bucketCount) + 1] += HEADER_BYTES + row.ciphertext().size());
     Arrays.parallelPrefix(offsets, Math::addExact);
     ByteBuffer content = ByteBuffer.allocate(offsets[bucketCount]);
     content.asIntBuffer().put(offsets);
+    int[] starts = offsets.clone();
     for (MixRow row : rows) {
       int bucket = getBucket(row, bucketCount);
       row.token().writeTo(content.position(offsets[bucket]).putLong(row.rowId()));
       row.ciphertext().copyTo(content.putInt(row.ciphertext().size()));
       offsets[bucket] = content.position();
+    }
+    for (int bucket = 0; bucket < bucketCount; bucket++) {
+      content.putInt(
+          offsets[bucket],
+          computeChecksum(
+              content.array(), starts[bucket], offsets[bucket] - starts[bucket], bucket));
     }
     Path path = getPath(request.getShuffleId(), request.getRunIndex());
     MoreFiles.createParentDirectories(path);
@@ -85,9 +95,14 @@ final class RunFiles {
           new RandomAccessFile(getPath(request.getRuns().getShuffleId(), runIndex).toFile(), "r")) {
         file.seek((long) request.getBucket() * Integer.BYTES);
         file.readFully(offsets.array());
-        byte[] rows = new byte[offsets.getInt(Integer.BYTES) - offsets.getInt(0)];
-        file.seek(offsets.getInt(0));
+        long start = offsets.getInt(0);
+        long end = offsets.getInt(Integer.BYTES);
+        checkIntact(start >= 0 && start + Integer.BYTES <= end && end <= file.length(), runIndex);
+        byte[] rows = new byte[(int) (end - start) - Integer.BYTES];
+        file.seek(start);
         file.readFully(rows);
+        checkIntact(
+            file.readInt() == computeChecksum(rows, 0, rows.length, request.getBucket()), runIndex);
         parts.add(UnsafeByteOperations.unsafeWrap(rows));
       }
     }
@@ -123,6 +138,20 @@ final class RunFiles {
             shuffleId,
             () -> parentDirectory.resolve(Long.toHexString(shuffleId)))
         .resolve(Integer.toString(runIndex));
+  }
+
+  /** Covers the bucket's index too, so that a wrong offset cannot select another intact bucket. */
+  private static int computeChecksum(byte[] bytes, int offset, int length, int bucket) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(Ints.toByteArray(bucket));
+    checksum.update(bytes, offset, length);
+    return (int) checksum.getValue();
+  }
+
+  private static void checkIntact(boolean isIntact, int runIndex) throws IOException {
+    if (!isIntact) {
+      throw new IOException("Run " + runIndex + " of a shuffle is corrupt");
+    }
   }
 
   private static int getBucket(MixRow row, int bucketCount) {

@@ -25,8 +25,8 @@ class MixTest {
     SiteCiphertextRun withdrawsRecord2 =
         createRun(3, 2, 1).toBuilder().setWithdrawals(ByteString.copyFrom(new byte[] {1})).build();
     List<MixRow> rows = new ArrayList<>();
-    MixRow.unpackRuns(0, List.of(createRun(0, 1, 2, 3), withdrawsRecord2), _ -> true, rows);
-    MixRow.unpackRuns(1, List.of(createRun(7, 4, 5)), rowId -> rowId != packRowId(1, 8), rows);
+    MixRow.unpackRuns(0, List.of(createRun(0, 1, 2, 3), withdrawsRecord2), rows);
+    MixRow.unpackRuns(1, List.of(createRun(7, 4)), rows);
     Mix mix = Mix.shuffleRows(rows, KEY);
 
     assertThat(mix.rowIds())
@@ -45,7 +45,7 @@ class MixTest {
         createRun(0, 1).toBuilder().setWithdrawals(ByteString.copyFrom(new byte[] {1})).build();
     SiteCiphertextRun additions = createRun(1, 1, 2).toBuilder().setAdditionsOnly(true).build();
     List<MixRow> rows = new ArrayList<>();
-    MixRow.unpackRuns(0, List.of(withdrawal, additions), _ -> true, rows);
+    MixRow.unpackRuns(0, List.of(withdrawal, additions), rows);
 
     Mix mix = Mix.shuffleRows(rows, KEY);
 
@@ -56,7 +56,7 @@ class MixTest {
   @Test
   void ordersRowsByTheKeyAlone() {
     List<MixRow> rows = new ArrayList<>();
-    MixRow.unpackRuns(0, List.of(createRun(0, IntStream.range(0, 100).toArray())), _ -> true, rows);
+    MixRow.unpackRuns(0, List.of(createRun(0, IntStream.range(0, 100).toArray())), rows);
     long[] order = Mix.shuffleRows(rows, KEY).rowIds();
 
     assertThat(Mix.shuffleRows(rows, KEY).rowIds()).isEqualTo(order);

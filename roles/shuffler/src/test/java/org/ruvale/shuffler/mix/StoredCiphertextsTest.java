@@ -150,7 +150,7 @@ class StoredCiphertextsTest {
   private static List<MixRow> unpackRows(EncodingSource source, SiteEncodingRequest request)
       throws Exception {
     List<MixRow> rows = new ArrayList<>();
-    MixRow.unpackRuns(0, source.pullRows(0, request), _ -> true, rows);
+    MixRow.unpackRuns(0, source.pullRows(0, request), rows);
     return rows;
   }
 

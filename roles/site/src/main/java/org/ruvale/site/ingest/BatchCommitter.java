@@ -27,6 +27,7 @@ import org.ruvale.protocol.wire.SiteUnchangedUpload;
 import org.ruvale.site.SiteDirectory;
 import org.ruvale.site.SiteSecrets;
 import org.ruvale.site.log.BatchLog;
+import org.ruvale.site.log.LiveRows;
 import org.ruvale.site.log.LogFollower;
 import org.ruvale.site.log.RecordIndex;
 import org.ruvale.site.segment.BatchSummary;
@@ -259,7 +260,8 @@ public final class BatchCommitter {
    * batch}: its changes are then out of date.
    */
   private Optional<ControlBatch> appendEntry(
-      ControlBatch.Builder entry, ParsedBatch batch, RowChanges changes, long comparedRowCount) {
+      ControlBatch.Builder entry, ParsedBatch batch, RowChanges changes, long comparedRowCount)
+      throws IOException {
     commitLock.lock();
     try {
       while (true) {
@@ -270,6 +272,8 @@ public final class BatchCommitter {
         }
         entry.setReplacingRowCount(
             head.getReplacingRowCount() + changes.corrected() + changes.withdrawn());
+        entry.setLiveRowDigest(
+            new LiveRows(log, index).computeDigest(entry.setFirstRow(head.getRowCount()).build()));
         try {
           return Optional.of(control.commitBatch(entry.setSequence(head.getBatchCount()).build()));
         } catch (ControlException e) {

@@ -66,13 +66,18 @@ public final class BatchLog {
         entry.getSequence(),
         entry.getFirstRow(),
         getRowCount());
+    StoredBatch batch = openBatch(entry);
+    entries.storeEntry(entry);
+    directory.writeBatchOrder(entry.getSequence(), SiteDirectory.getSegmentName(entry.getDigest()));
+    lastBatchesByUpload.put(entry.getMetadata(), batch);
+    batchesByFirstRow.put(entry.getFirstRow(), batch);
+  }
+
+  /** Verifies and indexes the stored segment of a batch, which need not be committed. */
+  StoredBatch openBatch(ControlBatch entry) throws IOException {
     String name = SiteDirectory.getSegmentName(entry.getDigest());
     try (MappedFile file = mapSegment(entry)) {
-      var batch = new StoredBatch(entry, new Segment(store.getLocalStore().getPath(name), file));
-      entries.storeEntry(entry);
-      directory.writeBatchOrder(entry.getSequence(), name);
-      lastBatchesByUpload.put(entry.getMetadata(), batch);
-      batchesByFirstRow.put(entry.getFirstRow(), batch);
+      return new StoredBatch(entry, new Segment(store.getLocalStore().getPath(name), file));
     }
   }
 

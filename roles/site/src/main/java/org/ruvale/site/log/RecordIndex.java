@@ -92,13 +92,21 @@ public final class RecordIndex {
     return recordIds;
   }
 
-  private Stream<IndexedRowGroup> listRowGroups(long firstRow, long endRow) {
+  Stream<IndexedRowGroup> listRowGroups(long firstRow, long endRow) {
     log.listRowGroups(firstRow, endRow)
         .filter(rowGroup -> !rowGroupsByFirstRow.containsKey(rowGroup.getFirstRow()))
         .gather(Gatherers.mapConcurrent(threadCount, this::indexRowGroup))
         .forEach(rowGroup -> rowGroupsByFirstRow.put(rowGroup.reference().getFirstRow(), rowGroup));
     return log.listRowGroups(firstRow, endRow)
         .map(rowGroup -> rowGroupsByFirstRow.get(rowGroup.getFirstRow()));
+  }
+
+  /** Indexes a batch that is not in the log yet, and keeps nothing of it. */
+  List<IndexedRowGroup> indexBatch(StoredBatch batch) {
+    return batch.segment().getRowGroups().stream()
+        .map(frame -> new RowGroupReference(batch, frame))
+        .gather(Gatherers.mapConcurrent(threadCount, this::indexRowGroup))
+        .toList();
   }
 
   private IndexedRowGroup indexRowGroup(RowGroupReference reference) {

@@ -23,6 +23,7 @@ import org.ruvale.site.SiteSecrets;
 import org.ruvale.site.input.InputFormat;
 import org.ruvale.site.log.BatchEntries;
 import org.ruvale.site.log.BatchLog;
+import org.ruvale.site.log.LiveRows;
 import org.ruvale.site.log.RecordIndex;
 import org.ruvale.site.segment.BatchSummary;
 import org.ruvale.site.segment.RowGroup;
@@ -42,6 +43,7 @@ public final class TestSite {
   final BatchLog log;
   final RecordIndex index;
   NameCounts nameCounts = NameCounts.EMPTY;
+  boolean recordsLiveRowDigests = true;
   private final SiteSecrets secrets;
   private final FileStore store;
   private final UploadReader reader;
@@ -99,13 +101,16 @@ public final class TestSite {
         StoredFile file =
             output.commit(
                 digest -> SiteDirectory.getSegmentName(secrets.computeBatchDigest(digest)));
-        log.appendBatch(
+        ControlBatch.Builder entry =
             ControlBatch.newBuilder()
                 .setSequence(log.getBatchCount())
                 .setFirstRow(log.getRowCount())
                 .setRowCount(changes.getRowCount())
-                .setDigest(secrets.computeBatchDigest(file.digest()))
-                .build());
+                .setDigest(secrets.computeBatchDigest(file.digest()));
+        if (recordsLiveRowDigests) {
+          entry.setLiveRowDigest(new LiveRows(log, index).computeDigest(entry.build()));
+        }
+        log.appendBatch(entry.build());
       }
       return log.readSummary(log.getBatchOfRow(log.getRowCount() - 1));
     }

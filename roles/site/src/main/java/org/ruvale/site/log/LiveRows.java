@@ -1,0 +1,108 @@
+package org.ruvale.site.log;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
+import org.ruvale.protocol.control.LiveRowDigest;
+import org.ruvale.protocol.wire.ControlBatch;
+import org.ruvale.site.input.Header;
+import org.ruvale.site.log.RecordIndex.IndexedRowGroup;
+
+/**
+ * Computes a batch's {@link LiveRowDigest} from the stored segments. A row is live if it is the
+ * last with its {@code record_id}, and no withdrawal.
+ */
+public record LiveRows(BatchLog log, RecordIndex index) {
+  /** Bounds the record ids in memory. */
+  private static final int MAX_KEYS_PER_PASS = 1 << 19;
+
+  /**
+   * Returns the digest after a batch whose segment is stored.
+   *
+   * @param entry has the batch's {@code digest}, and a {@code first_row} that the log has reached
+   */
+  public long computeDigest(ControlBatch entry) throws IOException {
+    long endRow = entry.getFirstRow();
+    ControlBatch previous =
+        endRow == 0 ? ControlBatch.getDefaultInstance() : log.getBatchOfRow(endRow - 1).entry();
+    long coveredRowCount = previous.hasLiveRowDigest() ? endRow : 0;
+    List<IndexedRowGroup> covered = index.listRowGroups(0, coveredRowCount).toList();
+    List<IndexedRowGroup> added =
+        Stream.concat(
+                index.listRowGroups(coveredRowCount, endRow),
+                index.indexBatch(log.openBatch(entry)).stream())
+            .toList();
+    long digest = previous.getLiveRowDigest();
+    for (IndexedRowGroup group : added) {
+      for (int row = 0; row < group.keys().length; row++) {
+        digest += hashRow(group, row);
+      }
+    }
+    LongSet keys = findRepeatedKeys(covered, added);
+    int passCount = Math.ceilDiv(keys.size(), MAX_KEYS_PER_PASS);
+    for (int pass = 0; pass < passCount; pass++) {
+      int remainder = pass;
+      digest -=
+          sumReplacedRows(
+              Stream.concat(covered.stream(), added.stream()).toList(),
+              coveredRowCount,
+              key -> Math.floorMod(key, passCount) == remainder && keys.contains(key));
+    }
+    return digest;
+  }
+
+  /** Returns the keys of {@code added} that more than one row has. */
+  private static LongSet findRepeatedKeys(
+      List<IndexedRowGroup> covered, List<IndexedRowGroup> added) {
+    long[] addedKeys = added.stream().flatMapToLong(group -> Arrays.stream(group.keys())).toArray();
+    Arrays.parallelSort(addedKeys);
+    LongSet keys = new LongOpenHashSet();
+    for (int index = 1; index < addedKeys.length; index++) {
+      if (addedKeys[index] == addedKeys[index - 1]) {
+        keys.add(addedKeys[index]);
+      }
+    }
+    covered.stream()
+        .flatMapToLong(group -> Arrays.stream(group.keys()))
+        .filter(key -> Arrays.binarySearch(addedKeys, key) >= 0)
+        .forEach(keys::add);
+    return keys;
+  }
+
+  /** Returns the digest of the selected rows that a row from {@code firstAddedRow} on replaces. */
+  private long sumReplacedRows(
+      List<IndexedRowGroup> groups, long firstAddedRow, LongPredicate isSelected) {
+    Map<String, Long> hashesByRecordId = new HashMap<>();
+    long digest = 0;
+    for (IndexedRowGroup group : groups) {
+      long[] keys = group.keys();
+      if (Arrays.stream(keys).noneMatch(isSelected)) {
+        continue;
+      }
+      String[] recordIds =
+          log.readRowGroup(group.reference())
+              .readTexts(Header.RECORD_ID, row -> isSelected.test(keys[row]));
+      for (int row = 0; row < keys.length; row++) {
+        if (isSelected.test(keys[row])) {
+          Long replacedHash = hashesByRecordId.put(recordIds[row], hashRow(group, row));
+          if (replacedHash != null && group.reference().getFirstRow() >= firstAddedRow) {
+            digest += replacedHash;
+          }
+        }
+      }
+    }
+    return digest;
+  }
+
+  private static long hashRow(IndexedRowGroup group, int row) {
+    return group.withdrawals().get(row)
+        ? 0
+        : LiveRowDigest.hashRow(group.reference().getFirstRow() + row);
+  }
+}
