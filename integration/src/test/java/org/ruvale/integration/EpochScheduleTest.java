@@ -27,9 +27,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.IngestOptions;
+import org.ruvale.cluster.NetworkStatus;
 import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.protocol.config.ConfigFiles;
+import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.node.Failpoints;
@@ -37,6 +39,7 @@ import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.verification.evaluation.LinkReader;
 import org.ruvale.verification.oracle.EpochLinks;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The policy of a real network, with a short interval. Each test leaves no batch unpublished. */
@@ -198,21 +201,30 @@ class EpochScheduleTest {
   /** It runs last, because it changes the sites' shares. */
   @Test
   @Order(Integer.MAX_VALUE)
-  void backfillAndLateFirstLoadArePublishedInPartsAndDelayNothing() throws Exception {
-    JsonNode firstLoad = commitBatch("late", 5000);
+  void backfillAndLateFirstLoadArePublishedOnlyWholeAndDelayNothing() throws Exception {
+    Path file = Files.writeString(cluster.directory.resolve("load.csv"), HEADER + createRows(5000));
+    CommandResult command = cluster.runCommand("ingest --json --site late " + file);
+    assertThat(command.exitStatus()).isEqualTo(3);
+    assertThat(command.errorOutput()).contains("--site late --mix-delay 0");
+    JsonNode firstLoad = JsonMapper.shared().readTree(command.output());
     int firstId = nextRecordId;
-    JsonNode backfill = commitRows("registry", createRows(4000) + createWithdrawals(35_000, 40));
+    String firstRows = createRows(200);
+    JsonNode backfill =
+        commitRows("registry", firstRows + createRows(3800) + createWithdrawals(35_000, 40));
+    waitUntil(
+        "a deferred batch", TIMEOUT, () -> fetchReceipt("registry", backfill).has("deferred"));
     for (String site : List.of("registry", "late")) {
-      JsonNode batch = site.equals("late") ? firstLoad : backfill;
-      waitUntil("a deferred batch", TIMEOUT, () -> fetchReceipt(site, batch).has("expected_by"));
       JsonNode status = researcher.fetchDocument("/v1/status").at("/sites/" + SITES.indexOf(site));
-      assertThat(Instant.parse(status.path("expected_by").asString())).isAfter(Instant.now());
+      assertThat(status.path("deferred").asBoolean()).isTrue();
     }
-    assertThat(fetchReceipt("late", firstLoad).path("detail").asString())
-        .contains("--site late --mix-delay 0");
     long epoch = readLatestEpoch().getNumber();
     Thread.sleep(INTERVAL.multipliedBy(2));
     assertThat(readLatestEpoch().getNumber()).isEqualTo(epoch);
+
+    // A file that repeats rows of the backfill waits for it, with or without rows of its own.
+    String repeatedRow = firstRows.lines().toList().getLast() + "\n";
+    int dependentId = nextRecordId;
+    JsonNode dependent = commitRows("registry", repeatedRow + createRows(10));
 
     // A later batch overtakes the backfill, and withdraws and corrects records of it.
     long[] before = countLinkedRows(epoch);
@@ -222,23 +234,36 @@ class EpochScheduleTest {
             .collect(Collectors.joining());
     JsonNode later = commitRows("registry", createWithdrawals(firstId, 50) + corrections);
     cluster.createSiteClient("registry").waitUntilAcknowledged(later, Instant.now().plus(TIMEOUT));
+    JsonNode unchanged = commitRows("registry", repeatedRow);
     assertThat(publishUsualBatches())
         .isEqualTo(epoch + 1)
         .isEqualTo(waitForEpoch("registry", later));
-    assertThat(countLinkedRows(epoch + 1)[3] - before[3]).isBetween(350L, 550L);
-    assertThat(fetchReceipt("registry", backfill).path("status").asString()).isEqualTo("committed");
+    assertThat(countLinkedRows(epoch + 1))
+        .containsExactly(before[0] + 2000, before[1] + 1500, before[2] + 50, 0);
+    for (JsonNode batch : List.of(backfill, dependent, unchanged)) {
+      JsonNode receipt = fetchReceipt("registry", batch);
+      assertThat(receipt.path("status").asString()).isEqualTo("committed");
+      assertThat(receipt.path("deferred").asBoolean()).isTrue();
+    }
     assertThat(listLinkedRecordIds(epoch + 1))
-        .contains("r35040", "r" + (firstId + 99))
-        .doesNotContainAnyElementsOf(
-            IntStream.range(35_000, 35_040).mapToObj(id -> "r" + id).toList());
-    JsonNode incomplete = runNewQuery().path("incomplete");
-    assertThat(incomplete.path("sites")).hasToString("[\"registry\",\"late\"]");
-    assertThat(incomplete.path("warning").asString()).contains("registry, late");
+        .contains("r35000", "r" + (firstId + 99))
+        .doesNotContain("r" + dependentId);
+    JsonNode result = runNewQuery();
+    assertThat(result.path("sites")).hasToString("[\"hospital\",\"clinic\",\"registry\"]");
+    assertThat(result.at("/incomplete/sites")).hasToString("[\"registry\",\"late\"]");
+    String warning = "no records of late; this epoch lacks a deferred batch of registry";
+    assertThat(result.at("/incomplete/warning").asString()).contains(warning);
+    assertThat(
+            researcher
+                .fetchResultRows(result.path("query_id").asString())
+                .at("/rows/0/warning")
+                .asString())
+        .contains(warning);
 
-    // No epoch needs a site with deferred rows, or the shuffler that published the last part.
+    // No epoch needs a site with deferred rows, or the previous lease holder.
     String holder = findLeaseHolder();
     killNodes("late-1", "late-2", holder);
-    assertThat(countLinkedRows(publishUsualBatches())[3]).isEqualTo(countLinkedRows(epoch + 1)[3]);
+    assertThat(countLinkedRows(publishUsualBatches())[3]).isZero();
     cluster.startNodes("late-1", "late-2", holder);
 
     // A key rotation publishes no deferred row.
@@ -247,25 +272,41 @@ class EpochScheduleTest {
     waitUntil("the rotation", TIMEOUT, () -> readLatestEpoch().getKeyVersion() == keyVersion);
     assertThat(countLinkedRows(epoch + 3)).isEqualTo(countLinkedRows(epoch + 2));
 
-    while (cluster.admin.getControl().readState().countUnpublishedBatches("registry") > 0) {
-      long next = publishUsualBatches();
-      assertThat(next).isLessThan(epoch + 20);
-      long[] previous = countLinkedRows(next - 1);
-      long[] current = countLinkedRows(next);
-      double mixSize = LongStream.of(current).sum() - LongStream.of(previous).sum();
-      // Their shares of all records were 15% and 11% when they committed these batches.
-      assertThat((current[2] - previous[2]) / mixSize).isLessThan(0.15);
-      assertThat((current[3] - previous[3]) / mixSize).isPositive().isLessThan(0.11);
-    }
-    assertThat(waitForEpoch("registry", backfill)).isEqualTo(readLatestEpoch().getNumber());
-
-    // The site's own choice publishes the remainder alone.
-    assertThat(fetchReceipt("late", firstLoad).path("status").asString()).isEqualTo("committed");
+    // A site's own choice publishes its batches alone.
     assertThat(cluster.runCommand("site policy --site late --mix-delay 0").exitStatus()).isZero();
-    assertThat(listLinkedRecordIds(waitForEpoch("late", firstLoad)))
+    assertThat(countLinkedRows(waitForEpoch("late", firstLoad))[3]).isEqualTo(5000);
+    assertThat(cluster.runCommand("site policy --site registry --mix-delay 0").exitStatus())
+        .isZero();
+    long lastEpoch = waitForEpoch("registry", backfill);
+    assertThat(waitForEpoch("registry", dependent)).isEqualTo(lastEpoch);
+    assertThat(waitForEpoch("registry", unchanged)).isEqualTo(lastEpoch);
+    assertThat(listLinkedRecordIds(lastEpoch))
         .doesNotHaveDuplicates()
-        .doesNotContain("r" + firstId);
+        .contains("r" + dependentId)
+        .doesNotContain("r" + firstId, "r35000");
     assertThat(runNewQuery().has("incomplete")).isFalse();
+  }
+
+  @Test
+  void intervalOfZeroPublishesAWaitingBatch() throws Exception {
+    JsonNode waiting = ingestBatch("registry", 15);
+    waitForPostponement("mix_singles_out_site");
+    setNetworkField("/privacy", "epoch_interval_seconds", 0);
+    try {
+      assertThat(waitForEpoch("registry", waiting))
+          .isLessThan(waitForEpoch("clinic", commitBatch("clinic", 75)));
+    } finally {
+      setNetworkField("/privacy", "epoch_interval_seconds", INTERVAL.toSeconds());
+      waitUntil(
+          "one version of the description",
+          TIMEOUT,
+          () -> {
+            Long version =
+                NetworkConfig.read(cluster.local.getDirectory().resolve("network.yaml")).version();
+            return NetworkStatus.fetch(cluster.admin).nodes().stream()
+                .allMatch(node -> version.equals(node.networkVersion()));
+          });
+    }
   }
 
   @Test

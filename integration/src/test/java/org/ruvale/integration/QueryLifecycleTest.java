@@ -114,6 +114,9 @@ class QueryLifecycleTest {
     assertThat(researcher.runQuery(BY_SITE).parseBody().path("sites"))
         .map(JsonNode::asString)
         .containsExactly("north", "south");
+    assertThat(researcher.runQuery(BY_SITE).parseBody().at("/incomplete/sites"))
+        .map(JsonNode::asString)
+        .containsExactly(LATE_SITE);
 
     JsonNode problem = assertRefusal(BY_SITE + "sites: [north, late]", "site_without_data");
 

@@ -15,7 +15,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -28,7 +28,7 @@ public final class SiteClient {
   private static final int WAIT_SECONDS = 10;
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
   private static final List<String> PROGRESS_FIELDS =
-      List.of("status", "epoch", "next_epoch_at", "expected_by", "postponement", "detail");
+      List.of("status", "epoch", "next_epoch_at", "deferred", "postponement", "detail");
 
   private final FailoverTransport transport;
   private final String token;
@@ -79,24 +79,21 @@ public final class SiteClient {
    */
   public JsonNode waitUntilAcknowledged(JsonNode batch, Instant deadline)
       throws IOException, InterruptedException {
-    return waitUntilAcknowledged(batch, deadline, _ -> {});
+    return pollReceipt(batch, deadline, _ -> false);
   }
 
   /**
-   * Waits likewise.
-   *
-   * @param onDeferred receives the explanation, once, if the batch is published in parts
+   * Waits likewise, but returns a committed receipt as soon as it has the field {@code deferred}.
    */
-  public JsonNode waitUntilAcknowledged(
-      JsonNode batch, Instant deadline, Consumer<String> onDeferred)
+  public JsonNode waitUntilAcknowledgedOrDeferred(JsonNode batch, Instant deadline)
+      throws IOException, InterruptedException {
+    return pollReceipt(batch, deadline, receipt -> receipt.has("deferred"));
+  }
+
+  private JsonNode pollReceipt(JsonNode batch, Instant deadline, Predicate<JsonNode> isFinal)
       throws IOException, InterruptedException {
     JsonNode receipt = batch;
-    boolean isDeferred = false;
-    while (receipt.path("status").asString("").equals("committed")) {
-      if (!isDeferred && receipt.has("expected_by")) {
-        isDeferred = true;
-        onDeferred.accept(receipt.path("detail").asString());
-      }
+    while (receipt.path("status").asString("").equals("committed") && !isFinal.test(receipt)) {
       if (Instant.now().isAfter(deadline)) {
         throw new IOException(
             "timeout: batch "

@@ -102,6 +102,15 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void detectsAnEpochWithPartOfABatch() {
+    long endRow = history.listUploads("hospital-01").getFirst().rowCount();
+    List<Event> events = new ArrayList<>(history.events());
+    events.add(new Event.DeferredRows(1, "hospital-01", 0, 1, endRow));
+    assertViolation(
+        BatchCheck.findViolations(new History(directory, events)), Promise.BATCHES, "only part");
+  }
+
+  @Test
   void detectsAnEpochWithoutAnAcknowledgedBatch() {
     assertThat(history.listEvents(Event.Acknowledgement.class)).isNotEmpty();
     History edited =

@@ -21,12 +21,10 @@ final class EpochCommand {
       schedule
           .findPostponement()
           .ifPresent(postponement -> System.err.println(postponement.detail()));
-      for (String site : schedule.network().sites()) {
-        schedule
-            .findExpectedCompletion(site)
-            .ifPresent(time ->
-                System.err.printf("The deferred batches of %s are expected by %s.%n", site, time));
-      }
+      schedule.network().sites().stream()
+          .filter(schedule::hasDeferredBatches)
+          .map(EpochSchedule::explainDeferral)
+          .forEach(System.err::println);
       Duration timeout =
           timeoutOption.isExplicit()
               ? timeoutOption.getTimeout()

@@ -27,6 +27,9 @@ import tools.jackson.databind.node.ObjectNode;
     description =
         "Ingest files at a site, one batch for each, and wait until they are acknowledged.")
 final class IngestCommand implements Callable<Integer> {
+  /** All files are durable, but one is deferred. Status 0 would promise the next epoch. */
+  private static final int DEFERRED_EXIT_STATUS = 3;
+
   @Mixin ProfileOption profileOption;
   @Mixin OutputOption output;
   @Mixin InputFormatOptions format;
@@ -90,20 +93,21 @@ final class IngestCommand implements Callable<Integer> {
         throw e;
       }
     }
+    int exitStatus = 0;
     for (int index = 0; index < files.size(); index++) {
       Path file = files.get(index);
       JsonNode batch = batches.get(index);
       if (!noWait) {
-        batch =
-            client.waitUntilAcknowledged(
-                batch,
-                Instant.now().plus(timeout),
-                detail -> System.err.println(file + ": " + detail));
+        batch = client.waitUntilAcknowledgedOrDeferred(batch, Instant.now().plus(timeout));
+      }
+      if (batch.has("deferred")) {
+        System.err.println(file + ": " + batch.path("detail").asString());
+        exitStatus = noWait ? 0 : DEFERRED_EXIT_STATUS;
       }
       ObjectNode report = batch.asObject().objectNode().put("file", file.toString());
       output.printDocument(report.setAll(batch.asObject()));
     }
-    return 0;
+    return exitStatus;
   }
 
   private static JsonNode uploadFile(SiteClient client, Path file, IngestOptions options)

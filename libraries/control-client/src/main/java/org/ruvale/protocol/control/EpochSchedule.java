@@ -19,6 +19,9 @@ import org.ruvale.protocol.wire.ShufflerSiteStatus;
 public record EpochSchedule(NetworkConfig network, NetworkState state) {
   public static final String REGISTER_PREFIX = "linkage/site/";
 
+  /** Bounds the size of the registers. A site's further batches wait behind its deferred ones. */
+  public static final int MAX_DEFERRED_COUNT = 1000;
+
   /**
    * An epoch that was not cut at its scheduled time.
    *
@@ -52,10 +55,7 @@ public record EpochSchedule(NetworkConfig network, NetworkState state) {
     stored.getDeferredSequencesList().stream()
         .filter(sequence -> sequence >= published.getBatchCount())
         .forEach(status::addDeferredSequences);
-    return status
-        .setExpectedByMillis(
-            status.getDeferredSequencesCount() > 0 ? stored.getExpectedByMillis() : 0)
-        .build();
+    return status.build();
   }
 
   /** Returns whether a batch is published or is certain to be in the next epoch. */
@@ -65,11 +65,23 @@ public record EpochSchedule(NetworkConfig network, NetworkState state) {
         && !status.getDeferredSequencesList().contains(sequence);
   }
 
-  /** Returns when the site's deferred batches are expected to be published, if it has any. */
-  public Optional<Instant> findExpectedCompletion(String site) {
-    return Optional.of(getStatus(site))
-        .filter(status -> status.getDeferredSequencesCount() > 0)
-        .map(status -> Instant.ofEpochMilli(status.getExpectedByMillis()));
+  public boolean hasDeferredBatches(String site) {
+    return getStatus(site).getDeferredSequencesCount() > 0;
+  }
+
+  /** Returns whether a batch waits for a mix with room, or for its site's mix delay. */
+  public boolean isDeferred(String site, long sequence) {
+    ShufflerSiteStatus status = getStatus(site);
+    return network.getEpochInterval().isPositive()
+        && (status.getDeferredSequencesList().contains(sequence)
+            || (status.getDeferredSequencesCount() >= MAX_DEFERRED_COUNT
+                && sequence >= status.getAcknowledgedBatchCount()));
+  }
+
+  /** Returns why the deferred batches of {@code site} wait, and the remedy, for a person. */
+  public static String explainDeferral(String site) {
+    return "A batch far above the usual volume of %s would show the linkers which encodings come from that site, so it is deferred, with the batches that repeat rows of it. A backlog of ordinary files is published over the next epochs. A backfill or first load waits until a mix has room for all of it, which may never happen. To accept that disclosure and publish it in the next epoch, the site runs `ruvale site policy --site %s --mix-delay 0`."
+        .formatted(site, site);
   }
 
   public ControlWatermark getPublished(String site) {
@@ -127,7 +139,7 @@ public record EpochSchedule(NetworkConfig network, NetworkState state) {
           .formatted(names);
     }
     if (cause == ShufflerPostponement.Cause.FIRST_LOADS_MISSING) {
-      return "The first epoch is postponed: some sites have sent no batch, and a later first load is published only in small parts. It is cut once all sites have one, or 7 intervals after the latest site's. To cut it sooner, each site with a batch runs `ruvale site policy --site NAME --mix-delay 0`.";
+      return "The first epoch is postponed: some sites have sent no batch, and a later first load needs its site's consent. It is cut once all sites have one, or 7 intervals after the latest site's. To cut it sooner, each site with a batch runs `ruvale site policy --site NAME --mix-delay 0`.";
     }
     return "The epoch is postponed: its mix would show the linkers which encodings come from %s. It is published once other sites have sent their usual batches. To accept that disclosure instead, the site runs `ruvale site policy --site %s --mix-delay 0`."
         .formatted(names, sites.size() == 1 ? sites.getFirst() : "NAME");

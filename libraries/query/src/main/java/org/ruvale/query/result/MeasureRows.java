@@ -90,7 +90,7 @@ record MeasureRows(JsonNode result, JsonNode query, JsonNode measure) {
       row.set("truncated_share", result.get("truncated_share"));
     }
     String warning =
-        Stream.of(part, cell, result, result.path("linkage"))
+        Stream.of(part, cell, result, result.path("incomplete"), result.path("linkage"))
             .filter(source -> source.hasNonNull("warning"))
             .map(source -> source.path("warning").asString())
             .collect(Collectors.joining("; "));

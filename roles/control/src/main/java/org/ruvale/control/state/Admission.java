@@ -186,6 +186,21 @@ record Admission(Transaction transaction, ControlLogEntry entry, long logIndex) 
               .formatted(epochNumber, String.join(", ", missing)),
           missing);
     }
+    BatchLog batches = new BatchLog(transaction);
+    List<String> partial =
+        sites.stream()
+            .filter(site -> batches.hasPartialBatch(NetworkState.getWatermark(epoch, site)))
+            .toList();
+    if (request.getRequiresWholeBatches() && !partial.isEmpty()) {
+      throw new ControlException(
+          ErrorCode.SITE_WITHOUT_DATA,
+          "Epoch %d has only part of a batch of %s; name the other sites in `sites`, or use an epoch that has all of it. To publish the rest in the next epoch, the site runs `ruvale site policy --site %s --mix-delay 0`"
+              .formatted(
+                  epochNumber,
+                  String.join(", ", partial),
+                  partial.size() == 1 ? partial.getFirst() : "NAME"),
+          partial);
+    }
     return sites.stream().filter(site -> !missing.contains(site)).toList();
   }
 

@@ -129,11 +129,20 @@ record BatchLog(Transaction transaction) {
         .filter(sequence -> NetworkState.containsBatch(after, sequence))
         .forEach(
             sequence -> putBatch(getBatch(site, sequence).toBuilder().setEpoch(epoch).build()));
-    if (fromSequence < toSequence) {
+    if (fromSequence < toSequence || before.getDeferredCount() > 0) {
       ControlWatermark head = getHead(site);
-      boolean published = toSequence == head.getBatchCount();
-      putHead(head, published ? 0 : getBatch(site, toSequence).getCommittedAtMillis());
+      long sequence = NetworkState.findFirstIncompleteBatch(after);
+      putHead(
+          head,
+          sequence == head.getBatchCount() ? 0 : getBatch(site, sequence).getCommittedAtMillis());
     }
+  }
+
+  /** Returns whether {@code watermark} has only some rows of a batch, as release 0.2.0 allowed. */
+  boolean hasPartialBatch(ControlWatermark watermark) {
+    return watermark.getDeferredList().stream()
+        .anyMatch(rows ->
+            rows.getFirstRow() > getBatch(watermark.getSite(), rows.getSequence()).getFirstRow());
   }
 
   private void putHead(ControlWatermark watermark, long unpublishedSinceMillis) {

@@ -117,6 +117,9 @@ class ControlStateTest {
     assertThat(driver.commitBatch("a", 0, "deferred").getEpoch()).isZero();
     assertThat(driver.commitBatch("a", 1, "acknowledged").getEpoch()).isOne();
     assertThat(driver.getNetwork().countUnpublishedBatches("a")).isOne();
+    assertThat(driver.getNetwork().getHead("a").getUnpublishedSinceMillis())
+        .isPositive()
+        .isEqualTo(driver.commitBatch("a", 0, "deferred").getCommittedAtMillis());
     assertThat(readVisibleState(Role.GATEWAY).latestEpoch().getWatermarks(0).getDeferredList())
         .containsExactly(ControlDeferredRows.getDefaultInstance());
 
@@ -124,6 +127,7 @@ class ControlStateTest {
     assertRefused(ErrorCode.INVALID_REQUEST, () -> publishWithoutRows(lease, 2, 15));
     driver.publishEpoch(lease, 2, Map.of("a", 2));
     assertThat(driver.commitBatch("a", 0, "deferred").getEpoch()).isEqualTo(2);
+    assertThat(driver.getNetwork().getHead("a").getUnpublishedSinceMillis()).isZero();
     assertThat(driver.commitBatch("a", 1, "acknowledged").getEpoch()).isOne();
   }
 

@@ -38,6 +38,7 @@ import org.ruvale.protocol.wire.ControlCredential;
 import org.ruvale.protocol.wire.ControlListQueries;
 import org.ruvale.protocol.wire.ControlPinEpoch;
 import org.ruvale.protocol.wire.ControlProject;
+import org.ruvale.protocol.wire.ControlPublishEpoch;
 import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.protocol.wire.ControlRefundQuery;
 import org.ruvale.protocol.wire.ControlResponse;
@@ -85,6 +86,38 @@ class LedgerTest {
     refundQuery(running);
     driver.executeRequest(createRequest().setExhaustBudget("p"));
     assertRefused(ErrorCode.BUDGET_EXCEEDED, () -> admitQuery("running", 0, "0.25"));
+  }
+
+  @Test
+  void epochWithPartOfABatchIsRefusedExceptInAStoredLogEntry() {
+    driver.commitBatch("a", 1, "second");
+    publishWithoutRowsFrom(2, 10);
+    admitQuery(createAdmission("whole", 2, "0.25").setRequiresWholeBatches(true));
+    publishWithoutRowsFrom(3, 14);
+    var partial = createAdmission("partial", 3, "0.5");
+    assertRefused(
+        ErrorCode.SITE_WITHOUT_DATA,
+        () -> admitQuery(partial.clone().setRequiresWholeBatches(true)));
+    // The refusal has reserved nothing.
+    admitQuery(createAdmission("other", 2, "0.25").setRequiresWholeBatches(true));
+    admitQuery(partial);
+  }
+
+  private void publishWithoutRowsFrom(long number, long firstRow) {
+    var publish =
+        ControlPublishEpoch.newBuilder()
+            .setLeaseToken(driver.acquireLease("shuffler-1").getToken());
+    publish
+        .getEpochBuilder()
+        .setNumber(number)
+        .addWatermarksBuilder()
+        .setSite("a")
+        .setBatchCount(2)
+        .addDeferredBuilder()
+        .setSequence(1)
+        .setFirstRow(firstRow)
+        .setEndRow(20);
+    driver.executeRequest("shuffler-1", createRequest().setPublishEpoch(publish));
   }
 
   @Test

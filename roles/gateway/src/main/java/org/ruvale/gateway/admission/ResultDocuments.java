@@ -4,7 +4,9 @@ import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.control.QueryStates;
@@ -32,20 +34,40 @@ final class ResultDocuments {
             .asObject();
     result.set("freshness", describeFreshness(epoch, query.getSitesList()));
     result.set("linkage", LinkageReport.describeLinkage(epoch));
-    List<String> incompleteSites =
-        query.getSitesList().stream()
+    describeIncompleteSites(epoch, compiled.plan().sites())
+        .ifPresent(incomplete -> result.set("incomplete", incomplete));
+    return JSON.writeValueAsBytes(result.putPOJO("sites", query.getSitesList()));
+  }
+
+  /** Names those of the query's {@code sites} of which the epoch has no batch, or skips one. */
+  private static Optional<ObjectNode> describeIncompleteSites(
+      ControlEpoch epoch, List<String> sites) {
+    List<String> absentSites =
+        sites.stream()
+            .filter(site -> NetworkState.getWatermark(epoch, site).getBatchCount() == 0)
+            .toList();
+    List<String> deferredSites =
+        sites.stream()
             .filter(site -> NetworkState.getWatermark(epoch, site).getDeferredCount() > 0)
             .toList();
-    if (!incompleteSites.isEmpty()) {
-      result
-          .putObject("incomplete")
-          .putPOJO("sites", incompleteSites)
-          .put(
-              "warning",
-              "this epoch lacks part of a large batch of %s, so counts can be too low; see expected_by in /v1/status"
-                  .formatted(String.join(", ", incompleteSites)));
+    List<String> warnings = new ArrayList<>();
+    if (!absentSites.isEmpty()) {
+      warnings.add("this epoch has no records of " + String.join(", ", absentSites));
     }
-    return JSON.writeValueAsBytes(result.putPOJO("sites", query.getSitesList()));
+    if (!deferredSites.isEmpty()) {
+      warnings.add("this epoch lacks a deferred batch of " + String.join(", ", deferredSites));
+    }
+    if (warnings.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        JSON.createObjectNode()
+            .putPOJO(
+                "sites",
+                sites.stream()
+                    .filter(site -> absentSites.contains(site) || deferredSites.contains(site))
+                    .toList())
+            .put("warning", String.join("; ", warnings)));
   }
 
   /** Says when the epoch was cut, and when each of {@code sites} committed its last batch in it. */

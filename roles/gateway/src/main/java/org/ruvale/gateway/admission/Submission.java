@@ -27,7 +27,8 @@ public record Submission(
             .setCredential(credential)
             .setTimeoutMillis(timeout.toMillis())
             .setVersion1IdentityDigest(ControlDigests.hashQueryText(canonical.version1Text()))
-            .setSitesNamed(canonical.namesSites());
+            .setSitesNamed(canonical.namesSites())
+            .setRequiresWholeBatches(true);
     request
         .getQueryBuilder()
         .setIdentityDigest(ControlDigests.hashQueryText(canonical.text()))

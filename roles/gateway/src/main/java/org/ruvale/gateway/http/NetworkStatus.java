@@ -81,10 +81,7 @@ public record NetworkStatus(
           .put("ready_replicas", readyReplicas.count(site))
           .put("unpublished_batches", state.countUnpublishedBatches(site))
           .put("acknowledged_batches", schedule.countWaitingBatches(site))
-          .put("deferred", schedule.findExpectedCompletion(site).isPresent())
-          .put(
-              "expected_by",
-              schedule.findExpectedCompletion(site).map(Instant::toString).orElse(null))
+          .put("deferred", schedule.hasDeferredBatches(site))
           .put("waiting_queries", waitingCount);
     }
     ArrayNode operators = document.putArray("operators");
@@ -120,7 +117,7 @@ public record NetworkStatus(
                         ::add));
   }
 
-  /** Returns the age of the oldest batch after the latest epoch's watermarks. */
+  /** Returns the age of the oldest batch that the latest epoch lacks. */
   private long computeLagMillis(NetworkState state) {
     long now = context.clock().millis();
     return state.heads().keySet().stream()

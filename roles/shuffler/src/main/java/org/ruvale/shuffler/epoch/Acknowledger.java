@@ -3,6 +3,7 @@ package org.ruvale.shuffler.epoch;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,9 +28,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Acknowledger implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Acknowledger.class);
-
-  /** Bounds the size of the registers. A site's further batches stay committed meanwhile. */
-  private static final int MAX_DEFERRED_COUNT = 100;
 
   /** A task that stores a site's batches before {@code endSequence}, under a key and salt. */
   private record Transfer(
@@ -58,7 +56,7 @@ final class Acknowledger implements AutoCloseable {
   void acknowledgeBatches(Backlog backlog, ShufflerGeneration generation)
       throws IOException, InterruptedException {
     MixPolicy policy = backlog.createPolicy();
-    long intervalMillis = backlog.schedule().network().getEpochInterval().toMillis();
+
     Map<String, ShufflerSiteStatus> statuses = new HashMap<>();
     for (String site : backlog.listSites()) {
       ShufflerSiteStatus.Builder status = backlog.schedule().getStatus(site).toBuilder();
@@ -68,7 +66,7 @@ final class Acknowledger implements AutoCloseable {
       int usualCount = countUsualBatches(backlog, policy, site, batches);
       // A first load is deferred if the first epoch is cut during its transfer.
       long storedCount = Math.min(nextSequence + usualCount, takeStoredCount(site, generation));
-      long deferredRowCount = backlog.countDeferredRows(site);
+
       if (storedCount > nextSequence) {
         if (backlog.schedule().countWaitingBatches(site) == 0) {
           status.setAcknowledgedAtMillis(backlog.nowMillis());
@@ -77,14 +75,9 @@ final class Acknowledger implements AutoCloseable {
         status.setAcknowledgedBatchCount(storedCount);
       } else if (usualCount > 0) {
         startTransfer(backlog, generation, site, batches.subList(0, usualCount));
-      } else if (!batches.isEmpty() && status.getDeferredSequencesCount() < MAX_DEFERRED_COUNT) {
+      } else if (!batches.isEmpty()
+          && status.getDeferredSequencesCount() < EpochSchedule.MAX_DEFERRED_COUNT) {
         status.addDeferredSequences(nextSequence);
-        deferredRowCount += batches.getFirst().getRowCount();
-      }
-      if (deferredRowCount > 0) {
-        long count =
-            policy.estimateIntervalCount(backlog.listSites().indexOf(site), deferredRowCount);
-        status.setExpectedByMillis((backlog.nowMillis() / intervalMillis + count) * intervalMillis);
       }
       statuses.put(site, status.build());
     }
@@ -124,20 +117,24 @@ final class Acknowledger implements AutoCloseable {
     tasks.close();
   }
 
-  /** Returns how many of {@code batches} precede the first that is too large for the next mix. */
+  /**
+   * Returns how many of {@code batches} precede the first that is too large for the next mix, or
+   * that requires a deferred batch.
+   */
   private static int countUsualBatches(
       Backlog backlog, MixPolicy policy, String site, List<ControlBatch> batches) {
-    if (batches.isEmpty() || backlog.isFirstEpoch() || backlog.hasConsented(site)) {
-      return batches.size();
+    if (batches.isEmpty()) {
+      return 0;
     }
+    boolean acceptsAnySize = backlog.isFirstEpoch() || backlog.hasConsented(site);
+    List<Long> deferred = backlog.schedule().getStatus(site).getDeferredSequencesList();
     int siteIndex = backlog.listSites().indexOf(site);
-    long waitingRowCount =
-        backlog.listNewParts(backlog.getAcknowledged(site)).stream()
-            .mapToLong(ControlBatch::getRowCount)
-            .sum();
+    long waitingRowCount = backlog.countWaitingRows(site);
     int count = 0;
     while (count < batches.size()
-        && policy.isUsualBatch(siteIndex, batches.get(count).getRowCount(), waitingRowCount)) {
+        && Collections.disjoint(deferred, batches.get(count).getRequiredSequencesList())
+        && (acceptsAnySize
+            || policy.isUsualBatch(siteIndex, batches.get(count).getRowCount(), waitingRowCount))) {
       waitingRowCount += batches.get(count++).getRowCount();
     }
     return count;

@@ -145,7 +145,8 @@ final class BackgroundLinkage implements AutoCloseable {
   private void startRelink(PublishedState published, Backlog backlog, boolean usable, String reason)
       throws IOException, InterruptedException {
     List<ControlWatermark> watermarks =
-        backlog.listWatermarks(usable ? backlog::getPublished : backlog::getAcknowledged);
+        backlog.listWatermarks(
+            usable ? backlog::getPublished : site -> backlog.takeDeferredBatches(site, List.of()));
     Generation old = published.generation();
     boolean hasNewBatches = backlog.hasNewBatches(watermarks);
     int keyVersion = sites.getNewestKeyVersion();

@@ -3,13 +3,12 @@ package org.ruvale.shuffler.epoch;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.PriorityQueue;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.ruvale.protocol.control.EpochSchedule;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.control.SitePolicies;
@@ -86,33 +85,36 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
     return StandbySites.getPublishableHead(getState(), site).toBuilder().clearDeferred().build();
   }
 
-  long countDeferredRows(String site) {
-    return getAcknowledged(site).getDeferredList().stream().mapToLong(Backlog::countRows).sum();
+  /** Returns the rows of the acknowledged batches that are in no epoch. */
+  long countWaitingRows(String site) {
+    return BatchSelection.countRows(listNewParts(getAcknowledged(site)));
+  }
+
+  /** Returns the deferred batches; of one that release 0.2.0 has partly published, the rest. */
+  List<ControlBatch> listDeferredBatches(String site) {
+    ControlWatermark end = getAcknowledged(site);
+    return listNewParts(end.toBuilder().clearDeferred().build()).stream()
+        .filter(batch -> !NetworkState.containsBatch(end, batch.getSequence()))
+        .toList();
   }
 
   /**
-   * Returns the acknowledged watermark with {@code rowCount} deferred rows. Each batch gets an
-   * equal part, so that neither a short batch nor any batch's withdrawals wait for a long one.
+   * Returns an epoch's watermark with the acknowledged batches and the deferred ones in {@code
+   * taken}. A site of which the epoch has no batch keeps its empty watermark.
    */
-  ControlWatermark takeDeferredRows(String site, long rowCount) {
+  ControlWatermark takeDeferredBatches(String site, List<ControlBatch> taken) {
     ControlWatermark end = getAcknowledged(site);
-    var queue =
-        new PriorityQueue<ControlDeferredRows>(Comparator.comparingLong(Backlog::countRows));
-    queue.addAll(end.getDeferredList());
-    var remainders = new TreeMap<Long, ControlDeferredRows>();
-    for (long remainingCount = rowCount; !queue.isEmpty(); ) {
-      ControlDeferredRows rows = queue.remove();
-      long count = Math.min(countRows(rows), remainingCount / (queue.size() + 1));
-      remainingCount -= count;
-      if (count < countRows(rows)) {
-        remainders.put(
-            rows.getSequence(), rows.toBuilder().setFirstRow(rows.getFirstRow() + count).build());
-      }
-    }
-    return end.toBuilder().clearDeferred().addAllDeferred(remainders.values()).build();
+    Set<Long> sequences = taken.stream().map(ControlBatch::getSequence).collect(Collectors.toSet());
+    List<ControlDeferredRows> remaining =
+        end.getDeferredList().stream()
+            .filter(rows -> !sequences.contains(rows.getSequence()))
+            .toList();
+    return remaining.size() == end.getBatchCount() && getPublished(site).getBatchCount() == 0
+        ? getPublished(site)
+        : end.toBuilder().clearDeferred().addAllDeferred(remaining).build();
   }
 
-  /** Returns the batches, and the parts of deferred ones, that {@code end} adds to the epoch. */
+  /** Returns the rows of each batch that {@code end} adds to the epoch, which can be none. */
   List<ControlBatch> listNewParts(ControlWatermark end) {
     ControlWatermark published = getPublished(end.getSite());
     List<ControlBatch> parts = new ArrayList<>();
@@ -131,10 +133,11 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
     return parts;
   }
 
-  /** Returns whether the site's mix delay is over, or there is no other site to hide among. */
+  /** Returns whether the site's mix delay is over, or no rule for mixes applies to the network. */
   boolean hasConsented(String site) {
     SitePolicy policy = SitePolicies.getPolicy(getState(), site);
     return listSites().size() == 1
+        || !isScheduled()
         || (policy.hasMixDelayMillis()
             && listBatches(site, 0, getState().getHead(site).getBatchCount()).stream()
                 .anyMatch(batch ->
@@ -196,9 +199,5 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
         .filter(rows -> rows.getSequence() == batch.getSequence())
         .mapToLong(ControlDeferredRows::getFirstRow)
         .findAny();
-  }
-
-  private static long countRows(ControlDeferredRows rows) {
-    return rows.getEndRow() - rows.getFirstRow();
   }
 }

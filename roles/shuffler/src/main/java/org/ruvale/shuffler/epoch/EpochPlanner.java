@@ -1,15 +1,18 @@
 package org.ruvale.shuffler.epoch;
 
 import com.google.common.primitives.Longs;
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import java.io.IOException;
-import java.util.Arrays;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.ruvale.protocol.control.EpochSchedule;
+import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.ShufflerPlan;
 import org.ruvale.protocol.wire.ShufflerPostponement;
@@ -30,6 +33,9 @@ import org.ruvale.shuffler.mix.StoredCiphertexts;
 record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
   /** How long the first epoch waits for another site, whose load would otherwise be deferred. */
   private static final int FIRST_LOAD_INTERVAL_COUNT = 7;
+
+  /** Between the attempts at batches that were acknowledged before the interval was set to 0. */
+  private static final Duration UNSCHEDULED_RETRY_INTERVAL = Duration.ofSeconds(5);
 
   /** What the lease holder does next. */
   sealed interface Decision {}
@@ -89,28 +95,65 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
     ShufflerPostponement postponement =
         schedule.findStoredPostponement().orElse(ShufflerPostponement.getDefaultInstance());
     long attemptMillis = postponement.getAttemptedAtMillis();
-    return !backlog.isScheduled()
-        || backlog.countIntervalsSince(attemptMillis > 0 ? attemptMillis : times.getMin()) > 0
+    if (!backlog.isScheduled()) {
+      return Math.abs(backlog.nowMillis() - attemptMillis) >= UNSCHEDULED_RETRY_INTERVAL.toMillis();
+    }
+    List<String> causingSites =
+        schedule.listWaitingSites().stream()
+            .filter(site -> schedule.getStatus(site).getCausesPostponement())
+            .toList();
+    return backlog.countIntervalsSince(attemptMillis > 0 ? attemptMillis : times.getMin()) > 0
         || (hasAllFirstLoads()
             && attemptMillis < times.getMax()
             && times.getMax() < backlog.nowMillis())
-        || (attemptMillis > 0
-            && postponement.getCause() != Cause.CIPHERTEXTS_UNAVAILABLE
-            && schedule.listWaitingSites().stream()
-                .filter(site -> schedule.getStatus(site).getCausesPostponement())
-                .allMatch(backlog::hasConsented));
+        || (postponement.getCause() != Cause.CIPHERTEXTS_UNAVAILABLE
+            && !causingSites.isEmpty()
+            && causingSites.stream().allMatch(backlog::hasConsented));
   }
 
-  /** Takes all acknowledged rows, and as many deferred ones as the policy allows beside them. */
+  /** Takes all acknowledged batches, and the deferred ones that the policy allows beside them. */
   private Decision planScheduledEpoch() throws IOException, InterruptedException {
-    List<String> sites = backlog.listSites();
-    MixPolicy policy = backlog.createPolicy();
-    List<long[]> required = countRecords(backlog.listWatermarks(backlog::getAcknowledged));
-    long[] takenCounts =
-        backlog.mapSites(
-            site -> context.sites().isAvailable(site) ? backlog.countDeferredRows(site) : 0);
-    List<long[]> mixes = fitDeferredRows(policy, required, takenCounts);
+    Set<String> unavailableSites = new HashSet<>();
+    while (true) {
+      try {
+        return tryAlternatives(unavailableSites);
+      } catch (SiteUnavailableException e) {
+        // The epoch goes on without the site's deferred batches, but not without acknowledged ones.
+        if (!unavailableSites.add(e.getSite())) {
+          throw e;
+        }
+      }
+    }
+  }
 
+  private Decision tryAlternatives(Set<String> unavailableSites)
+      throws IOException, InterruptedException {
+    MixPolicy policy = backlog.createPolicy();
+    List<BatchSelection.Candidates> candidates =
+        backlog.listSites().stream()
+            .map(site ->
+                new BatchSelection.Candidates(
+                    context.sites().isAvailable(site) && !unavailableSites.contains(site)
+                        ? backlog.listDeferredBatches(site)
+                        : List.of(),
+                    backlog.countWaitingRows(site),
+                    backlog.hasConsented(site)))
+            .toList();
+    Decision decision = new Wait();
+    for (BatchSelection selection : BatchSelection.listAlternatives(policy, candidates)) {
+      decision = planSelection(policy, selection);
+      if (decision instanceof Cut) {
+        return decision;
+      }
+    }
+    return backlog.schedule().listWaitingSites().isEmpty() ? new Wait() : decision;
+  }
+
+  private Decision planSelection(MixPolicy policy, BatchSelection selection)
+      throws IOException, InterruptedException {
+    List<String> sites = backlog.listSites();
+    List<long[]> required = countRecords(listWatermarks(selection::listDueBatches));
+    List<long[]> mixes = fitOptionalBatches(selection, required);
     SortedSet<String> singledOutSites = new TreeSet<>();
     for (int view = 0; view < mixes.size(); view++) {
       policy
@@ -132,10 +175,10 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
           awaitsFirstLoads ? Cause.FIRST_LOADS_MISSING : Cause.MIX_SINGLES_OUT_SITE,
           objectingSites);
     }
-    List<ControlWatermark> watermarks = listWatermarks(takenCounts);
+    List<ControlWatermark> watermarks = listWatermarks(selection::listTakenBatches);
     StoredCiphertexts rows = openRows(watermarks);
-    for (int site = 0; site < takenCounts.length; site++) {
-      if (takenCounts[site] > 0) {
+    for (int site = 0; site < sites.size(); site++) {
+      if (!selection.listTakenBatches(site).isEmpty()) {
         rows.storeFiles(site);
       }
     }
@@ -145,54 +188,20 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
   }
 
   /**
-   * Reduces {@code takenCounts}, each site's deferred rows, to what the policy allows, and returns
-   * the mix's records. At first each row counts as a new record, so that only a part is pulled.
+   * Drops the optional batches for which the mix has no room, and returns the mix's records. At
+   * first each row counts as a new record, so that a batch that cannot fit is not pulled.
    */
-  private List<long[]> fitDeferredRows(MixPolicy policy, List<long[]> required, long[] takenCounts)
+  private List<long[]> fitOptionalBatches(BatchSelection selection, List<long[]> required)
       throws IOException, InterruptedException {
-    for (long[] counts : required) {
-      long[] mix = new long[counts.length];
-      Arrays.setAll(mix, site -> counts[site] + takenCounts[site]);
-      reduceRows(policy, counts, mix, takenCounts);
-    }
-    while (Arrays.stream(takenCounts).sum() > 0) {
-      try {
-        List<long[]> mixes = countRecords(listWatermarks(takenCounts));
-        if (IntStream.range(0, mixes.size())
-            .noneMatch(
-                view -> reduceRows(policy, required.get(view), mixes.get(view), takenCounts))) {
-          return mixes;
-        }
-      } catch (SiteUnavailableException e) {
-        int site = backlog.listSites().indexOf(e.getSite());
-        if (takenCounts[site] == 0) {
-          throw e;
-        }
-        takenCounts[site] = 0;
+    required.forEach(selection::fitBatches);
+    while (selection.hasOptionalBatches()) {
+      List<long[]> mixes = countRecords(listWatermarks(selection::listTakenBatches));
+      if (IntStream.range(0, mixes.size())
+          .noneMatch(view -> selection.dropExcessBatches(required.get(view), mixes.get(view)))) {
+        return mixes;
       }
     }
     return required;
-  }
-
-  /**
-   * Scales down the deferred rows of each site that has too much of {@code mix}, if there is one.
-   */
-  @CanIgnoreReturnValue
-  private boolean reduceRows(MixPolicy policy, long[] required, long[] mix, long[] takenCounts) {
-    long[] minimum = new long[mix.length];
-    Arrays.setAll(
-        minimum,
-        site -> backlog.hasConsented(backlog.listSites().get(site)) ? mix[site] : required[site]);
-    long[] allowed = policy.fillMix(minimum, mix);
-    boolean isReduced = false;
-    for (int site = 0; site < mix.length; site++) {
-      if (allowed[site] < mix[site]) {
-        takenCounts[site] =
-            takenCounts[site] * (allowed[site] - minimum[site]) / (mix[site] - minimum[site]);
-        isReduced = true;
-      }
-    }
-    return isReduced;
   }
 
   /**
@@ -235,9 +244,9 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
         .summaryStatistics();
   }
 
-  private List<ControlWatermark> listWatermarks(long[] takenCounts) {
-    return backlog.listWatermarks(
-        site -> backlog.takeDeferredRows(site, takenCounts[backlog.listSites().indexOf(site)]));
+  private List<ControlWatermark> listWatermarks(IntFunction<List<ControlBatch>> listTaken) {
+    return backlog.listWatermarks(site ->
+        backlog.takeDeferredBatches(site, listTaken.apply(backlog.listSites().indexOf(site))));
   }
 
   private StoredCiphertexts openRows(List<ControlWatermark> watermarks) {

@@ -66,9 +66,7 @@ public final class LinkageStatus {
         "postponed_seconds",
         current.map(cause -> Duration.between(cause.since(), now).toSeconds()).orElse(0L));
     setValue("acknowledged_batches", sites.stream().mapToLong(schedule::countWaitingBatches).sum());
-    setValue(
-        "deferred_sites",
-        sites.stream().filter(site -> schedule.findExpectedCompletion(site).isPresent()).count());
+    setValue("deferred_sites", sites.stream().filter(schedule::hasDeferredBatches).count());
   }
 
   /** Records the time since {@code startNanos}, and returns it in milliseconds. */

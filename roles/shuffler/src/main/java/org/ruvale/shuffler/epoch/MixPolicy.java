@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * The rule for mixes: <b>a site has at most 1.15 times its usual share of a mix</b>, because a
  * linker guesses a record's site with that precision. The usual share is that of the last 28
  * intervals, and at least 3/4 of the share of all records. Acknowledged rows wait until they
- * satisfy the rule, and deferred rows fill a mix up to it. Arrays are by site index. See
+ * satisfy the rule, and whole deferred batches fill a mix up to it. Arrays are by site index. See
  * journal/epoch-schedule.md for the constants.
  */
 public final class MixPolicy {
@@ -51,7 +51,18 @@ public final class MixPolicy {
 
   /** Returns whether to acknowledge a batch after the site's waiting rows, or else to defer it. */
   public boolean isUsualBatch(int site, long rowCount, long waitingRowCount) {
-    return rowCount <= SMALL_ROW_COUNT || waitingRowCount + rowCount <= getMaxUsualRows(site);
+    return rowCount <= SMALL_ROW_COUNT
+        || waitingRowCount + rowCount <= getMaxUsualRows(site, intervalCount);
+  }
+
+  /** Returns whether a batch would be acknowledged by itself, right after an epoch. */
+  boolean isOrdinaryBatch(int site, long rowCount) {
+    return rowCount <= Math.max(SMALL_ROW_COUNT, getMaxUsualRows(site, 1));
+  }
+
+  /** Returns whether the latest epoch is older than the window of the usual shares. */
+  boolean hasWindowElapsed() {
+    return intervalCount >= WINDOW_INTERVAL_COUNT;
   }
 
   /** Returns the largest mix from {@code required} up to {@code available} that the rule allows. */
@@ -79,14 +90,6 @@ public final class MixPolicy {
         .toList();
   }
 
-  /** Estimates the intervals that deferred rows take, beside every site's usual rows. */
-  public long estimateIntervalCount(int site, long deferredRowCount) {
-    double share = Math.max(recentShares[site], MIN_TOTAL_FRACTION * totalShares[site]);
-    double maxShare = computeMaxShare(share, totalShares[site]);
-    double spareRows = rowsPerInterval * (maxShare - share) / (1 - maxShare);
-    return (long) Math.ceil(deferredRowCount / Math.max(1, spareRows));
-  }
-
   /**
    * Returns the window's rows after {@code mix}, given each site's rows committed since the last
    * one. Deferred rows count only a little: a lasting rise changes the shares, and a backfill not.
@@ -96,17 +99,20 @@ public final class MixPolicy {
     double[] shares =
         computeWindowShares(
             mapSites(site ->
-                Doubles.min((double) committed[site], getMaxUsualRows(site), 1.3 * mix[site])));
+                Doubles.min(
+                    (double) committed[site],
+                    getMaxUsualRows(site, intervalCount),
+                    1.3 * mix[site])));
     double weight = hasRecentRows ? mixWeight : 1;
     double volume = (1 - weight) * rowsPerInterval + weight * mixSize / intervalCount;
     return Doubles.asList(mapSites(site -> shares[site] * volume * WINDOW_INTERVAL_COUNT));
   }
 
   /** Allows for daily variation, but not for a backlog, which would postpone everybody's epoch. */
-  private double getMaxUsualRows(int site) {
+  private double getMaxUsualRows(int site, long elapsedIntervalCount) {
     return Math.max(recentShares[site], totalShares[site])
         * rowsPerInterval
-        * (1.2 * intervalCount + 2.5);
+        * (1.2 * elapsedIntervalCount + 2.5);
   }
 
   /** The missing share of dead sites goes to the others, so that a failure postpones nothing. */

@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.error.RefusedException;
 import org.ruvale.protocol.node.Failpoints;
@@ -124,6 +125,9 @@ public final class BatchCommitter {
                   .setIdempotencyKey(batchId)
                   .setDigest(secrets.computeBatchDigest(file.digest()))
                   .setRowCount(changes.getRowCount())
+                  .addAllRequiredSequences(
+                      changes.listRequiredSequences(
+                          NetworkState.getWatermark(control.getState().latestEpoch(), site)))
                   .setMetadata(uploadDigest),
               batch,
               changes.countChanges(),

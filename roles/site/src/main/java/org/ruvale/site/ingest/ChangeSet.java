@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
+import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.site.ingest.RecordSchema.StoredColumn;
 import org.ruvale.site.ingest.StoredVersions.Version;
 import org.ruvale.site.input.InputError;
@@ -32,6 +34,7 @@ final class ChangeSet {
 
   private final ParsedBatch batch;
   private final SortedRows rows;
+  private final List<Long> repeatedSequences;
   private final IntArrayList changedIndexes = new IntArrayList();
   private final Multiset<Effect> effects = EnumMultiset.create(Effect.class);
   private final BatchStatistics errors = new BatchStatistics();
@@ -56,7 +59,7 @@ final class ChangeSet {
     this.batch = batch;
     rows = batch.rows();
     boolean hasWithdrawals = batch.quality().withdrawals() > 0;
-    IntArrayList withdrawnIndexes = new IntArrayList();
+
     for (int index = 0; index < rows.getRowCount(); index++) {
       Version version = versions.getVersion(index);
       if (!version.isLive() && !versions.getOtherIds(index).isEmpty()) {
@@ -65,11 +68,10 @@ final class ChangeSet {
       Effect effect = classifyRow(hasWithdrawals && rows.getRow(index).isWithdrawal(), version);
       effects.add(effect);
       if (effect != Effect.UNCHANGED && effect != Effect.UNKNOWN_WITHDRAWAL) {
-        (effect == Effect.WITHDRAWN ? withdrawnIndexes : changedIndexes).add(index);
+        changedIndexes.add(index);
       }
     }
-    // A batch that is published in parts has its withdrawals in the first.
-    changedIndexes.addAll(0, withdrawnIndexes);
+    repeatedSequences = versions.listRepeatedSequences();
     errors.checkErrors();
   }
 
@@ -110,6 +112,13 @@ final class ChangeSet {
       });
     }
     return version;
+  }
+
+  /** Returns the batches that store unchanged rows, and that {@code published} lacks. */
+  List<Long> listRequiredSequences(ControlWatermark published) {
+    return repeatedSequences.stream()
+        .filter(sequence -> !NetworkState.containsBatch(published, sequence))
+        .toList();
   }
 
   int getRowCount() {

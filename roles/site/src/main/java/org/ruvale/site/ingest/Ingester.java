@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.encoding.NameCounts;
@@ -78,7 +79,7 @@ public final class Ingester {
       }
       outcome = committer.commitBatch(parsed.batch(), parsed.digest(), idempotencyKey);
     }
-    return awaitOutcome(outcome, timeout);
+    return awaitOutcome(outcome, timeout, false);
   }
 
   /**
@@ -86,42 +87,70 @@ public final class Ingester {
    * acknowledgement.
    */
   public BatchReceipt getReceipt(String batchId, Duration timeout) {
-    return awaitOutcome(
-        committer.findOutcome(batchId, false).orElseThrow(Ingester::createNotFound), timeout);
+    Outcome outcome = committer.findOutcome(batchId, false).orElseThrow(Ingester::createNotFound);
+    return awaitOutcome(outcome, timeout, isDeferred(outcome, control.getState()));
   }
 
-  /** An upload without changes has the status of the last batch before it, in the latest epoch. */
-  private BatchReceipt awaitOutcome(Outcome outcome, Duration timeout) {
+  /** Waits until the upload is acknowledged, or is deferred unless {@code wasDeferred}. */
+  private BatchReceipt awaitOutcome(Outcome outcome, Duration timeout, boolean wasDeferred) {
+    NetworkConfig network = environment.network().get();
     ControlBatch entry = outcome.entry();
-    BatchProgress progress = entry == null ? null : awaitProgress(entry, timeout);
-    boolean isOwnBatch = entry != null && entry.getIdempotencyKey().equals(outcome.batchId());
-    if (progress == null || (!isOwnBatch && progress.epoch() != null)) {
-      progress = BatchProgress.createPublished(control.readState().latestEpoch().getNumber());
-    }
-    return new BatchReceipt(outcome.batchId(), progress, outcome.replayed(), outcome.summary());
-  }
-
-  private BatchProgress awaitProgress(ControlBatch entry, Duration timeout) {
-    long epoch = entry.getEpoch();
-    if (epoch == 0) {
-      NetworkConfig network = environment.network().get();
+    BatchProgress progress;
+    if (entry == null || (isOwnBatch(outcome) && entry.getEpoch() > 0)) {
+      progress = describePublished(outcome);
+    } else {
+      // The watched state of this replica can be older than an earlier receipt of the other one.
+      NetworkState current = control.readState();
       NetworkState state =
           control
               .awaitState(
                   newer ->
-                      new EpochSchedule(network, newer)
-                          .isAcknowledged(entry.getSite(), entry.getSequence()),
+                      newer.index() >= current.index()
+                          && (isDeferred(outcome, newer)
+                              ? !wasDeferred
+                              : new EpochSchedule(network, newer)
+                                  .isAcknowledged(entry.getSite(), entry.getSequence())),
                   timeout)
               .orElseGet(control::getState);
-      EpochSchedule schedule = new EpochSchedule(network, state);
-      if (!NetworkState.containsBatch(
-          schedule.getPublished(entry.getSite()), entry.getSequence())) {
-        return BatchProgress.createUnpublished(entry, schedule, environment.clock().instant());
-      }
-      epoch = getEntry(entry.getIdempotencyKey()).getEpoch();
+      progress = describeProgress(outcome, entry, new EpochSchedule(network, state));
     }
+    return new BatchReceipt(outcome.batchId(), progress, outcome.replayed(), outcome.summary());
+  }
+
+  private BatchProgress describeProgress(
+      Outcome outcome, ControlBatch entry, EpochSchedule schedule) {
+    Instant now = environment.clock().instant();
+    if (isDeferred(outcome, schedule.state())) {
+      return BatchProgress.createDeferred(entry.getSite(), schedule, now);
+    }
+    if (!NetworkState.containsBatch(schedule.getPublished(entry.getSite()), entry.getSequence())) {
+      return BatchProgress.createUnpublished(entry, schedule, now);
+    }
+    return describePublished(outcome);
+  }
+
+  private BatchProgress describePublished(Outcome outcome) {
     Failpoints.hit("site.batch-published");
-    return BatchProgress.createPublished(epoch);
+    return BatchProgress.createPublished(
+        isOwnBatch(outcome)
+            ? getEntry(outcome.batchId()).getEpoch()
+            : control.readState().latestEpoch().getNumber());
+  }
+
+  /** An upload without changes has no batch, and can repeat the rows of any earlier one. */
+  private boolean isDeferred(Outcome outcome, NetworkState state) {
+    ControlBatch entry = outcome.entry();
+    EpochSchedule schedule = new EpochSchedule(environment.network().get(), state);
+    return entry != null
+        && (schedule.isDeferred(entry.getSite(), entry.getSequence())
+            || (!isOwnBatch(outcome)
+                && schedule.getStatus(entry.getSite()).getDeferredSequencesList().stream()
+                    .anyMatch(sequence -> sequence <= entry.getSequence())));
+  }
+
+  private static boolean isOwnBatch(Outcome outcome) {
+    ControlBatch entry = outcome.entry();
+    return entry != null && entry.getIdempotencyKey().equals(outcome.batchId());
   }
 
   private ControlBatch getEntry(String batchId) {

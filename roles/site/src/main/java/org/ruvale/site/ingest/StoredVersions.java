@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
 import org.ruvale.site.ingest.RecordSchema.StoredColumn;
 import org.ruvale.site.input.Header;
@@ -26,6 +28,8 @@ final class StoredVersions {
   private final List<StoredColumn> columns;
   private final Version[] versions;
   private final Int2ObjectMap<Map<String, Version>> otherIds = new Int2ObjectOpenHashMap<>();
+
+  private final Set<Long> repeatedSequences = ConcurrentHashMap.newKeySet();
 
   enum Version {
     ABSENT,
@@ -85,6 +89,13 @@ final class StoredVersions {
     return otherIds.getOrDefault(index, Map.of());
   }
 
+  /**
+   * Returns the sequences of the batches with a row that this batch repeats, in ascending order.
+   */
+  List<Long> listRepeatedSequences() {
+    return repeatedSequences.stream().sorted().toList();
+  }
+
   private void recordVersion(Pair pair) {
     if (pair.hasSameId) {
       versions[pair.index] = pair.version;
@@ -111,6 +122,12 @@ final class StoredVersions {
       }
     }
     compareAges(rowGroup.readValues(columns.getLast().name()), pairs);
+    if (pairs.stream()
+        .anyMatch(pair ->
+            pair.version == Version.EQUAL
+                || (pair.version == Version.WITHDRAWN && pair.row.isWithdrawal()))) {
+      repeatedSequences.add(indexed.reference().batch().entry().getSequence());
+    }
     return pairs;
   }
 

@@ -15,8 +15,8 @@ import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
- * Checks that epochs consist of whole uploaded batches, except for the rows that they name as
- * deferred, that the next epoch has every acknowledged one, and that no site is mixed alone.
+ * Checks that epochs have each uploaded batch whole or not at all, that the next epoch has every
+ * acknowledged one, and that no site is mixed alone.
  */
 final class BatchCheck {
   private final History history;
@@ -92,6 +92,15 @@ final class BatchCheck {
       batchCounts.put(publication.epoch(), batchCount);
     }
 
+    for (Event.DeferredRows rows : deferredRowsByEpoch.values()) {
+      if (rows.site().equals(site)
+          && !(rows.index() < uploads.size()
+              && rows.firstRow() == boundaries.get(rows.index())
+              && rows.endRow() == boundaries.get(rows.index() + 1))) {
+        reportViolation(
+            "epoch %d has only part of batch %d of %s", rows.epoch(), rows.index(), site);
+      }
+    }
     BiPredicate<Long, Integer> containsBatch =
         (epoch, index) ->
             batchCounts.getOrDefault(epoch, 0) > index

@@ -30,7 +30,7 @@ final class SiteUploader {
   static final Duration LOAD_TIMEOUT = Duration.ofMinutes(20);
   private static final int MAX_ROW_COUNT = 400;
 
-  /** One batch in so many is a backfill, which a small network publishes in parts. */
+  /** One batch in so many is a backfill, which a small network defers. */
   private static final int BACKFILL_PERIOD = 30;
 
   private static final int BACKFILL_ROW_COUNT = 4000;
@@ -108,7 +108,7 @@ final class SiteUploader {
   private boolean isSettled(Event.Upload upload) throws IOException, InterruptedException {
     return submitBatch(upload, hasMixDelay, ATTEMPT_TIMEOUT)
         .filter(receipt ->
-            receipt.has("expected_by")
+            receipt.has("deferred")
                 || !receipt.path("status").asString().equals(Event.Receipt.COMMITTED))
         .isPresent();
   }

@@ -4,7 +4,6 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
@@ -22,8 +21,6 @@ final class MixEvaluation {
   /** The standard network, with daily and weekly epochs, and one of a hundredth of its size. */
   private static final List<Scenario> SCENARIOS =
       List.of(new Scenario(250_000, 1), new Scenario(250_000, 7), new Scenario(2_500, 1));
-
-  private static final List<Integer> SPREAD_DAY_COUNTS = List.of(7, 30, 365);
 
   private final List<String> sites;
   private final Plaintext truth;
@@ -43,10 +40,9 @@ final class MixEvaluation {
   /**
    * A registry that joins after the first epoch. Each share is that of the final network.
    *
-   * @param deferredDays how long its first load takes in parts
    * @param methods by the way in which that load enters the network
    */
-  record LateLoadReport(int deferredDays, Map<String, MixInference.Result> methods) {}
+  record LateLoadReport(Map<String, MixInference.Result> methods) {}
 
   /**
    * One simulated year.
@@ -54,6 +50,7 @@ final class MixEvaluation {
    * @param meanPostponedDays how long a day's acknowledged batches waited beyond their scheduled
    *     time
    * @param deferredPercent of the batches with one day's rows
+   * @param maxDeferredDays the longest wait of those
    */
   record YearReport(
       Scenario scenario,
@@ -61,8 +58,7 @@ final class MixEvaluation {
       double meanPostponedDays,
       int maxPostponedDays,
       double deferredPercent,
-      long expectedBackfillDays,
-      int backfillDays,
+      int maxDeferredDays,
       Map<String, MixInference.Result> registries) {}
 
   /** Prepares the attacks; {@code clusters} has the smallest record of each record's cluster. */
@@ -99,26 +95,12 @@ final class MixEvaluation {
     Map<String, LateLoadReport> lateFirstLoads = new LinkedHashMap<>();
     for (int site : registries) {
       Map<String, MixInference.Result> results = new LinkedHashMap<>();
-      Outcome outcome =
-          new MixSimulation(sites, shares, SCENARIOS.getFirst(), seed).simulateLateSite(site);
-      List<long[]> mixes = new ArrayList<>(Lists.transform(outcome.mixes(), Mix::rowCounts));
-      int lastDay = outcome.mixes().getLast().day();
-      results.put(
-          "deferred",
-          inference.inferSite(mixes, lastDay, site, seed).withShare(100 * shares[site]));
-      // A block with a record from before the site joined is not its own, however slow the load.
-      mixes.add(createInitialMix(site));
-      results.put(
-          "deferred_with_earlier_mixes",
-          inference.inferSite(mixes, MixSimulation.INITIAL_DAY_COUNT + lastDay, site, seed));
+      results.put("mix_delay", evaluateWholeLoad(site, seed));
       results.put(
           "relink",
           RelinkInference.inferAddedRecords(
               blocks, clusters, getTraits, record -> truth.getSiteIndex(record) == site));
-      SPREAD_DAY_COUNTS.forEach(dayCount ->
-          results.put(
-              "spread_over_" + dayCount + "_days", evaluateSpreading(site, dayCount, seed)));
-      lateFirstLoads.put(sites.get(site), new LateLoadReport(outcome.loadDays(), results));
+      lateFirstLoads.put(sites.get(site), new LateLoadReport(results));
     }
     return new Report(
         SCENARIOS.parallelStream().map(scenario -> evaluateYear(scenario, seed)).toList(),
@@ -126,8 +108,8 @@ final class MixEvaluation {
   }
 
   YearReport evaluateYear(Scenario scenario, long seed) {
-    Outcome outcome = new MixSimulation(sites, shares, scenario, seed).simulateBackfill();
-    List<Mix> mixes = outcome.listFirstYear();
+    Outcome outcome = new MixSimulation(sites, shares, scenario, seed).simulateYear();
+    List<Mix> mixes = outcome.mixes();
     IntSummaryStatistics waitDays =
         mixes.stream()
             .flatMapToInt(mix -> IntStream.range(0, mix.intervalCount()))
@@ -139,8 +121,7 @@ final class MixEvaluation {
         MixInference.roundFigure(waitDays.getAverage()),
         waitDays.getMax(),
         MixInference.roundFigure(outcome.deferredPercent()),
-        outcome.expectedLoadDays(),
-        outcome.loadDays(),
+        outcome.maxDeferredDays(),
         Maps.toMap(
             registries.stream().map(sites::get).toList(),
             site ->
@@ -148,26 +129,14 @@ final class MixEvaluation {
                     Lists.transform(mixes, Mix::rowCounts), sites.indexOf(site), seed)));
   }
 
-  private long[] createInitialMix(int lateSite) {
-    double rowCount =
-        (double) SCENARIOS.getFirst().dailyRowCount() * MixSimulation.INITIAL_DAY_COUNT;
-    return IntStream.range(0, sites.size())
-        .mapToLong(site -> site == lateSite ? 0 : Math.round(rowCount * shares[site]))
-        .toArray();
-  }
-
-  /**
-   * Attacks the mixes over which a site's rows are spread. The share is that of the whole network.
-   */
-  private MixInference.Result evaluateSpreading(int lateSite, int dayCount, long seed) {
+  /** Attacks a daily mix with all rows of a late site. The share is that of the whole network. */
+  private MixInference.Result evaluateWholeLoad(int lateSite, long seed) {
     long[] mix = new long[sites.size()];
     Arrays.setAll(
         mix,
         site ->
             Math.round(
-                1e6
-                    * shares[site]
-                    * (site == lateSite ? MixSimulation.INITIAL_DAY_COUNT + dayCount : dayCount)));
+                1e6 * shares[site] * (site == lateSite ? MixSimulation.INITIAL_DAY_COUNT + 1 : 1)));
     return inference.inferSite(List.of(mix), lateSite, seed).withShare(100 * shares[lateSite]);
   }
 }

@@ -1,27 +1,28 @@
 package org.ruvale.verification.privacy;
 
-import static com.google.common.base.Preconditions.checkState;
-
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
-import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.ruvale.protocol.wire.ControlBatch;
+import org.ruvale.shuffler.epoch.BatchSelection;
 import org.ruvale.shuffler.epoch.MixPolicy;
 
 /**
  * Epochs under the shufflers' {@link MixPolicy}. Each batch has 0.5 to 1.5 times its site's mean.
  * On weekends, hospitals send 40% of that and registries nothing. Each site has two outages a year,
- * of up to a week, after which it sends its backlog. One registry sends a backfill, or joins late.
+ * of up to a week, after which it sends each day's file. One registry sends a backfill.
  */
 final class MixSimulation {
   private static final int DAY_COUNT = 365;
-  private static final int MAX_DAY_COUNT = 20 * DAY_COUNT;
 
   /** The standard network's 42M rows, as days of its 250,000 new rows. */
   static final int INITIAL_DAY_COUNT = 168;
@@ -36,31 +37,32 @@ final class MixSimulation {
   private final RandomGenerator random;
   private final List<Mix> mixes = new ArrayList<>();
 
-  // Each site's rows: not sent yet, committed in all and since the last epoch, and unpublished.
-  private final long[] unsent;
+  // Each site's rows: committed in all and since the last epoch, and acknowledged.
   private final long[] committed;
   private final long[] recentlyCommitted;
   private final long[] acknowledged;
-  private final long[] deferred;
+
+  /** Each site's deferred batches. Their {@code committed_at_millis} is the day of the commit. */
+  private final List<List<ControlBatch>> deferred = new ArrayList<>();
+
   private List<Double> recentRowCounts = List.of();
   private int intervalCount = 1;
   private int dailyBatchCount;
   private int deferredDailyBatchCount;
+  private int maxDeferredDays;
+  private long nextSequence;
+  private long backfillSequence = -1;
 
   /** Each site's rows in an epoch, which was cut {@code intervalCount} after its predecessor. */
   record Mix(int day, int intervalCount, long[] rowCounts) {}
 
   /**
-   * What the linkers saw in a year, and until the backfill or first load was complete.
+   * What the linkers saw in a year.
    *
-   * @param deferredPercent of the batches with one day's rows
-   * @param expectedLoadDays the estimate on the day of that load
+   * @param deferredPercent of the batches with one day's rows, an outage's backlog included
+   * @param maxDeferredDays the longest wait of those, up to the year's end
    */
-  record Outcome(List<Mix> mixes, double deferredPercent, long expectedLoadDays, int loadDays) {
-    List<Mix> listFirstYear() {
-      return mixes.stream().filter(mix -> mix.day() < DAY_COUNT).toList();
-    }
-  }
+  record Outcome(List<Mix> mixes, double deferredPercent, int maxDeferredDays) {}
 
   /** The traffic and the schedule. */
   record Scenario(long dailyRowCount, int intervalDays) {}
@@ -71,64 +73,51 @@ final class MixSimulation {
     this.sites = sites;
     this.shares = shares;
     random = new SplittableRandom(seed);
-    unsent = new long[sites.size()];
+
     committed =
         Arrays.stream(shares)
             .mapToLong(share -> Math.round(share * scenario.dailyRowCount() * INITIAL_DAY_COUNT))
             .toArray();
     recentlyCommitted = new long[sites.size()];
     acknowledged = new long[sites.size()];
-    deferred = new long[sites.size()];
+    sites.forEach(_ -> deferred.add(new ArrayList<>()));
   }
 
-  /** Lets the first registry send a backfill of half its rows. */
-  Outcome simulateBackfill() {
-    int site = Math.max(0, Iterables.indexOf(sites, MixSimulation::isRegistry));
-    return runDays(site, BACKFILL_DAY, () -> committed[site] / 2);
-  }
-
-  /** Lets {@code site} send its initial rows after the first epoch. */
-  Outcome simulateLateSite(int site) {
-    long rowCount = committed[site];
-    committed[site] = 0;
-    return runDays(site, 0, () -> rowCount);
-  }
-
-  static boolean isRegistry(String site) {
-    return site.startsWith("registry-");
-  }
-
-  private Outcome runDays(int loadSite, int loadDay, LongSupplier countLoadRows) {
+  /** Runs a year, in which the first registry sends a backfill of half its rows. */
+  Outcome simulateYear() {
+    int backfillSite = Math.max(0, Iterables.indexOf(sites, MixSimulation::isRegistry));
     List<BitSet> outageDays = Stream.generate(this::drawOutageDays).limit(sites.size()).toList();
-    long expectedLoadDays = 0;
-    int loadDays = -1;
-    for (int day = 0; day < DAY_COUNT || loadDays < 0; day++) {
-      checkState(day < MAX_DAY_COUNT, "The load is incomplete after %s days", day);
-      int dayOfYear = day % DAY_COUNT;
-      IntPredicate isLive = site -> !outageDays.get(site).get(dayOfYear);
-      unsent[loadSite] += day == loadDay ? countLoadRows.getAsLong() : 0;
-      for (int site = 0; site < sites.size(); site++) {
-        boolean hasBacklog = unsent[site] > 0;
-        unsent[site] += drawRowCount(site, day, scenario.dailyRowCount());
-        if (isLive.test(site) && unsent[site] > 0) {
-          sendBatch(site, hasBacklog);
-        }
+    ListMultimap<Integer, Long> unsentRowCounts = ArrayListMultimap.create();
+    for (int day = 0; day < DAY_COUNT; day++) {
+      int today = day;
+      IntPredicate isLive = site -> !outageDays.get(site).get(today);
+      if (day == BACKFILL_DAY) {
+        backfillSequence = nextSequence;
+        sendBatch(backfillSite, committed[backfillSite] / 2, day);
       }
-      boolean isLoading = day >= loadDay && unsent[loadSite] == 0 && loadDays < 0;
-      if (isLoading && expectedLoadDays == 0) {
-        expectedLoadDays =
-            scenario.intervalDays()
-                * createPolicy().estimateIntervalCount(loadSite, deferred[loadSite]);
+      for (int site = 0; site < sites.size(); site++) {
+        unsentRowCounts.put(site, drawRowCount(site, day, scenario.dailyRowCount()));
+        if (isLive.test(site)) {
+          for (long rowCount : unsentRowCounts.removeAll(site)) {
+            sendBatch(site, rowCount, day);
+          }
+        }
       }
       if ((day + 1) % scenario.intervalDays() == 0) {
         cutEpoch(day, isLive);
       }
-      if (isLoading && deferred[loadSite] + acknowledged[loadSite] == 0) {
-        loadDays = day - loadDay;
-      }
+      deferred.stream()
+          .flatMap(List::stream)
+          .filter(batch -> batch.getSequence() != backfillSequence)
+          .forEach(batch ->
+              maxDeferredDays =
+                  Math.max(maxDeferredDays, today + 1 - (int) batch.getCommittedAtMillis()));
     }
-    return new Outcome(
-        mixes, 100.0 * deferredDailyBatchCount / dailyBatchCount, expectedLoadDays, loadDays);
+    return new Outcome(mixes, 100.0 * deferredDailyBatchCount / dailyBatchCount, maxDeferredDays);
+  }
+
+  static boolean isRegistry(String site) {
+    return site.startsWith("registry-");
   }
 
   private BitSet drawOutageDays() {
@@ -145,31 +134,57 @@ final class MixSimulation {
     return Math.round(shares[site] * dailyRowCount * factor * random.nextDouble(0.5, 1.5));
   }
 
-  private void sendBatch(int site, boolean hasBacklog) {
-    committed[site] += unsent[site];
-    recentlyCommitted[site] += unsent[site];
-    boolean isUsual = createPolicy().isUsualBatch(site, unsent[site], acknowledged[site]);
-    (isUsual ? acknowledged : deferred)[site] += unsent[site];
-    unsent[site] = 0;
-    dailyBatchCount += hasBacklog ? 0 : 1;
-    deferredDailyBatchCount += hasBacklog || isUsual ? 0 : 1;
+  private void sendBatch(int site, long rowCount, int day) {
+    if (rowCount == 0) {
+      return;
+    }
+    long sequence = nextSequence++;
+    int dailyCount = sequence == backfillSequence ? 0 : 1;
+    committed[site] += rowCount;
+    recentlyCommitted[site] += rowCount;
+    dailyBatchCount += dailyCount;
+    if (createPolicy().isUsualBatch(site, rowCount, acknowledged[site])) {
+      acknowledged[site] += rowCount;
+    } else {
+      deferredDailyBatchCount += dailyCount;
+      deferred
+          .get(site)
+          .add(
+              ControlBatch.newBuilder()
+                  .setSequence(sequence)
+                  .setRowCount(rowCount)
+                  .setCommittedAtMillis(day)
+                  .build());
+    }
   }
 
   private void cutEpoch(int day, IntPredicate isLive) {
     MixPolicy policy = createPolicy();
-    long[] available = new long[sites.size()];
-    Arrays.setAll(available, site -> acknowledged[site] + (isLive.test(site) ? deferred[site] : 0));
-    long[] mix = policy.fillMix(acknowledged, available);
-    if (!policy.listSingledOutSites(acknowledged, mix, isLive).isEmpty()) {
-      intervalCount++;
-      return;
+    List<BatchSelection.Candidates> candidates =
+        IntStream.range(0, sites.size())
+            .mapToObj(site ->
+                new BatchSelection.Candidates(
+                    isLive.test(site) ? deferred.get(site) : List.of(), acknowledged[site], false))
+            .toList();
+    for (BatchSelection selection : BatchSelection.listAlternatives(policy, candidates)) {
+      long[] required = new long[sites.size()];
+      Arrays.setAll(
+          required,
+          site -> acknowledged[site] + BatchSelection.countRows(selection.listDueBatches(site)));
+      long[] mix = selection.fitBatches(required);
+      if (policy.listSingledOutSites(required, mix, isLive).isEmpty()) {
+        mixes.add(new Mix(day, intervalCount, mix));
+        recentRowCounts = policy.addMix(recentlyCommitted, mix);
+        for (int site = 0; site < sites.size(); site++) {
+          deferred.get(site).removeAll(selection.listTakenBatches(site));
+        }
+        Arrays.fill(acknowledged, 0);
+        Arrays.fill(recentlyCommitted, 0);
+        intervalCount = 1;
+        return;
+      }
     }
-    mixes.add(new Mix(day, intervalCount, mix));
-    recentRowCounts = policy.addMix(recentlyCommitted, mix);
-    Arrays.setAll(deferred, site -> deferred[site] + acknowledged[site] - mix[site]);
-    Arrays.fill(acknowledged, 0);
-    Arrays.fill(recentlyCommitted, 0);
-    intervalCount = 1;
+    intervalCount++;
   }
 
   private MixPolicy createPolicy() {

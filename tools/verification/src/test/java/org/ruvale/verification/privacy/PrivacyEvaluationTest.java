@@ -2,7 +2,6 @@ package org.ruvale.verification.privacy;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.withinPercentage;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
@@ -89,8 +88,7 @@ class PrivacyEvaluationTest {
             .filter(year -> year.scenario().equals(scenario))
             .findFirst()
             .orElseThrow();
-    assertThat((long) daily.backfillDays())
-        .isCloseTo(daily.expectedBackfillDays(), withinPercentage(25));
+    assertThat(daily.maxDeferredDays()).isLessThan(2 * 28);
     assertThat(daily.registries())
         .hasSize(3)
         .allSatisfy((_, result) -> {
@@ -101,11 +99,11 @@ class PrivacyEvaluationTest {
   }
 
   @Test
-  void lateFirstLoadIsHiddenInPartsButNotInARelink() {
+  void lateFirstLoadIsHiddenNeitherInOneMixNorInARelink() {
     assertThat(report.mixes().lateFirstLoads())
         .hasSize(3)
         .allSatisfy((_, load) -> {
-          assertThat(requireNonNull(load.methods().get("deferred")).ratio()).isBetween(1.0, 1.5);
+          assertThat(requireNonNull(load.methods().get("mix_delay")).ratio()).isGreaterThan(5);
           assertThat(requireNonNull(load.methods().get("relink")).ratio()).isGreaterThan(5);
         });
   }
