@@ -32,7 +32,9 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.ruvale.client.SiteClient;
 import org.ruvale.cluster.NodeProcess;
+import org.ruvale.cluster.NodeState;
 import org.ruvale.site.SiteDirectory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -235,6 +237,72 @@ class SiteTest extends SiteFixture {
   }
 
   @Test
+  void stalledRequestsWithoutATokenBlockNeitherTheApiNorMonitoring() throws Exception {
+    URI address = cluster.local.getProfile().getSiteReplicas(SITE).getFirst();
+    byte[] request =
+        "POST /v1/batches HTTP/1.1\r\nHost: %s\r\nContent-Length: 10\r\n\r\na"
+            .formatted(address.getAuthority())
+            .getBytes(UTF_8);
+    try (Closer sockets = Closer.create()) {
+      for (int index = 0; index < 300; index++) {
+        Socket socket =
+            sockets.register(
+                http.sslContext()
+                    .getSocketFactory()
+                    .createSocket(address.getHost(), address.getPort()));
+        socket.setSoTimeout(60_000);
+        socket.getOutputStream().write(request);
+      }
+      sockets
+          .register(new Socket("127.0.0.1", getReplica(0).getDescriptor().monitoringPort()))
+          .getOutputStream()
+          .write("GET /hea".getBytes(UTF_8));
+      assertThat(sendRequest("GET", "/v1/policy", "").statusCode()).isEqualTo(200);
+      TestCluster.waitUntil(
+          "/health answers",
+          Duration.ofSeconds(20),
+          () -> NodeState.fetch(getReplica(0)).isReady());
+    }
+  }
+
+  @Test
+  void undecodableOrRepeatedParameterIsRefusedAndCommitsNothing() throws Exception {
+    long batchCount = countBatches();
+    String csv = "record_id\nundecodable\n";
+    for (String query :
+        List.of("dry_run=true%ff", "dry_run=false&dry_run=true", "dry%c3run=true")) {
+      assertThat(sendRequest("POST", "/v1/batches?" + query, csv).statusCode()).isEqualTo(400);
+    }
+    HttpResponse<String> dryRun =
+        sendRequest("POST", "/v1/batches?dry_run=true", csv, "Content-Type", "text/csv; charset=");
+    assertThat(parseBody(dryRun).path("status").asString()).isEqualTo("valid");
+    assertThat(countBatches()).isEqualTo(batchCount);
+  }
+
+  @Test
+  void confirmedDenialSurvivesConcurrentStaleAndUnversionedRequests() throws Exception {
+    SiteClient client = cluster.createSiteClient(SITE);
+    JsonNode original = client.fetchPolicy();
+    List<String> projects = List.of("first", "second", "third", "fourth");
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (String project : projects) {
+        var _ =
+            executor.submit(() ->
+                client.updatePolicy(policy -> policy.withArray("denied_projects").add(project)));
+      }
+    }
+    assertThat(sendRequest("PUT", "/v1/policy", original.toString()).body())
+        .contains("policy_changed");
+    assertThat(sendRequest("PUT", "/v1/policy", "{}").body()).contains("policy_version_required");
+    assertThat(client.fetchPolicy().path("denied_projects"))
+        .map(JsonNode::asString)
+        .containsExactlyInAnyOrderElementsOf(projects);
+
+    client.updatePolicy(policy -> policy.putNull("denied_projects"));
+    assertThat(client.fetchPolicy().path("denied_projects")).isEmpty();
+  }
+
+  @Test
   void replicaRepairsOldCorruptAndEmptyDiskBeforeItIsReady() throws Exception {
     ingestText("record_id\nrepair-1\n");
     ingestText("record_id\nrepair-2\n");
@@ -309,6 +377,20 @@ class SiteTest extends SiteFixture {
             .header("Authorization", "Bearer " + cluster.local.getProfile().readSiteToken(SITE))
             .header("Content-Type", "text/csv")
             .POST(BodyPublishers.ofString(csv));
+    if (headers.length > 0) {
+      request.headers(headers);
+    }
+    return http.send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  private HttpResponse<String> sendRequest(
+      String method, String path, String body, String... headers) throws Exception {
+    URI address = cluster.local.getProfile().getSiteReplicas(SITE).getFirst();
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(address.resolve(path))
+            .header("Authorization", "Bearer " + cluster.local.getProfile().readSiteToken(SITE))
+            .timeout(Duration.ofSeconds(60))
+            .method(method, BodyPublishers.ofString(body));
     if (headers.length > 0) {
       request.headers(headers);
     }

@@ -18,6 +18,7 @@ import java.util.UUID;
 import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The client of a site's staff. It is thread-safe and fails over between replicas, which is safe
@@ -138,6 +139,29 @@ public final class SiteClient {
     return sendRequest("/v1/policy", createRequest());
   }
 
+  /**
+   * Applies {@code edit} to the current policy and stores it. After a concurrent change, it does so
+   * again with the newer policy.
+   */
+  public JsonNode updatePolicy(Consumer<ObjectNode> edit) throws IOException, InterruptedException {
+    Instant deadline = Instant.now().plus(RESPONSE_TIMEOUT);
+    while (true) {
+      ObjectNode policy = fetchPolicy().asObject();
+      edit.accept(policy);
+      try {
+        return replacePolicy(policy);
+      } catch (RefusalException e) {
+        if (!e.getCode().equals("policy_changed") || Instant.now().isAfter(deadline)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /**
+   * Replaces the policy. It is refused if its {@code version} is outdated, or if it has none and
+   * would allow a project that the site declines.
+   */
   public JsonNode replacePolicy(JsonNode policy) throws IOException, InterruptedException {
     return sendRequest(
         "/v1/policy",

@@ -8,7 +8,9 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.client.HttpsClients;
 import org.ruvale.client.Profile;
@@ -16,8 +18,6 @@ import org.ruvale.client.SiteClient;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.node.ObjectNode;
 
 @Command(description = "Manage a site's policy and the linkage key, and read its audit log.")
 final class SiteCommand {
@@ -74,24 +74,32 @@ final class SiteCommand {
       throw new IllegalArgumentException("give either --mix-delay or --network-mix-delay");
     }
     SiteClient client = site.createClient();
-    JsonNode current = client.fetchPolicy();
-    ObjectNode policy = current.deepCopy().asObject();
-    Set<String> denied = new LinkedHashSet<>();
-    current.path("denied_projects").forEach(name -> denied.add(name.asString()));
-    denied.addAll(requireNonNullElse(deniedProjects, List.of()));
-    denied.removeAll(requireNonNullElse(undeniedProjects, List.<String>of()));
-    policy.set("denied_projects", OutputOption.convertToTree(denied));
-    if (allowedProjects != null) {
-      policy.set("allowed_projects", OutputOption.convertToTree(allowedProjects));
-    } else if (allowAll) {
-      policy.putNull("allowed_projects");
+    if (Stream.of(deniedProjects, undeniedProjects, allowedProjects, mixDelaySeconds)
+            .allMatch(Objects::isNull)
+        && !allowAll
+        && !useNetworkMixDelay) {
+      output.printDocument(client.fetchPolicy());
+      return;
     }
-    if (mixDelaySeconds != null) {
-      policy.put("mix_delay_seconds", mixDelaySeconds);
-    } else if (useNetworkMixDelay) {
-      policy.putNull("mix_delay_seconds");
-    }
-    output.printDocument(policy.equals(current) ? current : client.replacePolicy(policy));
+    // An unchanged policy is written too: its new version invalidates requests still in transit.
+    output.printDocument(
+        client.updatePolicy(policy -> {
+          Set<String> denied = new LinkedHashSet<>();
+          policy.path("denied_projects").forEach(name -> denied.add(name.asString()));
+          denied.addAll(requireNonNullElse(deniedProjects, List.of()));
+          denied.removeAll(requireNonNullElse(undeniedProjects, List.<String>of()));
+          policy.set("denied_projects", OutputOption.convertToTree(denied));
+          if (allowedProjects != null) {
+            policy.set("allowed_projects", OutputOption.convertToTree(allowedProjects));
+          } else if (allowAll) {
+            policy.putNull("allowed_projects");
+          }
+          if (mixDelaySeconds != null) {
+            policy.put("mix_delay_seconds", mixDelaySeconds);
+          } else if (useNetworkMixDelay) {
+            policy.putNull("mix_delay_seconds");
+          }
+        }));
   }
 
   @Command(

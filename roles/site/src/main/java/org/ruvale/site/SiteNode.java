@@ -65,7 +65,6 @@ import org.ruvale.storage.ReplicatedStore;
 /** One replica of a site. All replicas are equal: each takes uploads and serves every pull. */
 public final class SiteNode implements RoleServer {
   private static final Duration KEY_CHECK_INTERVAL = Duration.ofMillis(500);
-  private static final Duration AUDIT_SYNC_INTERVAL = Duration.ofSeconds(1);
   private static final Duration SCRUB_INTERVAL = Duration.ofMinutes(15);
 
   // Far longer than any upload takes from its stored segment to its commit.
@@ -163,7 +162,6 @@ public final class SiteNode implements RoleServer {
                 .ifPresent(warmUp::runIfNeeded));
     tasks.startTask("distribute-keys", KEY_CHECK_INTERVAL, keys::distributeKeys);
     tasks.startTask("publish-ticket-key", KEY_CHECK_INTERVAL, authorizer::publishTicketKey);
-    tasks.startTask("sync-audit-log", AUDIT_SYNC_INTERVAL, auditLog::syncEntries);
     registerCopies.forEach(
         copy -> tasks.startTask("copy-" + copy.getKey(), Duration.ZERO, copy::synchronizeValue));
     tasks.startTask("publish-standby", Duration.ZERO, standby::publishNextBatches);

@@ -3,6 +3,10 @@ package org.ruvale.protocol.control;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.Instant;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.ruvale.protocol.error.ErrorCode;
+import org.ruvale.protocol.error.RefusedException;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.SitePolicy;
 
@@ -30,16 +34,71 @@ public final class SitePolicies {
     }
   }
 
-  /** Replaces the policy of {@code site}; fails with {@code CONFLICT} on a concurrent change. */
-  public static void writePolicy(
-      ControlClient control, String site, SitePolicy policy, Instant now) {
-    ControlRegister register = control.readRegister(getRegisterKey(site));
-    long updatedAtMillis =
-        Math.max(now.toEpochMilli(), parsePolicy(register.getValue()).getUpdatedAtMillis() + 1);
-    control.writeRegister(
-        register.getKey(),
-        register.getVersion(),
-        policy.toBuilder().setUpdatedAtMillis(updatedAtMillis).build().toByteString());
+  /** Returns a version that no other policy of the site has, also after a restore of control. */
+  public static String getVersion(SitePolicy policy) {
+    return Long.toString(policy.getUpdatedAtMillis());
+  }
+
+  /**
+   * Replaces the policy of {@code site}, and returns the stored policy. Each write changes the
+   * version, so that an earlier request that is still in transit is refused.
+   *
+   * @param expectedVersion the version from which {@code policy} was derived; if it is null, {@code
+   *     policy} must allow no project that the stored policy declines
+   */
+  public static SitePolicy writePolicy(
+      ControlClient control,
+      String site,
+      SitePolicy policy,
+      @Nullable String expectedVersion,
+      Instant now) {
+    while (true) {
+      ControlRegister register = control.readRegister(getRegisterKey(site));
+      SitePolicy current = parsePolicy(register.getValue());
+      checkReplacement(current, policy, expectedVersion);
+      SitePolicy updated =
+          policy.toBuilder()
+              .setUpdatedAtMillis(Math.max(now.toEpochMilli(), current.getUpdatedAtMillis() + 1))
+              .build();
+      try {
+        control.writeRegister(register.getKey(), register.getVersion(), updated.toByteString());
+        return updated;
+      } catch (ControlException e) {
+        if (!e.hasCode(ErrorCode.CONFLICT)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  static void checkReplacement(
+      SitePolicy current, SitePolicy policy, @Nullable String expectedVersion) {
+    if (expectedVersion == null) {
+      if (allowsDeclinedProject(current, policy)) {
+        throw new RefusedException(
+            ErrorCode.POLICY_VERSION_REQUIRED,
+            "The policy would allow a project that the current policy declines. GET /v1/policy,"
+                + " edit that document, and PUT it with its version");
+      }
+      return;
+    }
+    // The retry of a request that has taken effect has the previous version and an equal policy.
+    boolean isEqual =
+        policy.toBuilder().setUpdatedAtMillis(current.getUpdatedAtMillis()).build().equals(current);
+    if (!expectedVersion.equals(getVersion(current)) && !isEqual) {
+      throw new RefusedException(
+          ErrorCode.POLICY_CHANGED,
+          "version is %s, but the policy has version %s. GET /v1/policy, and edit it again"
+              .formatted(expectedVersion, getVersion(current)));
+    }
+  }
+
+  private static boolean allowsDeclinedProject(SitePolicy current, SitePolicy policy) {
+    return (current.getRestricted() && !policy.getRestricted())
+        || Stream.concat(
+                current.getDeniedProjectsList().stream(), policy.getAllowedProjectsList().stream())
+            .anyMatch(
+                project -> allowsProject(policy, project) && !allowsProject(current, project));
   }
 
   public static boolean allowsProject(SitePolicy policy, String project) {

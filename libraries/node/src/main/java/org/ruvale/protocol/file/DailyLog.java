@@ -2,11 +2,14 @@ package org.ruvale.protocol.file;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.io.Closeables;
 import com.google.common.io.MoreFiles;
 import com.google.errorprone.annotations.MustBeClosed;
+import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -105,11 +108,11 @@ public final class DailyLog implements Closeable {
     return directory.resolve(date + suffix);
   }
 
-  /** Unlike {@link Files#lines}, this accepts a line that ends within a character. */
-  @SuppressWarnings("MustBeClosedChecker") // flatMap closes the stream.
+  /** Unlike {@link Files#lines}, this replaces malformed bytes, which affect only their line. */
   private static Stream<String> streamLines(Path file) {
     try {
-      return MoreFiles.asByteSource(file).asCharSource(UTF_8).lines();
+      var reader = new BufferedReader(new InputStreamReader(Files.newInputStream(file), UTF_8));
+      return reader.lines().onClose(() -> Closeables.closeQuietly(reader));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
@@ -15,6 +16,11 @@ import org.ruvale.protocol.security.TlsIdentity;
 /** Builds the HTTPS servers of sites and gateways. Their users authenticate with bearer tokens. */
 final class HttpsServers {
   private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
+
+  /** Bounds the memory of stalled connections. At this count, idle ones get the short timeout. */
+  private static final int MAX_CONNECTION_COUNT = 4096;
+
+  private static final Duration SHORT_IDLE_TIMEOUT = Duration.ofSeconds(5);
 
   private HttpsServers() {}
 
@@ -38,6 +44,9 @@ final class HttpsServers {
         connector.setPort(address.getPort());
         connector.setAcceptQueueSize(1024);
         connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
+        var connectionLimit = new NetworkConnectionLimit(MAX_CONNECTION_COUNT, connector);
+        connectionLimit.setEndPointIdleTimeout(SHORT_IDLE_TIMEOUT.toMillis());
+        server.addBean(connectionLimit);
         return connector;
       });
       configureRoutes.accept(config);

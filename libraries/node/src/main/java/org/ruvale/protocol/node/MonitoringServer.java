@@ -9,7 +9,9 @@ import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import org.ruvale.protocol.Versions;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -17,6 +19,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Serves {@code /health} (200 when ready, else 503) and Prometheus {@code /metrics}. */
 final class MonitoringServer implements AutoCloseable {
+  private static final int REQUEST_TIMEOUT_SECONDS = 30;
   private static final JsonMapper JSON =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
 
@@ -35,7 +38,7 @@ final class MonitoringServer implements AutoCloseable {
         .tags("version", Versions.RELEASE, "role", context.self().role().getLabel())
         .register(context.metrics());
 
-    server = HttpServer.create(context.getMonitoringAddress(), 0);
+    server = createServer(context.getMonitoringAddress());
     server.createContext(
         "/health",
         exchange -> {
@@ -64,6 +67,16 @@ final class MonitoringServer implements AutoCloseable {
         exchange ->
             sendResponse(exchange, 200, "text/plain; version=0.0.4", context.scrapeMetrics()));
     server.start();
+  }
+
+  /** The JDK's default reads all requests on one thread and without a timeout. */
+  static HttpServer createServer(InetSocketAddress address) throws IOException {
+    System.setProperty("sun.net.httpserver.maxReqTime", Integer.toString(REQUEST_TIMEOUT_SECONDS));
+    HttpServer server = HttpServer.create(address, 0);
+    server.setExecutor(
+        Executors.newCachedThreadPool(
+            Thread.ofPlatform().name("monitoring-", 0).daemon().factory()));
+    return server;
   }
 
   private static void sendResponse(

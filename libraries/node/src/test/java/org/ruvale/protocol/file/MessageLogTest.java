@@ -31,6 +31,19 @@ class MessageLogTest {
   }
 
   @Test
+  void aFlippedBitLosesOnlyItsOwnLine() throws IOException {
+    appendValues("first", "second");
+    Path file = directory.resolve("2026-03-01.v1");
+    byte[] content = Files.readAllBytes(file);
+    for (int bit = 0; bit < Byte.SIZE; bit++) {
+      byte[] damaged = content.clone();
+      damaged[2] ^= (byte) (1 << bit);
+      Files.write(file, damaged);
+      assertThat(readValues()).as("bit %d", bit).containsExactly("second");
+    }
+  }
+
+  @Test
   void readsAllDaysInOrder() throws IOException {
     try (var log = openLog()) {
       log.appendMessage(StringValue.of("first"));

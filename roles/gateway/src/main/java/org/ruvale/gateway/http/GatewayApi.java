@@ -25,6 +25,7 @@ import org.ruvale.protocol.control.ProjectClient;
 import org.ruvale.protocol.control.QueryId;
 import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.node.NodeContext;
+import org.ruvale.protocol.node.RequestBodies;
 import org.ruvale.protocol.wire.ControlCredential;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.ControlProject;
@@ -89,17 +90,19 @@ public final class GatewayApi {
         "/v1/query.schema.json",
         http -> sendJson(http, QueryCompiler.getJsonSchema().getBytes(UTF_8)));
     ConsoleRoutes.addRoutes(config);
-    config.routes.exception(
-        Exception.class, (e, http) -> GatewayProblems.describeException(e).sendResponse(http));
-    config.routes.exception(
-        HttpResponseException.class,
-        (e, http) -> GatewayProblems.describeException(e).sendResponse(http));
+    config.routes.exception(Exception.class, GatewayApi::sendProblem);
+    config.routes.exception(HttpResponseException.class, GatewayApi::sendProblem);
+  }
+
+  private static void sendProblem(Exception exception, Context http) {
+    RequestBodies.discardBody(http);
+    GatewayProblems.describeException(exception).sendResponse(http);
   }
 
   private void submitQuery(Context http) throws IOException {
     ControlCredential credential = Requests.readCredential(http);
-    String text = Requests.readQueryText(http);
     projects.authenticateCredential(credential);
+    String text = Requests.readQueryText(http);
     if (Requests.readFlag(http, "dummy_data")) {
       dummyDataQueries.answerQuery(http, text, AdmittedPlans.getQuerySettings(context.network()));
       return;

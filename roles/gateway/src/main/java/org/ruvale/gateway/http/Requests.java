@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.ruvale.protocol.control.Credentials;
+import org.ruvale.protocol.node.QueryParameters;
 import org.ruvale.protocol.wire.ControlCredential;
 
 /** Reads and validates the parts of an HTTP request. */
@@ -66,16 +67,12 @@ final class Requests {
 
   /** Refuses unknown parameters: a misspelled {@code dry_run} would spend budget. */
   static void checkParameters(Context http, List<String> names) {
-    for (String name : http.queryParamMap().keySet()) {
-      if (!names.contains(name)) {
-        throw new BadRequestResponse("Unknown parameter '" + name + "'; expected one of " + names);
-      }
-    }
+    QueryParameters.parseRequest(http).checkNames(names);
   }
 
   /** Returns a parameter from 1 to {@code max}, or {@code defaultValue} if it is absent. */
   static long readNumber(Context http, String name, long defaultValue, long max) {
-    String text = http.queryParam(name);
+    String text = QueryParameters.parseRequest(http).getValue(name);
     if (text == null) {
       return defaultValue;
     }
@@ -88,7 +85,7 @@ final class Requests {
   }
 
   static boolean readFlag(Context http, String name) {
-    String text = Objects.toString(http.queryParam(name), "false");
+    String text = Objects.toString(QueryParameters.parseRequest(http).getValue(name), "false");
     if (!text.equals("true") && !text.equals("false")) {
       throw new BadRequestResponse(
           "Parameter %s is '%s'; expected true or false".formatted(name, text));

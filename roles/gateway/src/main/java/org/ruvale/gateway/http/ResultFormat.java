@@ -5,6 +5,7 @@ import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.Objects;
+import org.ruvale.protocol.node.QueryParameters;
 import org.ruvale.query.result.ResultTable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -19,7 +20,8 @@ enum ResultFormat {
   CSV;
 
   static ResultFormat readFrom(Context http) {
-    return switch (Objects.toString(http.queryParam("format"), "json")) {
+    return switch (Objects.toString(
+        QueryParameters.parseRequest(http).getValue("format"), "json")) {
       case "json" -> JSON;
       case "rows" -> ROWS;
       case "csv" -> CSV;

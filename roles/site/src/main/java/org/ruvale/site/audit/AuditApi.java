@@ -18,6 +18,7 @@ import org.ruvale.protocol.control.AuditEntries;
 import org.ruvale.protocol.control.ProjectClient;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.error.RefusedException;
+import org.ruvale.protocol.node.QueryParameters;
 import org.ruvale.protocol.wire.ControlProject;
 import org.ruvale.protocol.wire.ControlQuery;
 import tools.jackson.databind.json.JsonMapper;
@@ -75,7 +76,7 @@ public record AuditApi(AuditLog auditLog, ProjectClient projects, InstantSource 
   }
 
   private LocalDate parseFirstDate(Context request) {
-    String since = request.queryParam("since");
+    String since = QueryParameters.parseRequest(request).getValue("since");
     try {
       return since == null
           ? LocalDate.ofInstant(clock.instant(), ZoneOffset.UTC).minusDays(DEFAULT_DAY_COUNT)

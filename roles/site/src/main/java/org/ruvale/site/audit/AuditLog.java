@@ -10,7 +10,6 @@ import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.util.Locale;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.ruvale.protocol.file.DailyLog;
 import org.ruvale.protocol.security.Principal;
@@ -24,7 +23,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /**
  * The requests for shares that one replica has served or refused, as JSON lines in {@code
- * audit/YYYY-MM-DD.jsonl}. An entry is written before any share leaves. Thread-safe.
+ * audit/YYYY-MM-DD.jsonl}. An entry is durable before any share leaves. Thread-safe.
  */
 public final class AuditLog {
   private static final Logger LOGGER = LoggerFactory.getLogger(AuditLog.class);
@@ -35,7 +34,6 @@ public final class AuditLog {
   private final String replica;
   private final InstantSource clock;
   private final DailyLog lines;
-  private final AtomicBoolean hasUnsyncedLines = new AtomicBoolean();
 
   public AuditLog(Path dataDirectory, String replica, InstantSource clock) {
     this.replica = replica;
@@ -60,13 +58,6 @@ public final class AuditLog {
         createEntry("standby_shares_served", caller)
             .put("chunk_index", request.getChunkIndex())
             .put("row_count", request.getRowCount()));
-  }
-
-  /** Makes the entries durable. It is called periodically, so that no query waits for the disk. */
-  public void syncEntries() throws IOException {
-    if (hasUnsyncedLines.getAndSet(false)) {
-      lines.syncLines();
-    }
   }
 
   /** Returns the lines of the UTC day {@code firstDate} and later ones. Close the stream. */
@@ -101,7 +92,7 @@ public final class AuditLog {
     String line = JsonMapper.shared().writeValueAsString(entry);
     try {
       lines.appendLine(line);
-      hasUnsyncedLines.set(true);
+      lines.syncLines();
     } catch (IOException e) {
       LOGGER.error("Cannot write the audit entry {}: {}", line, e.toString());
     }

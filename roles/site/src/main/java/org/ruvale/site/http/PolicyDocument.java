@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.PrivacyLimits;
 import org.ruvale.protocol.control.ProjectClient;
+import org.ruvale.protocol.control.SitePolicies;
 import org.ruvale.protocol.wire.SitePolicy;
 
 /**
@@ -20,13 +21,15 @@ import org.ruvale.protocol.wire.SitePolicy;
  * @param mixDelaySeconds after how long the site accepts an epoch that singles it out; null for
  *     never
  * @param epochIntervalSeconds that of the network; ignored in a request
+ * @param version in a request, that of the policy to replace
  */
 @JsonInclude(JsonInclude.Include.ALWAYS)
 record PolicyDocument(
     @Nullable List<String> allowedProjects,
     @Nullable List<String> deniedProjects,
     @Nullable Long mixDelaySeconds,
-    @Nullable Long epochIntervalSeconds) {
+    @Nullable Long epochIntervalSeconds,
+    @Nullable String version) {
   static PolicyDocument fromMessage(SitePolicy policy, NetworkConfig network) {
 
     return new PolicyDocument(
@@ -35,7 +38,8 @@ record PolicyDocument(
         policy.hasMixDelayMillis()
             ? Duration.ofMillis(policy.getMixDelayMillis()).toSeconds()
             : null,
-        network.getEpochInterval().toSeconds());
+        network.getEpochInterval().toSeconds(),
+        SitePolicies.getVersion(policy));
   }
 
   SitePolicy toMessage() {

@@ -8,8 +8,6 @@ import static org.ruvale.protocol.error.ErrorCode.UNAVAILABLE;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Sets;
-import com.google.common.io.ByteStreams;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -18,8 +16,8 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -30,6 +28,8 @@ import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.SitePolicies;
 import org.ruvale.protocol.error.RefusedException;
+import org.ruvale.protocol.node.QueryParameters;
+import org.ruvale.protocol.node.RequestBodies;
 import org.ruvale.protocol.wire.SitePolicy;
 import org.ruvale.site.ingest.BatchProgress;
 import org.ruvale.site.ingest.BatchReceipt;
@@ -61,8 +61,8 @@ public record SiteApi(
     InstantSource clock) {
   private static final Pattern WAIT = Pattern.compile("\\bwait\\s*=\\s*(\\d{1,9})");
   private static final long MAX_WAIT_SECONDS = 240;
-  private static final Set<String> UPLOAD_PARAMETERS =
-      Set.of(
+  private static final List<String> UPLOAD_PARAMETERS =
+      List.of(
           "dry_run",
           "date_format",
           "charset",
@@ -104,8 +104,10 @@ public record SiteApi(
   }
 
   private void postBatch(Context request) throws IOException, InterruptedException {
-    InputFormat format = parseFormat(request);
-    String dryRun = requireNonNullElse(request.queryParam("dry_run"), "false");
+    QueryParameters parameters = QueryParameters.parseRequest(request);
+    parameters.checkNames(UPLOAD_PARAMETERS);
+    InputFormat format = parseFormat(parameters);
+    String dryRun = requireNonNullElse(parameters.getValue("dry_run"), "false");
     checkRequest(dryRun.matches("true|false"), "dry_run must be true or false");
     String idempotencyKey = parseIdempotencyKey(request);
     InputStream body = request.bodyInputStream();
@@ -121,6 +123,7 @@ public record SiteApi(
   }
 
   private void postRotation(Context request) {
+    QueryParameters.parseRequest(request).checkNames(List.of());
     String idempotencyKey =
         requireNonNullElse(parseIdempotencyKey(request), UUID.randomUUID().toString());
     sendJson(request, Map.of("key_version", keys.rotateKeys(idempotencyKey)));
@@ -137,43 +140,44 @@ public record SiteApi(
   }
 
   private void putPolicy(Context request) {
+    QueryParameters.parseRequest(request).checkNames(List.of());
+    PolicyDocument document;
     SitePolicy policy;
     try {
-      PolicyDocument document = JSON.readValue(request.bodyAsBytes(), PolicyDocument.class);
+      document = JSON.readValue(request.bodyAsBytes(), PolicyDocument.class);
       checkRequest(document != null, "The policy must be a JSON object");
       policy = document.toMessage();
     } catch (JacksonException | IllegalArgumentException e) {
       throw new RefusedException(INVALID_REQUEST, "Invalid policy: " + e.getMessage());
     }
-    SitePolicies.writePolicy(control, site, policy, clock.instant());
-    sendPolicy(request, policy);
+    sendPolicy(
+        request,
+        SitePolicies.writePolicy(control, site, policy, document.version(), clock.instant()));
   }
 
   private void sendPolicy(Context request, SitePolicy policy) {
     sendJson(request, PolicyDocument.fromMessage(policy, network.get()));
   }
 
-  private InputFormat parseFormat(Context request) {
-    Set<String> unknown = Sets.difference(request.queryParamMap().keySet(), UPLOAD_PARAMETERS);
-    checkRequest(unknown.isEmpty(), "Unknown query parameters: " + unknown);
+  private InputFormat parseFormat(QueryParameters parameters) {
     Map<String, String> columnNames = new HashMap<>(defaultFormat.columnNames());
-    for (String mapping : request.queryParams("column")) {
+    for (String mapping : parameters.values().get("column")) {
       int separator = mapping.lastIndexOf('=');
       checkRequest(separator > 0, "column is '" + mapping + "'; expected HEADER_NAME=COLUMN");
       columnNames.put(mapping.substring(0, separator), mapping.substring(separator + 1));
     }
-    String dateFormat = request.queryParam("date_format");
-    String decimalSeparator = request.queryParam("decimal_separator");
-    String timeZone = request.queryParam("time_zone");
+    String dateFormat = parameters.getValue("date_format");
+    String decimalSeparator = parameters.getValue("decimal_separator");
+    String timeZone = parameters.getValue("time_zone");
     try {
       return new InputFormat(
           columnNames,
           ImmutableList.<String>builder()
               .addAll(defaultFormat.ignoredColumns())
-              .addAll(request.queryParams("ignore_column"))
+              .addAll(parameters.values().get("ignore_column"))
               .build(),
           dateFormat == null ? defaultFormat.dateFormat() : dateFormat,
-          requireNonNullElse(request.queryParam("charset"), defaultFormat.charset()),
+          requireNonNullElse(parameters.getValue("charset"), defaultFormat.charset()),
           decimalSeparator == null ? defaultFormat.decimalSeparator() : decimalSeparator,
           timeZone == null ? defaultFormat.timeZone() : timeZone);
     } catch (IllegalArgumentException e) {
@@ -201,12 +205,7 @@ public record SiteApi(
   }
 
   private static void sendProblem(Exception exception, Context request) {
-    try {
-      // Many clients read no response until they have sent the whole body.
-      ByteStreams.exhaust(request.req().getInputStream());
-    } catch (IOException e) {
-      request.header("Connection", "close");
-    }
+    RequestBodies.discardBody(request);
     SiteProblems.describeException(exception).sendResponse(request);
   }
 

@@ -1,0 +1,33 @@
+package org.ruvale.site.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.security.Principal;
+import org.ruvale.protocol.wire.SiteShareRequest;
+
+class AuditLogTest {
+  @Test
+  void syncsEachEntryBeforeItReturns(@TempDir Path directory) throws Exception {
+    var log = new AuditLog(directory, "north-1", () -> Instant.EPOCH);
+    var worker = new Principal("aggregator-a-1", Role.AGGREGATOR, "aggregator-a");
+    Path events = directory.resolve("events.jfr");
+    try (var recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      log.recordShares(worker, SiteShareRequest.getDefaultInstance(), "admin");
+      log.recordShares(worker, SiteShareRequest.getDefaultInstance(), "admin");
+      recording.dump(events);
+    }
+    assertThat(RecordingFile.readAllEvents(events))
+        .map(event -> event.getString("path"))
+        .filteredOn(directory.resolve("audit/1970-01-01.jsonl").toString()::equals)
+        .hasSize(2);
+  }
+}
