@@ -87,16 +87,43 @@ class SkewTest {
   }
 
   @Test
-  void keeps100000IdenticalRecordsApart() throws Exception {
+  void links100000IdenticalRecordsIntoTheFewestPersons() throws Exception {
     int recordCount = 100_000;
     for (int record = 0; record < recordCount; record++) {
       sites.appendRow(record, createEncoding(0, 0, random, 1, 2, 3));
     }
     try (TestLinkage linkage = new TestLinkage(directory, sites, 3, 64_000, MergePolicy.DEFAULT)) {
       linkage.publishDraft(linkage.linkNewRows());
-      assertThat(linkage.readPersons().size()).isEqualTo(recordCount);
+      assertThat(linkage.readPersons().size()).isEqualTo(Math.ceilDiv(recordCount, 32_768));
       assertThat(summarize(linkage, InProcessLinker::getComparisonCount).getSum())
           .isLessThan(recordCount);
+    }
+  }
+
+  @Test
+  void linksAPatientWithoutAPatientIdAcrossBatches() throws Exception {
+    try (TestLinkage linkage = new TestLinkage(directory, sites, 3, 64_000, MergePolicy.DEFAULT)) {
+      for (int record = 0; record < 5_100; record++) {
+        String street = 1 + record % 3 + " Elm Road";
+        sites.appendRow(
+            record,
+            encodeIdentity(
+                new Identity(
+                    "r" + record,
+                    "",
+                    "Vera",
+                    "Lindqvist",
+                    "1975-05-19",
+                    "F",
+                    street,
+                    "Ely",
+                    "CB7",
+                    List.of())));
+        if ((record + 1) % 2_550 == 0) {
+          linkage.publishDraft(linkage.linkNewRows());
+          assertThat(linkage.readPersons().size()).isOne();
+        }
+      }
     }
   }
 

@@ -59,6 +59,11 @@ public final class Encoder {
     return NormalizedIdentity.parse(identity, NameCounts.EMPTY).flags();
   }
 
+  /** Returns whether an exact identifier is empty or on the stop list, and so links no records. */
+  public static boolean isPlaceholderIdentifier(String identifier) {
+    return NormalizedIdentity.isPlaceholderIdentifier(identifier);
+  }
+
   /**
    * Writes {@link #getEncodingBytes()} bytes at {@code output[offset]}.
    *

@@ -202,7 +202,7 @@ class LinkageScenarioTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"5100,p1", "20000,p1", "400,"})
+  @CsvSource({"5100,p1", "20000,p1", "400,", "5100,"})
   void linksAFrequentPatientWhoOftenMoves(int recordCount, @Nullable String patientId) {
     String[] lines = new String[recordCount];
     Arrays.setAll(

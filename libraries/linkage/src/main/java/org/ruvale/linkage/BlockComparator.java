@@ -98,13 +98,10 @@ public final class BlockComparator {
       while (end < entryCount && compareWords(first, order[end]) == 0) {
         end++;
       }
-      // More identical records than one person can have are a placeholder identity.
-      if (end - start <= Clustering.MAX_CLUSTER_RECORDS) {
-        for (int index = start + 1; index < end; index++) {
-          comparePair(first, order[index]);
-        }
-        order[distinctCount++] = first;
+      for (int index = start + 1; index < end; index++) {
+        comparePair(first, order[index]);
       }
+      order[distinctCount++] = first;
     }
     return Arrays.copyOf(order, distinctCount);
   }

@@ -15,7 +15,7 @@ import java.util.Arrays;
  * <p>It is a disjoint-set forest whose roots keep one aggregated edge to each neighbouring root.
  */
 final class Clustering {
-  /** No merge creates a larger cluster. */
+  /** A larger cluster is labelled in as few parts as possible. */
   static final int MAX_CLUSTER_RECORDS = EncodingLayout.MAX_PERSON_RECORDS;
 
   private final MatchGraph graph;
@@ -58,13 +58,14 @@ final class Clustering {
   /** Returns, for each record, the smallest index in its cluster. */
   int[] getLabels() {
     int[] labels = new int[parents.length];
-    Arrays.fill(labels, -1);
+    int[] labelsByRoot = new int[parents.length];
+    int[] labelledCounts = new int[parents.length];
     for (int record = 0; record < labels.length; record++) {
       int root = findRoot(record);
-      if (labels[root] < 0) {
-        labels[root] = record;
+      if (labelledCounts[root]++ % MAX_CLUSTER_RECORDS == 0) {
+        labelsByRoot[root] = record;
       }
-      labels[record] = labels[root];
+      labels[record] = labelsByRoot[root];
     }
     return labels;
   }
@@ -95,7 +96,7 @@ final class Clustering {
     for (int edge = 0; edge < evidences.length; edge++) {
       int left = findRoot(graph.lefts()[edge]);
       int right = findRoot(graph.rights()[edge]);
-      if (canMerge(left, right) && model.isCertain(evidences[edge])) {
+      if (left != right && model.isCertain(evidences[edge])) {
         joinRoots(left, right);
       }
     }
@@ -114,7 +115,7 @@ final class Clustering {
       int edge = (int) key;
       int left = findRoot(graph.lefts()[edge]);
       int right = findRoot(graph.rights()[edge]);
-      if (scores[edge] == -(int) (key >> 32) && canMerge(left, right)) {
+      if (scores[edge] == -(int) (key >> 32) && left != right) {
         merges.add(evidences[edge]);
         merges.add(scores[edge]);
         merges.add(countPairs(left, right));
@@ -172,10 +173,6 @@ final class Clustering {
     double scale =
         Math.min(1, (double) PairCollector.MAX_COUNTED_RECORDS / (sizes[left] + sizes[right]));
     return (int) Math.round(scale * sizes[left] * scale * sizes[right]);
-  }
-
-  private boolean canMerge(int left, int right) {
-    return left != right && sizes[left] + sizes[right] <= MAX_CLUSTER_RECORDS;
   }
 
   private int joinRoots(int left, int right) {

@@ -20,8 +20,11 @@ import java.util.List;
  * far fewer groups. An identity is shared if nearly each of its patient numbers is a group.
  */
 public final class SharedIdentities {
-  /** With more patient numbers, an identity is shared whatever its addresses. */
-  public static final int MAX_PATIENT_IDS = 5_000;
+  /**
+   * With more addresses, an identity is shared whatever its patient numbers. Those prove nothing by
+   * themselves, since each record without one has its own.
+   */
+  public static final int MAX_ADDRESS_COUNT = 5_000;
 
   /** The key of an entry that lacks a name or the birth date, or whose block is an identifier's. */
   public static final long NO_IDENTITY = 0;
@@ -150,7 +153,7 @@ public final class SharedIdentities {
         int groupCount = IntOpenHashSet.toSet(records.intStream().map(this::findGroup)).size();
         int patientIdCount =
             IntOpenHashSet.toSet(records.intStream().map(record -> patientBlocks[record])).size();
-        if (patientIdCount > MAX_PATIENT_IDS
+        if (groupCount > MAX_ADDRESS_COUNT
             || groupCount >= Math.max(MIN_GROUPS, MIN_GROUPS_PER_PATIENT_ID * patientIdCount)) {
           records.forEach((int record) -> sharedRecords.set(record));
         }

@@ -15,10 +15,12 @@ import org.ruvale.protocol.file.AtomicFiles;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.SiteUnchangedUploads;
 import org.ruvale.site.ingest.UnchangedUploads;
+import org.ruvale.site.log.BackupFiles;
 
 /**
- * Keeps one of the site's registers equal in control and in a file of the replica. The newer value
- * wins, so a restore of control cannot revert it. One thread synchronizes.
+ * Keeps one of the site's registers equal in control and in a file of the replica, with a copy in
+ * {@link BackupFiles}. The newer value wins, so a restore of control cannot revert it. One thread
+ * synchronizes.
  */
 final class RegisterCopy {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -26,33 +28,48 @@ final class RegisterCopy {
   private final ControlClient control;
   private final String key;
   private final Path file;
+  private final BackupFiles backupFiles;
+  private final String backupPrefix;
   private final ToLongFunction<ByteString> readUpdateTime;
   private volatile boolean isSynchronized;
+  private long backupUpdateTime;
 
   /**
    * {@code readUpdateTime} returns the time of a value's last change; 0 for an empty or damaged
    * value.
    */
   private RegisterCopy(
-      ControlClient control, String key, Path file, ToLongFunction<ByteString> readUpdateTime) {
+      ControlClient control,
+      String key,
+      Path dataDirectory,
+      String name,
+      BackupFiles backupFiles,
+      ToLongFunction<ByteString> readUpdateTime) {
     this.control = control;
     this.key = key;
-    this.file = file;
+    file = dataDirectory.resolve(name + ".v1");
+    this.backupFiles = backupFiles;
+    backupPrefix = name;
     this.readUpdateTime = readUpdateTime;
   }
 
   /** Returns the copies of the policy, and of the idempotency keys of uploads without a batch. */
-  static List<RegisterCopy> createCopies(ControlClient control, String site, Path dataDirectory) {
+  static List<RegisterCopy> createCopies(
+      ControlClient control, String site, Path dataDirectory, BackupFiles backupFiles) {
     return List.of(
         new RegisterCopy(
             control,
             SitePolicies.getRegisterKey(site),
-            dataDirectory.resolve("policy.v1"),
+            dataDirectory,
+            "policy",
+            backupFiles,
             value -> SitePolicies.parsePolicy(value).getUpdatedAtMillis()),
         new RegisterCopy(
             control,
             UnchangedUploads.getRegisterKey(site),
-            dataDirectory.resolve("unchanged-uploads.v1"),
+            dataDirectory,
+            "unchanged-uploads",
+            backupFiles,
             RegisterCopy::readUploadTime));
   }
 
@@ -70,17 +87,29 @@ final class RegisterCopy {
     ByteString stored =
         Files.exists(file) ? ByteString.copyFrom(Files.readAllBytes(file)) : ByteString.EMPTY;
     ByteString current = getValue(control.getState());
+    if (!isSynchronized) {
+      restoreValue(backupFiles.readLatestValue(backupPrefix), current);
+    }
+    restoreValue(stored, current);
+    isSynchronized = true;
+    if (isNewer(current, stored)) {
+      AtomicFiles.write(file, current.toByteArray());
+    }
+    long updateTime = readUpdateTime.applyAsLong(current);
+    if (updateTime > backupUpdateTime) {
+      backupFiles.replaceValue(backupPrefix, updateTime, current);
+      backupUpdateTime = updateTime;
+    }
+    control.awaitState(state -> !getValue(state).equals(current), POLL_INTERVAL);
+  }
+
+  private void restoreValue(ByteString stored, ByteString current) {
     if (isNewer(stored, current)) {
       ControlRegister register = control.readRegister(key);
       if (isNewer(stored, register.getValue())) {
         control.writeRegister(key, register.getVersion(), stored);
       }
     }
-    isSynchronized = true;
-    if (isNewer(current, stored)) {
-      AtomicFiles.write(file, current.toByteArray());
-    }
-    control.awaitState(state -> !getValue(state).equals(current), POLL_INTERVAL);
   }
 
   private boolean isNewer(ByteString value, ByteString other) {

@@ -42,6 +42,11 @@ public record SiteDirectory(Path root) {
     return HexFormat.of().formatHex(batchDigest.toByteArray());
   }
 
+  /** Returns the names of the batches' files in {@code store}, which has other files too. */
+  public static List<String> listSegmentNames(FileStore store) throws IOException {
+    return store.listNames().stream().filter(SEGMENT_NAME.asMatchPredicate()).toList();
+  }
+
   /** Durably records the segment of the batch at {@code sequence}. */
   public void writeBatchOrder(long sequence, String segmentName) throws IOException {
     byte[] line = (segmentName + "\n").getBytes(US_ASCII);

@@ -49,6 +49,7 @@ import org.ruvale.site.input.InputFormat;
 import org.ruvale.site.linkage.EncodingSource;
 import org.ruvale.site.linkage.LinkageKeys;
 import org.ruvale.site.linkage.NameCountStore;
+import org.ruvale.site.log.BackupFiles;
 import org.ruvale.site.log.BatchEntries;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.BatchRecovery;
@@ -105,7 +106,8 @@ public final class SiteNode implements RoleServer {
         new ReplicatedStore(
             openFileStore(directory.getSegmentDirectory()), context.self().name(), this::getPeers);
     control = ControlClient.create(context);
-    var entries = new BatchEntries(context.dataDirectory(), context.clock());
+    BackupFiles backupFiles = openBackupFiles(directory);
+    var entries = new BatchEntries(context.dataDirectory(), backupFiles, context.clock());
     log = new BatchLog(directory, entries, store, secrets);
     var recovery = new BatchRecovery(site, secrets, directory, entries, store, control);
     recordIndex = new RecordIndex(log, secrets::computeRecordKey, settings.threadCount());
@@ -132,7 +134,7 @@ public final class SiteNode implements RoleServer {
             context.clock());
     auditLog = new AuditLog(context.dataDirectory(), context.self().name(), context.clock());
     authorizer = new ShareAuthorizer(context, control, auditLog);
-    registerCopies = RegisterCopy.createCopies(control, site, context.dataDirectory());
+    registerCopies = RegisterCopy.createCopies(control, site, context.dataDirectory(), backupFiles);
     var auditApi = new AuditApi(auditLog, new ProjectClient(control), context.clock());
     httpsServer =
         context.createHttpsServer(config -> {
@@ -328,6 +330,14 @@ public final class SiteNode implements RoleServer {
       return parse.get();
     } catch (IllegalArgumentException e) {
       throw new ConfigException("settings: " + e.getMessage(), e);
+    }
+  }
+
+  private static BackupFiles openBackupFiles(SiteDirectory directory) {
+    try {
+      return new BackupFiles(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

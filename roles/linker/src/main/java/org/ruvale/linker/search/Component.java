@@ -1,10 +1,12 @@
 package org.ruvale.linker.search;
 
+import com.google.common.collect.Lists;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import org.ruvale.linkage.ComponentLinker;
+import org.ruvale.linkage.EncodingLayout;
 import org.ruvale.linker.shard.Sharding;
 
 /**
@@ -29,8 +31,9 @@ record Component(int[] serials, byte[][] encodings, OptionalInt sharedIdentitySe
     labelIdenticalEncodingsAlike(labels);
     for (IntArrayList members :
         Sharding.groupIndexes(labels.length, labels.length, i -> labels[i])) {
-      if (!members.isEmpty()) {
-        clusters.add(members.intStream().map(index -> serials[index]).sorted().toArray());
+      // Identical encodings can have taken a cluster above the limit again.
+      for (List<Integer> part : Lists.partition(members, EncodingLayout.MAX_PERSON_RECORDS)) {
+        clusters.add(part.stream().mapToInt(index -> serials[index]).sorted().toArray());
       }
     }
     return linked.sharedIdentityIndex() < 0

@@ -139,7 +139,8 @@ final class SortedNeighbourhoods {
 
   /**
    * Returns the keys of the identities that too many of the included records have: those with more
-   * patient numbers than any person, and those whose many patient numbers mostly differ in address.
+   * patient numbers and addresses than any person, and those whose many patient numbers mostly
+   * differ in address.
    */
   LongSet findSharedIdentities(IntPredicate isIncluded) {
     var recordCounts = new Long2IntOpenHashMap();
@@ -169,7 +170,8 @@ final class SortedNeighbourhoods {
             .longStream()
             .filter(key -> {
               int patientIdCount = patientTokens.get(key).size();
-              return patientIdCount > SharedIdentities.MAX_PATIENT_IDS
+              return Math.min(patientIdCount, entryCounts.get(key))
+                      > SharedIdentities.MAX_ADDRESS_COUNT
                   || (patientIdCount > Block.MAX_WHOLE_BLOCK_RECORDS
                       && Range.closed(MIN_ENTRIES_PER_PATIENT_ID, 1 / MIN_ENTRIES_PER_PATIENT_ID)
                           .contains((double) entryCounts.get(key) / patientIdCount));

@@ -55,6 +55,7 @@ public final class BatchCommitter {
   private final LogFollower follower;
   private final int threadCount;
   private final UnchangedUploads unchangedUploads;
+  private final PatientRecordLimit recordLimit;
   private final Lock commitLock = new ReentrantLock(true);
 
   /**
@@ -85,6 +86,7 @@ public final class BatchCommitter {
     this.index = index;
     this.follower = follower;
     unchangedUploads = new UnchangedUploads(site, control, environment.clock());
+    recordLimit = new PatientRecordLimit(log, index, threadCount);
   }
 
   /** Returns what committing {@code batch} would do now. */
@@ -135,6 +137,8 @@ public final class BatchCommitter {
       if (entry.isPresent()) {
         Failpoints.hit("site.batch-committed");
         requireSameUpload(batchId, entry.get().getMetadata(), uploadDigest);
+        // A backup that starts after the response must have the batch's log entry.
+        requireRows(entry.get().getFirstRow() + entry.get().getRowCount());
         return new Outcome(batchId, entry.get(), false, changes.summarizeBatch());
       }
     }
@@ -178,6 +182,7 @@ public final class BatchCommitter {
   }
 
   private ChangeSet findChanges(ParsedBatch batch, long endRow) {
+    recordLimit.checkRows(batch.rows(), endRow);
     return new ChangeSet(batch, new StoredVersions(batch, log, index, endRow, threadCount));
   }
 
@@ -273,6 +278,9 @@ public final class BatchCommitter {
         requireRows(head.getRowCount());
         if (hasRecordOf(batch, comparedRowCount, head.getRowCount())) {
           return Optional.empty();
+        }
+        if (head.getRowCount() > comparedRowCount) {
+          recordLimit.checkRows(batch.rows(), head.getRowCount());
         }
         entry.setReplacingRowCount(
             head.getReplacingRowCount() + changes.corrected() + changes.withdrawn());

@@ -11,8 +11,6 @@ import java.util.stream.Stream;
 import org.ruvale.encoding.DataQualityFlag;
 import org.ruvale.encoding.Encoder;
 import org.ruvale.encoding.Identity;
-import org.ruvale.linkage.EncodingLayout;
-import org.ruvale.site.input.InvalidBatchException;
 import org.ruvale.site.linkage.Identities;
 import org.ruvale.site.segment.CellBuffer;
 
@@ -111,15 +109,6 @@ final class FrequentIdentifiers {
     if (grouping.name().equals(NAME)
         && DataQualityFlag.PLACEHOLDER_IDENTITY.isSet(Encoder.inspect(identity))) {
       return Optional.empty();
-    }
-    if (!grouping.name().equals(NAME)
-        && group.rowCount() > EncodingLayout.MAX_PERSON_RECORDS
-        && group.distinctCount() < MIN_DISTINCT_COUNT
-        && !DataQualityFlag.PLACEHOLDER_IDENTITY.isSet(Encoder.inspect(identity))) {
-      throw new InvalidBatchException(
-          firstRow.getLine(),
-          "%d rows have this patient_id, and one person can have %d records; check the export's joins"
-              .formatted(group.rowCount(), EncodingLayout.MAX_PERSON_RECORDS));
     }
     return Optional.of(
         ("implausibly many rows have the same %s as line %d: %d rows, with %d values of %s."

@@ -13,33 +13,45 @@ import org.ruvale.protocol.wire.ControlBatch;
 
 /**
  * The replica's copy of its batches' entries in control, in {@code batch-entries/}. With it, a
- * batch that control lost keeps its id, so that a retry of its upload is still recognized.
+ * batch that control lost keeps its id, so that a retry of its upload is still recognized. {@link
+ * BackupFiles} has a second copy, from which a restored site also gets the batches' order.
  */
 public final class BatchEntries {
   private record Key(long sequence, ByteString digest) {}
 
+  static final String BACKUP_PREFIX = "log-entry";
+
   private final MessageLog<ControlBatch> log;
+  private final BackupFiles backupFiles;
   private final Map<Key, ControlBatch> entries = new HashMap<>();
   private boolean loaded;
 
-  public BatchEntries(Path dataDirectory, InstantSource clock) {
+  public BatchEntries(Path dataDirectory, BackupFiles backupFiles, InstantSource clock) {
+    this.backupFiles = backupFiles;
     log = new MessageLog<>(dataDirectory.resolve("batch-entries"), ControlBatch.parser(), clock);
   }
 
   /** Stores the fields of {@code batch} that the site has set durably, unless they are stored. */
   synchronized void storeEntry(ControlBatch batch) throws IOException {
+    ControlBatch entry =
+        batch.toBuilder()
+            .clearFirstRow()
+            .clearChainedDigest()
+            .clearCommittedAtMillis()
+            .clearEpoch()
+            .build();
+    backupFiles.storeValue(BACKUP_PREFIX, entry.getSequence(), entry.toByteString());
     if (findEntry(batch.getSequence(), batch.getDigest()).isEmpty()) {
-      ControlBatch entry =
-          batch.toBuilder()
-              .clearFirstRow()
-              .clearChainedDigest()
-              .clearCommittedAtMillis()
-              .clearEpoch()
-              .build();
       log.appendMessage(entry);
       log.syncMessages();
       putEntry(entry);
     }
+  }
+
+  /** Returns the entry that {@code segments/} has for {@code sequence}. */
+  Optional<ControlBatch> findBackupEntry(long sequence) throws IOException {
+    Optional<ByteString> value = backupFiles.readValue(BACKUP_PREFIX, sequence);
+    return value.isEmpty() ? Optional.empty() : Optional.of(ControlBatch.parseFrom(value.get()));
   }
 
   synchronized Optional<ControlBatch> findEntry(long sequence, ByteString digest)

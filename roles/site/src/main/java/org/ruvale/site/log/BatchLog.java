@@ -126,7 +126,7 @@ public final class BatchLog {
   /** Deletes the segments written before {@code cutoff} that this log lacks: failed uploads. */
   public void deleteUncommittedSegments(Instant cutoff) throws IOException {
     FileStore files = store.getLocalStore();
-    Set<String> names = new HashSet<>(files.listNames());
+    Set<String> names = new HashSet<>(SiteDirectory.listSegmentNames(files));
     batchesByFirstRow
         .values()
         .forEach(batch -> names.remove(SiteDirectory.getSegmentName(batch.entry().getDigest())));

@@ -2,9 +2,14 @@ package org.ruvale.site.log;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.control.Restores;
 import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.site.SiteDirectory;
 import org.ruvale.site.SiteSecrets;
@@ -30,10 +35,17 @@ public record BatchRecovery(
   /**
    * Commits the lost batches in their order. Replicas may do so concurrently.
    *
-   * @throws IOException if control has another batch at the sequence number of a lost one
+   * @throws IOException if control has another batch at the sequence number of a lost one, or if a
+   *     restored directory has a segment whose position in the log is unknown
    */
   void commitLostBatches() throws IOException {
-    List<String> names = directory.readBatchOrder();
+    List<String> names = new ArrayList<>(directory.readBatchOrder());
+    boolean hasOwnOrder = !names.isEmpty();
+    for (Optional<ControlBatch> entry = entries.findBackupEntry(names.size());
+        entry.isPresent();
+        entry = entries.findBackupEntry(names.size())) {
+      names.add(SiteDirectory.getSegmentName(entry.get().getDigest()));
+    }
     List<ControlBatch> committed = control.listBatches(site, 0);
     for (int sequence = 0; sequence < names.size(); sequence++) {
       String name = names.get(sequence);
@@ -43,10 +55,29 @@ public record BatchRecovery(
           // A name without a file is a corrupt line, which the log overwrites.
           && store.getLocalStore().contains(name)) {
         throw new IOException(
-            ("Control lost the batches from sequence %d on, and has another batch there. Delete %s,"
-                    + " and upload their files again")
-                .formatted(sequence, directory.getOrderFile()));
+            ("Control lost the batches from sequence %d on, and has another batch there. Delete %s"
+                    + " and segments/%s-*, and upload their files again")
+                .formatted(sequence, directory.getOrderFile(), BatchEntries.BACKUP_PREFIX));
       }
+    }
+    // Unless control has been restored, a segment that its log lacks is a failed upload.
+    if (!hasOwnOrder && Restores.getRestore(control.readState()).getBeginIndex() > 0) {
+      checkSegmentsAreCommitted();
+    }
+  }
+
+  private void checkSegmentsAreCommitted() throws IOException {
+    Set<String> names = new TreeSet<>(SiteDirectory.listSegmentNames(store.getLocalStore()));
+    control
+        .listBatches(site, 0)
+        .forEach(batch -> names.remove(SiteDirectory.getSegmentName(batch.getDigest())));
+    if (!names.isEmpty()) {
+      throw new IOException(
+          ("Control has been restored, and no log entry names these files in %s: %s. They are"
+                  + " batches that control lost, or failed uploads. Restore batch-order.v1 and"
+                  + " batch-entries/ too; or move the files away, and upload again, in their order,"
+                  + " all files since control's backup")
+              .formatted(directory.getSegmentDirectory(), names));
     }
   }
 
@@ -60,10 +91,12 @@ public record BatchRecovery(
             Segment.FORMAT)) {
       rowCount = new Segment(store.getLocalStore().getPath(name), file).countRows();
     }
+    Optional<ControlBatch> backupEntry = entries.findBackupEntry(sequence);
     // Only a batch that was lost before the upgrade from release 0.1.0 has no stored entry.
     control.commitBatch(
         entries
             .findEntry(sequence, digest)
+            .or(() -> backupEntry.filter(entry -> entry.getDigest().equals(digest)))
             .orElseGet(() ->
                 ControlBatch.newBuilder()
                     .setSite(site)

@@ -188,6 +188,26 @@ class RecordChangesTest {
         .hasMessageContainingAll("line 2", "33000 rows have this patient_id");
   }
 
+  @ParameterizedTest
+  @CsvSource({"p, patient_id", "'', name and birth date", "p%d, 'name, birth date and street'"})
+  void limitsTheLiveRecordsOfAPatientAcrossFiles(String patientId, String cause) throws Exception {
+    String header = "record_id,deleted,patient_id,given_name,family_name,birth_date";
+    IntFunction<String> formatRow =
+        row -> "r" + row + ",," + patientId.formatted(row) + ",Ada,Quorvane,1950-03-04";
+    site.ingestText(formatFile(header, 16_384, formatRow));
+    site.ingestText(formatFile(header, 32_768, formatRow));
+    String addition = header + "\n" + formatRow.apply(40_000);
+    assertThatThrownBy(() -> site.ingestText(addition))
+        .hasMessageContainingAll("line 2", "32769 rows have this " + cause);
+    assertThat(site.ingestText(addition + "\nr0,true,,,,").changes().added()).isOne();
+  }
+
+  @Test
+  void acceptsManyRowsWithAPlaceholder() throws Exception {
+    assertThat(listNotes(33_000, _ -> "0,John,Doe,1900-01-01")).hasSize(1);
+    assertThat(listNotes(33_000, row -> "p,Ada,Name" + row + ",1950-03-04")).hasSize(1);
+  }
+
   private List<String> listNotes(int rowCount, IntFunction<String> formatCells) throws Exception {
     String header = "record_id,patient_id,given_name,family_name,birth_date";
     return site.ingestText(

@@ -21,6 +21,7 @@ import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.site.SiteDirectory;
 import org.ruvale.site.SiteSecrets;
 import org.ruvale.site.input.InputFormat;
+import org.ruvale.site.log.BackupFiles;
 import org.ruvale.site.log.BatchEntries;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.LiveRows;
@@ -47,6 +48,7 @@ public final class TestSite {
   private final SiteSecrets secrets;
   private final FileStore store;
   private final UploadReader reader;
+  private final PatientRecordLimit recordLimit;
 
   /** Creates an empty site whose key is derived from {@code name}. */
   public TestSite(Path parentDirectory, String name) throws IOException {
@@ -60,10 +62,11 @@ public final class TestSite {
     log =
         new BatchLog(
             directory,
-            new BatchEntries(directory.root(), Clock.systemUTC()),
+            new BatchEntries(directory.root(), new BackupFiles(directory), Clock.systemUTC()),
             new ReplicatedStore(store, name, Map::of),
             secrets);
     index = new RecordIndex(log, secrets::computeRecordKey, 3);
+    recordLimit = new PatientRecordLimit(log, index, 3);
     reader =
         new UploadReader(
             new Ingester.Environment(
@@ -90,6 +93,7 @@ public final class TestSite {
   BatchSummary ingestStream(InputStream body, InputFormat format)
       throws IOException, InterruptedException {
     try (UploadReader.Upload upload = reader.readUpload(body, format)) {
+      recordLimit.checkRows(upload.batch().rows(), log.getRowCount());
       var changes =
           new ChangeSet(
               upload.batch(), new StoredVersions(upload.batch(), log, index, log.getRowCount(), 3));

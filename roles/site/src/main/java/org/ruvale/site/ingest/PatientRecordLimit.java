@@ -1,0 +1,218 @@
+package org.ruvale.site.ingest;
+
+import static org.ruvale.linkage.EncodingLayout.MAX_PERSON_RECORDS;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.ruvale.encoding.DataQualityFlag;
+import org.ruvale.encoding.Encoder;
+import org.ruvale.encoding.Identity;
+import org.ruvale.site.input.InvalidBatchException;
+import org.ruvale.site.linkage.Identities;
+import org.ruvale.site.log.BatchLog;
+import org.ruvale.site.log.RecordIndex;
+import org.ruvale.site.log.RecordIndex.IndexedRowGroup;
+import org.ruvale.site.log.RowGroupReference;
+import org.ruvale.site.segment.RowGroup;
+
+/**
+ * Rejects a batch after which one patient would have more live records than a linked person can.
+ * Counts by hash bucket give an upper bound, so only a batch near the limit is counted exactly.
+ * Thread-safe.
+ */
+final class PatientRecordLimit {
+  private static final int BUCKET_COUNT = 1 << 16;
+  private static final List<String> IDENTIFIERS = Identities.listIdentifiers(List.of());
+
+  /** Below this share of one name and birth date, a {@code patient_id} is a default value. */
+  private static final double MIN_IDENTITY_SHARE = 0.1;
+
+  private static final List<DataQualityFlag> ANONYMOUS_FLAGS =
+      List.of(
+          DataQualityFlag.MISSING_GIVEN_NAME,
+          DataQualityFlag.MISSING_FAMILY_NAME,
+          DataQualityFlag.MISSING_BIRTH_DATE,
+          DataQualityFlag.PLACEHOLDER_NAME,
+          DataQualityFlag.PLACEHOLDER_IDENTITY,
+          DataQualityFlag.PLACEHOLDER_BIRTH_DATE);
+
+  private final BatchLog log;
+  private final RecordIndex index;
+  private final int threadCount;
+
+  /** Includes replaced rows, and covers the first {@link #countedRowCount} rows of the log. */
+  private final int[] storedBucketCounts = new int[BUCKET_COUNT];
+
+  private long countedRowCount;
+
+  /** The cells that rows of one patient have in common. */
+  private record PatientKey(String description, List<String> cells) {
+    int getBucket() {
+      return HashCommon.mix(cells.hashCode()) & (BUCKET_COUNT - 1);
+    }
+  }
+
+  /** The records with one key. */
+  private static final class PatientCount {
+    final Multiset<Integer> identityHashes = HashMultiset.create();
+    long previousCount;
+    long firstLine = Long.MAX_VALUE;
+  }
+
+  PatientRecordLimit(BatchLog log, RecordIndex index, int threadCount) {
+    this.log = log;
+    this.index = index;
+    this.threadCount = threadCount;
+  }
+
+  /**
+   * Checks {@code rows} as the batch after the first {@code endRow} rows of the log. A patient who
+   * is above the limit already may keep or lose records.
+   */
+  void checkRows(SortedRows rows, long endRow) {
+    if (endRow + rows.getRowCount() <= MAX_PERSON_RECORDS) {
+      return;
+    }
+    int[] bucketCounts = countStoredRows(endRow);
+    streamIdentities(rows)
+        .flatMap(PatientRecordLimit::streamKeys)
+        .forEach(key -> bucketCounts[key.getBucket()]++);
+    if (IntStream.of(bucketCounts).allMatch(count -> count <= MAX_PERSON_RECORDS)) {
+      return;
+    }
+    Map<PatientKey, PatientCount> patients =
+        countBatchRows(rows, bucket -> bucketCounts[bucket] > MAX_PERSON_RECORDS);
+    if (!patients.isEmpty()) {
+      countLiveRows(rows, endRow, patients);
+      patients.forEach(PatientRecordLimit::checkPatient);
+    }
+  }
+
+  private synchronized int[] countStoredRows(long endRow) {
+    log.listRowGroups(countedRowCount, Math.max(countedRowCount, endRow))
+        .gather(Gatherers.mapConcurrent(threadCount, group -> Map.entry(group, listBuckets(group))))
+        .forEachOrdered(group -> {
+          IntStream.of(group.getValue()).forEach(bucket -> storedBucketCounts[bucket]++);
+          countedRowCount = group.getKey().getEndRow();
+        });
+    return storedBucketCounts.clone();
+  }
+
+  private int[] listBuckets(RowGroupReference rowGroup) {
+    return readIdentities(rowGroup).stream()
+        .flatMap(PatientRecordLimit::streamKeys)
+        .mapToInt(PatientKey::getBucket)
+        .toArray();
+  }
+
+  private static Map<PatientKey, PatientCount> countBatchRows(
+      SortedRows rows, IntPredicate isBucketSelected) {
+    Map<PatientKey, PatientCount> patients = new LinkedHashMap<>();
+    for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
+      EncodedRow row = rows.getRow(rowIndex);
+      Identity identity = readIdentity(row);
+      streamKeys(identity)
+          .filter(key -> isBucketSelected.test(key.getBucket()) && !isAnonymous(key, identity))
+          .map(key -> patients.computeIfAbsent(key, _ -> new PatientCount()))
+          .forEach(patient -> {
+            patient.identityHashes.add(listNameAndBirthDate(identity).hashCode());
+            patient.firstLine = Math.min(patient.firstLine, row.getLine());
+          });
+    }
+    return patients;
+  }
+
+  private void countLiveRows(SortedRows rows, long endRow, Map<PatientKey, PatientCount> patients) {
+    BitSet liveRows = index.findLiveRows(endRow);
+    for (IndexedRowGroup group : index.findRowGroups(0, endRow, _ -> true).toList()) {
+      List<Identity> identities = readIdentities(group.reference());
+      for (int row = 0; row < identities.size(); row++) {
+        if (liveRows.get((int) group.reference().getFirstRow() + row)) {
+          Identity identity = identities.get(row);
+          for (PatientKey key : streamKeys(identity).toList()) {
+            PatientCount patient = patients.get(key);
+            if (patient != null) {
+              patient.previousCount++;
+              patient.identityHashes.add(
+                  listNameAndBirthDate(identity).hashCode(),
+                  rows.containsKey(group.keys()[row]) ? 0 : 1);
+            }
+          }
+        }
+      }
+    }
+  }
+
+  private static void checkPatient(PatientKey key, PatientCount patient) {
+    int recordCount = patient.identityHashes.size();
+    if (recordCount > Math.max(MAX_PERSON_RECORDS, patient.previousCount)
+        && patient.identityHashes.entrySet().stream()
+            .anyMatch(entry -> entry.getCount() >= MIN_IDENTITY_SHARE * recordCount)) {
+      throw new InvalidBatchException(
+          patient.firstLine,
+          ("with the site's stored records, %d rows have this %s, and one person can have %d"
+                  + " records; check the export's joins, and send a default value as an empty cell")
+              .formatted(recordCount, key.description(), MAX_PERSON_RECORDS));
+    }
+  }
+
+  /** The address counts beside a {@code patient_id}, for a site that numbers each visit. */
+  private static Stream<PatientKey> streamKeys(Identity identity) {
+    if (identity.patientId().isEmpty()) {
+      return identity.familyName().isEmpty()
+          ? Stream.empty()
+          : Stream.of(new PatientKey("name and birth date", listNameAndBirthDate(identity)));
+    }
+    return Stream.of(
+        new PatientKey("patient_id", List.of(identity.patientId())),
+        new PatientKey(
+            "name, birth date and street",
+            List.of(
+                identity.givenName(),
+                identity.familyName(),
+                identity.birthDate(),
+                identity.street())));
+  }
+
+  /** Returns whether the cells of {@code key} are too unspecific to link their rows. */
+  private static boolean isAnonymous(PatientKey key, Identity identity) {
+    if (key.cells().size() == 1) {
+      return Encoder.isPlaceholderIdentifier(identity.patientId());
+    }
+    int flags = Encoder.inspect(identity);
+    return ANONYMOUS_FLAGS.stream().anyMatch(flag -> flag.isSet(flags));
+  }
+
+  private static List<String> listNameAndBirthDate(Identity identity) {
+    return List.of(identity.givenName(), identity.familyName(), identity.birthDate());
+  }
+
+  private static Stream<Identity> streamIdentities(SortedRows rows) {
+    return IntStream.range(0, rows.getRowCount()).mapToObj(row -> readIdentity(rows.getRow(row)));
+  }
+
+  private static Identity readIdentity(EncodedRow row) {
+    return Identities.createIdentity("", row.getIdentifiers(IDENTIFIERS.size()));
+  }
+
+  private List<Identity> readIdentities(RowGroupReference reference) {
+    RowGroup rowGroup = log.readRowGroup(reference);
+    List<String[]> columns =
+        IDENTIFIERS.stream()
+            .map(name -> rowGroup.readTexts(RowGroup.getIdentifierColumn(name)))
+            .toList();
+    return IntStream.range(0, rowGroup.getRowCount())
+        .mapToObj(row ->
+            Identities.createIdentity("", columns.stream().map(column -> column[row]).toList()))
+        .toList();
+  }
+}
