@@ -123,6 +123,18 @@ class SiteTest extends SiteFixture {
   }
 
   @Test
+  void columnParameterOverridesAConfiguredNameInAnotherCase() throws Exception {
+    JsonNode receipt =
+        parseBody(
+            sendRequest(
+                OTHER_SITE,
+                "POST",
+                "/v1/batches?dry_run=true&column=fall%3Dpatient_id",
+                "record_id;Fall\nr1;p1\n"));
+    assertThat(receipt.path("added").asInt()).as("%s", receipt).isOne();
+  }
+
+  @Test
   void invalidFileNamesLineColumnAndCauseAndChangesNothing() throws Exception {
     long batchCount = countBatches();
     String csv = "record_id,start_date,bmi\nok,2025-01-02,25\nbad,01/02/2025,5\n";
@@ -257,7 +269,7 @@ class SiteTest extends SiteFixture {
           .register(new Socket("127.0.0.1", getReplica(0).getDescriptor().monitoringPort()))
           .getOutputStream()
           .write("GET /hea".getBytes(UTF_8));
-      assertThat(sendRequest("GET", "/v1/policy", "").statusCode()).isEqualTo(200);
+      assertThat(sendRequest(SITE, "GET", "/v1/policy", "").statusCode()).isEqualTo(200);
       TestCluster.waitUntil(
           "/health answers",
           Duration.ofSeconds(20),
@@ -271,10 +283,10 @@ class SiteTest extends SiteFixture {
     String csv = "record_id\nundecodable\n";
     for (String query :
         List.of("dry_run=true%ff", "dry_run=false&dry_run=true", "dry%c3run=true")) {
-      assertThat(sendRequest("POST", "/v1/batches?" + query, csv).statusCode()).isEqualTo(400);
+      assertThat(sendRequest(SITE, "POST", "/v1/batches?" + query, csv).statusCode()).isEqualTo(400);
     }
     HttpResponse<String> dryRun =
-        sendRequest("POST", "/v1/batches?dry_run=true", csv, "Content-Type", "text/csv; charset=");
+        sendRequest(SITE, "POST", "/v1/batches?dry_run=true", csv, "Content-Type", "text/csv; charset=");
     assertThat(parseBody(dryRun).path("status").asString()).isEqualTo("valid");
     assertThat(countBatches()).isEqualTo(batchCount);
   }
@@ -291,9 +303,9 @@ class SiteTest extends SiteFixture {
                 client.updatePolicy(policy -> policy.withArray("denied_projects").add(project)));
       }
     }
-    assertThat(sendRequest("PUT", "/v1/policy", original.toString()).body())
+    assertThat(sendRequest(SITE, "PUT", "/v1/policy", original.toString()).body())
         .contains("policy_changed");
-    assertThat(sendRequest("PUT", "/v1/policy", "{}").body()).contains("policy_version_required");
+    assertThat(sendRequest(SITE, "PUT", "/v1/policy", "{}").body()).contains("policy_version_required");
     assertThat(client.fetchPolicy().path("denied_projects"))
         .map(JsonNode::asString)
         .containsExactlyInAnyOrderElementsOf(projects);
@@ -384,11 +396,11 @@ class SiteTest extends SiteFixture {
   }
 
   private HttpResponse<String> sendRequest(
-      String method, String path, String body, String... headers) throws Exception {
-    URI address = cluster.local.getProfile().getSiteReplicas(SITE).getFirst();
+      String site, String method, String path, String body, String... headers) throws Exception {
+    URI address = cluster.local.getProfile().getSiteReplicas(site).getFirst();
     HttpRequest.Builder request =
         HttpRequest.newBuilder(address.resolve(path))
-            .header("Authorization", "Bearer " + cluster.local.getProfile().readSiteToken(SITE))
+            .header("Authorization", "Bearer " + cluster.local.getProfile().readSiteToken(site))
             .timeout(Duration.ofSeconds(60))
             .method(method, BodyPublishers.ofString(body));
     if (headers.length > 0) {

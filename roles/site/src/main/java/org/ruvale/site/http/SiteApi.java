@@ -7,7 +7,7 @@ import static org.ruvale.protocol.error.ErrorCode.UNAUTHENTICATED;
 import static org.ruvale.protocol.error.ErrorCode.UNAVAILABLE;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Maps;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
 import java.io.IOException;
@@ -15,14 +15,17 @@ import java.io.InputStream;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.control.ControlClient;
@@ -34,6 +37,7 @@ import org.ruvale.protocol.wire.SitePolicy;
 import org.ruvale.site.ingest.BatchProgress;
 import org.ruvale.site.ingest.BatchReceipt;
 import org.ruvale.site.ingest.Ingester;
+import org.ruvale.site.input.Header;
 import org.ruvale.site.input.InputFormat;
 import org.ruvale.site.linkage.LinkageKeys;
 import tools.jackson.core.JacksonException;
@@ -160,22 +164,27 @@ public record SiteApi(
   }
 
   private InputFormat parseFormat(QueryParameters parameters) {
-    Map<String, String> columnNames = new HashMap<>(defaultFormat.columnNames());
+    Map<String, String> columnNames = new HashMap<>();
     for (String mapping : parameters.values().get("column")) {
       int separator = mapping.lastIndexOf('=');
       checkRequest(separator > 0, "column is '" + mapping + "'; expected HEADER_NAME=COLUMN");
       columnNames.put(mapping.substring(0, separator), mapping.substring(separator + 1));
     }
+    List<String> ignoredColumns = new ArrayList<>(parameters.values().get("ignore_column"));
+    List<String> requestedNames =
+        Stream.concat(columnNames.keySet().stream(), ignoredColumns.stream()).toList();
+    Predicate<String> isNotOverridden =
+        name ->
+            requestedNames.stream().noneMatch(requested -> Header.isSimilarName(requested, name));
+    columnNames.putAll(Maps.filterKeys(defaultFormat.columnNames(), isNotOverridden::test));
+    defaultFormat.ignoredColumns().stream().filter(isNotOverridden).forEach(ignoredColumns::add);
     String dateFormat = parameters.getValue("date_format");
     String decimalSeparator = parameters.getValue("decimal_separator");
     String timeZone = parameters.getValue("time_zone");
     try {
       return new InputFormat(
           columnNames,
-          ImmutableList.<String>builder()
-              .addAll(defaultFormat.ignoredColumns())
-              .addAll(parameters.values().get("ignore_column"))
-              .build(),
+          ignoredColumns,
           dateFormat == null ? defaultFormat.dateFormat() : dateFormat,
           requireNonNullElse(parameters.getValue("charset"), defaultFormat.charset()),
           decimalSeparator == null ? defaultFormat.decimalSeparator() : decimalSeparator,

@@ -47,7 +47,7 @@ final class BatchParser {
       throws IOException {
     Header header = Header.resolve(source.getHeader(), schema.listColumnNames(), format);
     List<CellType> types = listCellTypes(header);
-    var parser = new CellParser(format, source.getDecimalSeparator(), schema.standbyLayout());
+    var parser = new CellParser(format, schema.standbyLayout());
     try {
       Stream.generate(this::readRowGroupRows)
           .takeWhile(rows -> rows.getRowCount() > 0)

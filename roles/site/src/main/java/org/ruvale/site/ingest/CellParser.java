@@ -23,6 +23,7 @@ import org.ruvale.site.input.NullMarkers;
 import org.ruvale.site.input.NumberParser;
 import org.ruvale.site.input.NumericText;
 import org.ruvale.site.input.RowSource.CellType;
+import org.ruvale.site.linkage.Identities;
 import org.ruvale.site.segment.RowGroup;
 import org.ruvale.site.standby.CodeLimits;
 
@@ -47,6 +48,11 @@ final class CellParser {
   private static final Set<String> UNKNOWN_SEXES =
       Set.of("u", "un", "unk", "unknown", "x", "?", "0", "9", "not stated");
 
+  private static final NumberParser TYPED_NUMBERS = new NumberParser(".");
+
+  /** Null markers that are also names, unless they have the letter case of a data frame. */
+  private static final Pattern POSSIBLE_NAME = Pattern.compile("(?!Na[NT]$)[A-Za-z]+");
+
   private final StandbyLayout standbyLayout;
   private final DateParser dates;
   private final NumberParser numbers;
@@ -64,10 +70,10 @@ final class CellParser {
    */
   record BirthDate(String text, @Nullable LocalDate date, @Nullable String failure) {}
 
-  CellParser(InputFormat format, @Nullable String decimalSeparator, StandbyLayout standbyLayout) {
+  CellParser(InputFormat format, StandbyLayout standbyLayout) {
     this.standbyLayout = standbyLayout;
     dates = new DateParser(format);
-    numbers = new NumberParser(decimalSeparator);
+    numbers = new NumberParser(format.decimalSeparator());
   }
 
   static boolean parseDeleted(String text) {
@@ -79,7 +85,12 @@ final class CellParser {
         };
   }
 
-  static String parseIdentifier(String text) {
+  /** Returns an empty text for a null marker, on which unrelated persons would agree. */
+  static String parseIdentifier(String column, String text) {
+    if (NullMarkers.isNull(text)
+        && !(Identities.NAMES.contains(column) && POSSIBLE_NAME.matcher(text).matches())) {
+      return "";
+    }
     return NumericText.checkExact(NumericText.removeZeroFraction(text));
   }
 
@@ -89,13 +100,13 @@ final class CellParser {
   }
 
   /** Returns the value of a date, category or number cell; null for an unknown {@code sex}. */
-  long parseValue(Column column, String text) {
+  long parseValue(Column column, String text, CellType type) {
     return text.isEmpty()
         ? RowGroup.NULL
         : getCached(
             valueCaches.computeIfAbsent(column.name(), _ -> new ConcurrentHashMap<>()),
             text,
-            _ -> computeValue(column, text));
+            _ -> computeValue(column, text, type));
   }
 
   /** Returns the normalized codes of a cell, in their order. */
@@ -113,7 +124,7 @@ final class CellParser {
     return getCached(birthDates, text, this::computeBirthDate);
   }
 
-  private long computeValue(Column column, String text) {
+  private long computeValue(Column column, String text, CellType type) {
     if (column.name().equals("sex")) {
       return switch (Ascii.toLowerCase(text)) {
         case "f", "female" -> ColumnEncoding.encodeValue(column, "female");
@@ -127,7 +138,8 @@ final class CellParser {
       return RowGroup.NULL;
     }
     return switch (column.kind()) {
-      case NUMBER -> numbers.parseNumber(column, text);
+      case NUMBER ->
+          (type == CellType.FRACTIONAL ? TYPED_NUMBERS : numbers).parseNumber(column, text);
       case DATE -> ColumnEncoding.encodeValue(column, dates.convertToIso(text, false));
       default ->
           ColumnEncoding.encodeValue(

@@ -86,7 +86,7 @@ final class ChangeSet {
 
   /**
    * {@code 6000.0} means the record {@code 6000}. {@code 7} and {@code 007} are different records,
-   * but a row that would withdraw or duplicate the other one has probably lost its zeros.
+   * but an unknown one beside a live one has probably lost its zeros, unless the file has both.
    */
   private Version resolveSpelling(int index, Version ownVersion, Map<String, Version> otherIds) {
     EncodedRow row = rows.getRow(index);
@@ -102,11 +102,11 @@ final class ChangeSet {
     }
     if (version == Version.ABSENT && !rows.sharesKey(index)) {
       otherIds.forEach((otherId, other) -> {
-        if (row.isWithdrawal() ? other.isLive() : other == Version.EQUAL) {
+        if (other.isLive()) {
           String cause =
               ("the site has no record %s, but the row would %s the record %s; export the column as"
-                      + " text, which keeps its zeros and separators")
-                  .formatted(recordId, row.isWithdrawal() ? "withdraw" : "equal", otherId);
+                      + " text, which keeps its zeros and separators, or send different records in one file")
+                  .formatted(recordId, row.isWithdrawal() ? "withdraw" : "duplicate", otherId);
           errors.addError(new InputError(row.getLine(), batch.recordIdColumn(), cause));
         }
       });

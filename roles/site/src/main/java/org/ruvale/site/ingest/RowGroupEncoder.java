@@ -181,7 +181,9 @@ final class RowGroupEncoder {
   /** Fills {@code identity}, and returns the birth date if it is valid and no placeholder. */
   private @Nullable LocalDate parseIdentity(Row row, String recordId, String[] identity) {
     for (int index = 0; index < identity.length; index++) {
-      identity[index] = parseCell(row, identifiers.get(index), CellParser::parseIdentifier, "");
+      String column = identifiers.get(index);
+      identity[index] =
+          parseCell(row, column, text -> CellParser.parseIdentifier(column, text), "");
     }
     CellParser.BirthDate birthDate = parser.parseBirthDate(identity[birthDateIndex]);
     identity[birthDateIndex] = birthDate.text();
@@ -201,10 +203,19 @@ final class RowGroupEncoder {
     for (int index = 0; index < codes.length; index++) {
       Column column = clinicalColumns.get(index);
       if (column.kind() == Kind.CODES) {
-        codes[index] = parseCell(row, column.name(), text -> parseCodes(column, text), "");
+        codes[index] =
+            parseCell(
+                row,
+                column.name(),
+                text -> parser.parseCodes(column, text, getCellType(column)),
+                "");
       } else {
         values[index] =
-            parseCell(row, column.name(), text -> parser.parseValue(column, text), RowGroup.NULL);
+            parseCell(
+                row,
+                column.name(),
+                text -> parser.parseValue(column, text, getCellType(column)),
+                RowGroup.NULL);
       }
     }
     if (values[sexIndex] != RowGroup.NULL) {
@@ -215,8 +226,8 @@ final class RowGroupEncoder {
     }
   }
 
-  private String parseCodes(Column column, String text) {
-    return parser.parseCodes(column, text, cellTypes.get(header.getCellIndex(column.name())));
+  private CellType getCellType(Column column) {
+    return cellTypes.get(header.getCellIndex(column.name()));
   }
 
   /** A spreadsheet that completes a two-digit year puts 1930 to 1949 into the next century. */

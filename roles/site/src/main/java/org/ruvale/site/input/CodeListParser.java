@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.ruvale.query.schema.CodeRange;
 
@@ -30,13 +31,26 @@ public final class CodeListParser {
   private static final Pattern DIAGNOSIS = Pattern.compile("(?i)[A-Z]\\d[A-Z\\d]*[.-]?[A-Z\\d]*-*");
   private static final Pattern DIAGNOSIS_RANGE = Pattern.compile("(?i).*-[A-Z].*");
   private static final Pattern SPACED_ATC_CODE =
-      Pattern.compile("(?i)[A-Z] ?\\d\\d ?[A-Z] ?[A-Z] ?\\d\\d");
+      Pattern.compile("(?i)(?<![^\\h,])[A-Z]\\h?\\d\\d\\h?[A-Z]\\h?[A-Z]\\h?\\d\\d(?![^\\h,])");
   private static final Pattern FLOAT_CODE = Pattern.compile("\\d{4,}");
 
   /** ICD-10-GM's letters for a confirmed diagnosis and for its side. */
   private static final Set<String> CONFIRMED_MARKERS = Set.of("G", "L", "R", "B", "GL", "GR", "GB");
 
   private static final Pattern UNCONFIRMED_MARKER = Pattern.compile("[AVZ][LRB]?");
+
+  /** A normalized ICD-10-GM code, which has at most 4 digits, with a marker of its certainty. */
+  private static final Pattern MARKED_DIAGNOSIS =
+      Pattern.compile("(?<code>[A-Z]\\d{2,4})[LRB]?(?<certainty>[AGVZ])[LRB]?");
+
+  /** The normalized ICD-10-CM codes that have that form too. */
+  private static final Pattern LETTERED_DIAGNOSIS =
+      Pattern.compile(
+          "(C8[1-8]\\d?|E11|F32|G35|L033[12]|M0[568]\\d?|N0[0-7]|R108|Z368|Z84|Z854)A|C(84|9[1236])[AZ]");
+
+  private static final String UNCONFIRMED_CAUSE =
+      "A, V and Z mark an excluded, suspected or former diagnosis, which queries would count as"
+          + " present; leave out the code or the letter";
 
   private CodeListParser() {}
 
@@ -51,12 +65,9 @@ public final class CodeListParser {
       int firstIndex = codes.size();
       for (String part : DIAGNOSIS_PARTS.split(entry)) {
         if (DIAGNOSIS.matcher(part).matches() && !DIAGNOSIS_RANGE.matcher(part).matches()) {
-          codes.add(CodeRange.normalizeCode(part));
+          codes.add(removeAttachedMarker(CodeRange.normalizeCode(part)));
         } else if (!NullMarkers.isNull(part)) {
-          checkArgument(
-              !UNCONFIRMED_MARKER.matcher(part).matches(),
-              "A, V and Z mark an excluded, suspected or former diagnosis, which queries would count"
-                  + " as present; leave out the code or the letter");
+          checkArgument(!UNCONFIRMED_MARKER.matcher(part).matches(), UNCONFIRMED_CAUSE);
           checkArgument(
               codes.size() > firstIndex && CONFIRMED_MARKERS.contains(part),
               "expected ICD-10 codes such as I50.9, separated by |");
@@ -79,9 +90,12 @@ public final class CodeListParser {
           !isFractional || FLOAT_CODE.matcher(entry).matches(),
           "a number cannot tell the code 47.10 from 47.1; export the column as text");
       List<String> parts =
-          SPACED_ATC_CODE.matcher(entry).matches() || !removeZeroFraction(entry).equals(entry)
-              ? List.of(entry)
-              : PARTS.splitToList(entry);
+          removeZeroFraction(entry).equals(entry)
+              ? PARTS.splitToList(
+                  SPACED_ATC_CODE
+                      .matcher(entry)
+                      .replaceAll(code -> PART_SEPARATORS.removeFrom(code.group())))
+              : List.of(entry);
       for (String part : parts) {
         if (!NullMarkers.isNull(part)) {
           codes.add(CodeRange.normalizeCode(removeZeroFraction(NumericText.checkExact(part))));
@@ -92,6 +106,15 @@ public final class CodeListParser {
       }
     }
     return codes;
+  }
+
+  private static String removeAttachedMarker(String code) {
+    Matcher marked = MARKED_DIAGNOSIS.matcher(code);
+    if (!marked.matches() || LETTERED_DIAGNOSIS.matcher(code).matches()) {
+      return code;
+    }
+    checkArgument(marked.group("certainty").equals("G"), UNCONFIRMED_CAUSE);
+    return marked.group("code");
   }
 
   private static String removeZeroFraction(String code) {

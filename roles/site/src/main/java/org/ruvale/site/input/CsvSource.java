@@ -1,5 +1,7 @@
 package org.ruvale.site.input;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.base.Throwables;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
@@ -34,9 +36,11 @@ public final class CsvSource implements RowSource {
   private static final int HEADER_SEARCH_CHARS = 1 << 16;
   private static final int HEADER_SEARCH_LINES = 30;
   private static final int MAX_RECORD_CHARS = 1 << 18;
+  private static final Splitter LINES = Splitter.onPattern("\\r\\n?|\\n");
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
 
   private final Iterator<CsvRecord> records;
+  private final CharMatcher separator;
   private final int titleLineCount;
   private final InputFormat format;
   private final Row header;
@@ -46,6 +50,7 @@ public final class CsvSource implements RowSource {
   private CsvSource(Reader reader, char separator, int titleLineCount, InputFormat format)
       throws IOException {
     this.records = createReader(reader, separator).iterator();
+    this.separator = CharMatcher.is(separator);
     this.titleLineCount = titleLineCount;
     this.format = format;
     lastLine = titleLineCount;
@@ -54,6 +59,7 @@ public final class CsvSource implements RowSource {
       throw new InvalidBatchException(1, "the file is empty; expected a header with record_id");
     }
     header = firstRow;
+    checkQuotedCells(header);
   }
 
   static CsvSource open(InputStream input, InputFormat format) throws IOException {
@@ -137,6 +143,7 @@ public final class CsvSource implements RowSource {
   @Override
   public @Nullable Row readRow() throws IOException {
     for (Row row = readRecord(); row != null; row = readRecord()) {
+      checkQuotedCells(row);
       if (row.cells().equals(header.cells())) {
         repeatedHeaderCount++;
       } else if (!row.isBlank()) {
@@ -144,6 +151,27 @@ public final class CsvSource implements RowSource {
       }
     }
     return null;
+  }
+
+  /**
+   * In a file without quoting, two stray quotes make one cell of the rows between them. Its first
+   * line then has the separators of the end of a row, and its last line those of the start.
+   */
+  private void checkQuotedCells(Row row) {
+    for (int index = 0; index < row.cells().size(); index++) {
+      String cell = row.cells().get(index);
+      if (cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0) {
+        List<String> lines = LINES.splitToList(cell);
+        if (separator.countIn(lines.getFirst()) >= row.cells().size() - 1 - index
+            && separator.countIn(lines.getLast()) >= index) {
+          throw new InvalidBatchException(
+              row.line(),
+              ("the quotes on lines %d and %d make one cell of text that has the shape of rows;"
+                      + " remove the stray quotes, or the cell's line breaks")
+                  .formatted(row.line(), row.line() + lines.size() - 1));
+        }
+      }
+    }
   }
 
   private @Nullable Row readRecord() throws IOException {
@@ -174,11 +202,6 @@ public final class CsvSource implements RowSource {
       notes.add("repetitions of the header skipped: " + repeatedHeaderCount);
     }
     return notes;
-  }
-
-  @Override
-  public @Nullable String getDecimalSeparator() {
-    return format.decimalSeparator();
   }
 
   @Override

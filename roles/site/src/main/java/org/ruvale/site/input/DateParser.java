@@ -12,13 +12,17 @@ import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalTime;
+import java.time.OffsetTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -44,6 +48,14 @@ public final class DateParser {
               + "( ?(?<half>[AP])M)?"
               + "( ?((?<utc>Z|UTC|GMT)|(?<offset>[+-]\\d\\d(:?\\d\\d)?)|[A-Z]{2,4}T))?)?",
           Pattern.CASE_INSENSITIVE);
+  private static final Pattern UTC_SUFFIX =
+      Pattern.compile("(?i)((?<![a-z])(Z|UTC|GMT)|\\+00(:?00)?)$");
+  private static final List<ChronoField> HOUR_FIELDS =
+      List.of(
+          ChronoField.HOUR_OF_DAY,
+          ChronoField.CLOCK_HOUR_OF_DAY,
+          ChronoField.HOUR_OF_AMPM,
+          ChronoField.CLOCK_HOUR_OF_AMPM);
   private static final Pattern DAY_AND_MONTH_FIRST =
       Pattern.compile("(\\d{1,2}[./-]\\d{1,2}[./-]\\d{4}|\\d{3,4}(19|20)\\d\\d)( .*)?");
   private static final Pattern SPREADSHEET_DAY_NUMBER = Pattern.compile("[1-4]\\d{4}([.,]\\d+)?");
@@ -102,45 +114,69 @@ public final class DateParser {
                 + padNumber(month, 2)
                 + "-"
                 + padNumber(fields.getLong(DAY_OF_MONTH), 2);
-        return time.group("utc") == null && time.group("offset") == null
-            ? date
-            : convertToLocalDate(date, time, isCalendarDate);
+        try {
+          Optional<OffsetTime> timeOfDay =
+              time.group("hour") != null ? readTime(time) : readFormattedTime(text, format, fields);
+          return timeOfDay
+              .map(value -> convertToLocalDate(date, value, isCalendarDate))
+              .orElse(date);
+        } catch (DateTimeException e) {
+          throw new IllegalArgumentException("expected a timestamp that exists");
+        }
       }
     }
     throw new IllegalArgumentException(describeFailure(text));
   }
 
-  /**
-   * A timestamp with an offset is local time, unless the offset is zero: databases and data frames
-   * export every instant in UTC, where a local midnight falls on another date.
-   */
-  private String convertToLocalDate(String date, Matcher time, boolean isCalendarDate) {
-    try {
-      ZoneOffset offset = ZoneOffset.of(requireNonNullElse(time.group("offset"), "Z"));
-      int hour = Integer.parseInt(time.group("hour"));
-      if (time.group("half") != null) {
-        hour = hour % 12 + (time.group("half").equalsIgnoreCase("P") ? 12 : 0);
-      }
-      LocalTime timeOfDay =
-          LocalTime.of(
-              hour,
-              Integer.parseInt(time.group("minute")),
-              Integer.parseInt(requireNonNullElse(time.group("second"), "0")));
-      boolean isMidnight = timeOfDay.equals(LocalTime.MIDNIGHT);
-      if (!offset.equals(ZoneOffset.UTC) || (isMidnight && (isCalendarDate || timeZone == null))) {
-        return date;
-      }
-      if (timeZone == null) {
-        throw new IllegalArgumentException(
-            "the date of a UTC timestamp depends on the time zone; set time_zone, such as"
-                + " Europe/Berlin");
-      }
-      return LocalDate.ofInstant(
-              LocalDate.parse(date).atTime(timeOfDay).toInstant(offset), timeZone)
-          .toString();
-    } catch (DateTimeException e) {
-      throw new IllegalArgumentException("expected a timestamp that exists");
+  /** Returns the time that follows the date, unless it has no offset. */
+  private static Optional<OffsetTime> readTime(Matcher time) {
+    if (time.group("utc") == null && time.group("offset") == null) {
+      return Optional.empty();
     }
+    int hour = Integer.parseInt(time.group("hour"));
+    if (time.group("half") != null) {
+      hour = hour % 12 + (time.group("half").equalsIgnoreCase("P") ? 12 : 0);
+    }
+    return Optional.of(
+        LocalTime.of(
+                hour,
+                Integer.parseInt(time.group("minute")),
+                Integer.parseInt(requireNonNullElse(time.group("second"), "0")))
+            .atOffset(ZoneOffset.of(requireNonNullElse(time.group("offset"), "Z"))));
+  }
+
+  /** Returns the time that {@code format} has parsed, unless it has no offset. */
+  private static Optional<OffsetTime> readFormattedTime(
+      String text, DateTimeFormatter format, TemporalAccessor fields) {
+    if (HOUR_FIELDS.stream().noneMatch(fields::isSupported)) {
+      return Optional.empty();
+    }
+    // The suffix is in the text whether the pattern has a zone or a literal for it.
+    ZoneOffset offset =
+        UTC_SUFFIX.matcher(text).find() ? ZoneOffset.UTC : fields.query(TemporalQueries.offset());
+    if (fields.query(TemporalQueries.zoneId()) instanceof ZoneId zone
+        && zone.normalized() instanceof ZoneOffset fixedOffset) {
+      offset = fixedOffset;
+    }
+    return Optional.ofNullable(offset).map(known -> LocalTime.parse(text, format).atOffset(known));
+  }
+
+  /**
+   * Without {@code time_zone}, a timestamp is local time, unless its offset is zero: databases and
+   * data frames export every instant in UTC, where a local midnight falls on another date.
+   */
+  private String convertToLocalDate(String date, OffsetTime time, boolean isCalendarDate) {
+    boolean isMidnight = time.toLocalTime().withNano(0).equals(LocalTime.MIDNIGHT);
+    if (timeZone == null) {
+      checkArgument(
+          isMidnight || !time.getOffset().equals(ZoneOffset.UTC),
+          "the date of a UTC timestamp depends on the time zone; set time_zone, such as"
+              + " Europe/Berlin");
+      return date;
+    }
+    return isMidnight && isCalendarDate
+        ? date
+        : LocalDate.parse(date).atTime(time).atZoneSameInstant(timeZone).toLocalDate().toString();
   }
 
   private String describeFailure(String text) {

@@ -2,16 +2,21 @@ package org.ruvale.site.input;
 
 import static java.util.stream.Collectors.toMap;
 
+import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Which cell of a row holds each of the network's columns. Names match whatever their letter case,
- * spaces and punctuation. A column without a name is called {@code #1}, {@code #2} and so on.
+ * spaces and punctuation. A column without a name is called {@code #1}, {@code #2} and so on. A
+ * name in a setting selects the columns that are most similar to it.
  *
  * @param cellIndexes by the network's column name
  * @param ignoredColumns the header names that the site's configuration ignores
@@ -24,6 +29,16 @@ public record Header(
     List<Integer> unnamedIndexes) {
   public static final String RECORD_ID = "record_id";
 
+  private static final CharMatcher QUANTITY_SYMBOLS = CharMatcher.anyOf("%‰#±+<>?$€£");
+
+  /** Of a name in a setting and one in the header, in ascending order. */
+  private enum Similarity {
+    DIFFERENT,
+    NORMALIZED,
+    IGNORING_CASE,
+    EQUAL
+  }
+
   /** Resolves a header; an unknown, repeated or missing column rejects the batch. */
   public static Header resolve(Row row, List<String> knownColumns, InputFormat format) {
     Map<String, String> columnsByKey =
@@ -34,9 +49,8 @@ public record Header(
     List<InputError> errors = new ArrayList<>();
     for (int index = 0; index < row.cells().size(); index++) {
       String name = getName(row, index);
-      String key = normalizeName(name);
-      String column = columnsByKey.get(mapName(name, format));
-      if (format.ignoredColumns().stream().map(Header::normalizeName).anyMatch(key::equals)) {
+      String column = columnsByKey.get(mapName(row, index, format));
+      if (isIgnored(row, index, format)) {
         ignoredColumns.add(name);
       } else if (column == null && row.getCell(index).isEmpty()) {
         unnamedIndexes.add(index);
@@ -69,20 +83,50 @@ public record Header(
 
   static boolean hasRecordId(Row row, InputFormat format) {
     return IntStream.range(0, row.cells().size())
-        .anyMatch(index -> mapName(getName(row, index), format).equals(normalizeName(RECORD_ID)));
+        .anyMatch(index -> mapName(row, index, format).equals(normalizeName(RECORD_ID)));
   }
 
   private static String getName(Row row, int index) {
     return row.getCell(index).isEmpty() ? "#" + (index + 1) : row.getCell(index);
   }
 
-  private static String mapName(String name, InputFormat format) {
-    String key = normalizeName(name);
-    return format.columnNames().entrySet().stream()
-        .filter(mapping -> normalizeName(mapping.getKey()).equals(key))
-        .map(mapping -> normalizeName(mapping.getValue()))
-        .findFirst()
-        .orElse(key);
+  /** Returns whether two settings with these names could select the same column. */
+  public static boolean isSimilarName(String first, String second) {
+    return compareNames(first, second) != Similarity.DIFFERENT;
+  }
+
+  static boolean isIgnored(Row row, int index, InputFormat format) {
+    return findSetting(row, index, format).filter(format.ignoredColumns()::contains).isPresent();
+  }
+
+  private static String mapName(Row row, int index, InputFormat format) {
+    return normalizeName(
+        findSetting(row, index, format).map(format.columnNames()::get).orElse(getName(row, index)));
+  }
+
+  /** Returns the ignored or mapped name that selects the column at {@code index}. */
+  private static Optional<String> findSetting(Row row, int index, InputFormat format) {
+    String name = getName(row, index);
+    return Stream.concat(format.ignoredColumns().stream(), format.columnNames().keySet().stream())
+        .filter(setting -> {
+          Similarity similarity = compareNames(setting, name);
+          return similarity != Similarity.DIFFERENT
+              && IntStream.range(0, row.cells().size())
+                  .allMatch(other ->
+                      compareNames(setting, getName(row, other)).compareTo(similarity) <= 0);
+        })
+        .max(Comparator.comparing(setting -> compareNames(setting, name)));
+  }
+
+  /** {@code BMI %} in a setting does not select {@code BMI}, which is another quantity. */
+  private static Similarity compareNames(String setting, String name) {
+    if (setting.equalsIgnoreCase(name)) {
+      return setting.equals(name) ? Similarity.EQUAL : Similarity.IGNORING_CASE;
+    }
+    return normalizeName(setting).equals(normalizeName(name))
+            && QUANTITY_SYMBOLS.matchesAnyOf(setting) == QUANTITY_SYMBOLS.matchesAnyOf(name)
+        ? Similarity.NORMALIZED
+        : Similarity.DIFFERENT;
   }
 
   private static String normalizeName(String name) {

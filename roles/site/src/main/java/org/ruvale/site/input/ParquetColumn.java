@@ -1,8 +1,7 @@
 package org.ruvale.site.input;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.math.BigDecimal;
+import java.nio.charset.Charset;
 import java.sql.Array;
 import java.sql.Blob;
 import java.sql.SQLException;
@@ -30,19 +29,24 @@ record ParquetColumn(Kind kind, boolean isList) {
     BINARY,
     /** A timestamp in UTC. */
     INSTANT,
+    NANOSECOND_INSTANT,
     UNSUPPORTED
   }
 
   /**
    * Classifies a DuckDB type.
    *
-   * @param isInt96 whether the column has the timestamps of Spark and Hive, which are in UTC
+   * @param isLegacyInstant whether the column has INT96 timestamps or only a converted type of
+   *     timestamp, which both are in UTC
    */
-  static ParquetColumn fromType(String type, boolean isInt96) {
+  static ParquetColumn fromType(String type, boolean isLegacyInstant) {
     boolean isList = type.endsWith("[]");
     String element = isList ? type.substring(0, type.length() - 2) : type;
     Kind kind;
-    if (isInt96 || element.matches("TIMESTAMP(TZ\\w*|\\w* WITH TIME ZONE)")) {
+    if (element.equals("TIMESTAMPTZ_NS")) {
+      kind = isList ? Kind.UNSUPPORTED : Kind.NANOSECOND_INSTANT;
+    } else if (element.matches(
+        isLegacyInstant ? "TIMESTAMP.*" : "TIMESTAMP(TZ\\w*|\\w* WITH TIME ZONE)")) {
       kind = isList ? Kind.UNSUPPORTED : Kind.INSTANT;
     } else if (element.matches("FLOAT|DOUBLE|DECIMAL\\([\\d, ]+\\)")) {
       kind = Kind.FRACTIONAL;
@@ -69,11 +73,13 @@ record ParquetColumn(Kind kind, boolean isList) {
       case EXACT -> column + (isList ? "::VARCHAR[]" : "::VARCHAR");
       case FRACTIONAL, BINARY -> column;
       case INSTANT -> "make_timestamp(epoch_us(%s))::VARCHAR || 'Z'".formatted(column);
+      case NANOSECOND_INSTANT ->
+          "make_timestamp_ns(epoch_ns(%s))::VARCHAR || 'Z'".formatted(column);
       case UNSUPPORTED -> "NULL";
     };
   }
 
-  static String formatCell(@Nullable Object value) throws SQLException {
+  static String formatCell(@Nullable Object value, Charset charset) throws SQLException {
     return switch (value) {
       case null -> "";
       case BigDecimal number -> number.stripTrailingZeros().toPlainString();
@@ -82,12 +88,12 @@ record ParquetColumn(Kind kind, boolean isList) {
       case Blob bytes ->
           bytes.length() == 0
               ? ""
-              : new String(bytes.getBytes(1, (int) bytes.length()), UTF_8)
+              : new String(bytes.getBytes(1, (int) bytes.length()), charset)
                   .replace(REPLACEMENT_CHARACTER, CsvSource.UNDECODABLE);
       case Array list -> {
         StringJoiner elements = new StringJoiner("|");
         for (Object element : (Object[]) list.getArray()) {
-          elements.add(formatCell(element));
+          elements.add(formatCell(element, charset));
         }
         yield elements.toString();
       }

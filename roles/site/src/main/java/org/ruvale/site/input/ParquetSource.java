@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -11,6 +12,7 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -23,62 +25,89 @@ final class ParquetSource implements RowSource {
   private final Path file;
   private final Connection connection;
   private final List<ParquetColumn> columns = new ArrayList<>();
+  private final Charset charset;
   private final Row header;
   private final ResultSet results;
   private long rowCount;
 
-  private ParquetSource(Path file, Connection connection) throws SQLException {
+  private ParquetSource(Path file, Connection connection, InputFormat format)
+      throws IOException, SQLException {
     this.file = file;
     this.connection = connection;
+    charset = Charset.forName(format.charset());
     String path = "'" + file.toString().replace("'", "''") + "'";
-    Set<String> int96Names = new HashSet<>();
+    Set<String> legacyInstantNames = new HashSet<>();
     try (ResultSet schema =
-        executeQuery("SELECT name FROM parquet_schema(" + path + ") WHERE type = 'INT96'")) {
+        executeQuery(
+            "SELECT name FROM parquet_schema("
+                + path
+                + ") WHERE type = 'INT96' OR (converted_type LIKE 'TIMESTAMP%' AND logical_type IS NULL)")) {
       while (schema.next()) {
-        int96Names.add(schema.getString(1));
+        legacyInstantNames.add(schema.getString(1));
       }
     }
+    ParquetIntegrity.checkFile(file);
     String table = " FROM read_parquet(" + path + ", hive_partitioning = false)";
     List<String> names = new ArrayList<>();
-    List<String> selections = new ArrayList<>();
     try (ResultSet description = executeQuery("DESCRIBE SELECT *" + table)) {
       while (description.next()) {
         names.add(description.getString("column_name"));
         columns.add(
             ParquetColumn.fromType(
-                description.getString("column_type"), int96Names.contains(names.getLast())));
-        selections.add(columns.getLast().formatSelection("#" + names.size()));
+                description.getString("column_type"),
+                legacyInstantNames.contains(names.getLast())));
       }
     }
     header = new Row(0, names);
+    List<String> selections = new ArrayList<>();
+    for (int index = 0; index < names.size(); index++) {
+      selections.add(
+          Header.isIgnored(header, index, format)
+              ? "NULL"
+              : columns.get(index).formatSelection("#" + (index + 1)));
+    }
     results = executeQuery("SELECT " + String.join(", ", selections) + table);
   }
 
-  static ParquetSource open(InputStream input, Path spoolDirectory) throws IOException {
+  static ParquetSource open(InputStream input, InputFormat format, Path spoolDirectory)
+      throws IOException {
     Path file = Files.createTempFile(spoolDirectory, "upload", ".tmp");
     Connection connection = null;
     try {
       Files.copy(input, file, REPLACE_EXISTING);
-      Properties options = new Properties();
-      options.setProperty("threads", "2");
-      options.setProperty("memory_limit", "1GB");
-      options.setProperty("autoinstall_known_extensions", "false");
-      options.setProperty("jdbc_stream_results", "true");
-      connection = DriverManager.getConnection("jdbc:duckdb:", options);
-      return new ParquetSource(file, connection);
+      connection = openConnection(true);
+      return new ParquetSource(file, connection, format);
     } catch (SQLException e) {
       releaseResources(file, connection);
       throw describeFailure(1, file, e);
-    } catch (IOException e) {
+    } catch (IOException | RuntimeException e) {
       releaseResources(file, connection);
       throw e;
     }
   }
 
+  private static Connection openConnection(boolean streamsResults) throws SQLException {
+    Properties options = new Properties();
+    options.setProperty("threads", "2");
+    options.setProperty("memory_limit", "1GB");
+    options.setProperty("autoinstall_known_extensions", "false");
+    options.setProperty("jdbc_stream_results", Boolean.toString(streamsResults));
+    return DriverManager.getConnection("jdbc:duckdb:", options);
+  }
+
   private ResultSet executeQuery(String query) throws SQLException {
-    PreparedStatement statement = connection.prepareStatement(query);
-    statement.closeOnCompletion();
-    return statement.executeQuery();
+    try {
+      PreparedStatement statement = connection.prepareStatement(query);
+      statement.closeOnCompletion();
+      return statement.executeQuery();
+    } catch (SQLException e) {
+      // While it streams, the driver reports an early failure without its cause. This repeats it.
+      try (Connection buffered = openConnection(false);
+          Statement statement = buffered.createStatement()) {
+        statement.execute("SELECT max(hash(COLUMNS(*))) FROM (" + query + ")");
+      }
+      throw e;
+    }
   }
 
   @Override
@@ -97,7 +126,7 @@ final class ParquetSource implements RowSource {
       while (results.next()) {
         List<String> cells = new ArrayList<>(header.cells().size());
         for (int column = 1; column <= header.cells().size(); column++) {
-          cells.add(ParquetColumn.formatCell(results.getObject(column)));
+          cells.add(ParquetColumn.formatCell(results.getObject(column), charset));
         }
         Row row = new Row(++rowCount, cells);
         if (!row.isBlank()) {
@@ -113,11 +142,6 @@ final class ParquetSource implements RowSource {
   @Override
   public List<String> getNotes() {
     return List.of();
-  }
-
-  @Override
-  public String getDecimalSeparator() {
-    return ".";
   }
 
   @Override

@@ -18,7 +18,10 @@ public interface RowSource extends Closeable {
   enum CellType {
     /** The text is the exact value. */
     TEXT,
-    /** A floating-point or decimal number, which does not keep the trailing zeros of a code. */
+    /**
+     * A floating-point or decimal number with a decimal point, which does not keep the trailing
+     * zeros of a code.
+     */
     FRACTIONAL,
     /** A structure, map, time of day or other type that no column has. Its cells are empty. */
     UNSUPPORTED
@@ -33,9 +36,6 @@ public interface RowSource extends Closeable {
 
   /** Returns what the uploader should know about how the file was read. */
   List<String> getNotes();
-
-  /** Returns the decimal separator of the cells, or null if it is not known. */
-  @Nullable String getDecimalSeparator();
 
   /**
    * Opens CSV or Parquet, plain or in gzip, as its first bytes say.
@@ -59,7 +59,7 @@ public interface RowSource extends Closeable {
           1, "the file is a spreadsheet or a ZIP archive; save it as CSV or Parquet");
     }
     return hasPrefix(input, 'P', 'A', 'R', '1')
-        ? ParquetSource.open(input, spoolDirectory)
+        ? ParquetSource.open(input, format, spoolDirectory)
         : CsvSource.open(input, format);
   }
 

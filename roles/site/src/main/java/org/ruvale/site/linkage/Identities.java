@@ -11,6 +11,7 @@ import org.ruvale.site.segment.RowGroup;
 /** The identifier columns of one row group. */
 public final class Identities {
   public static final String BIRTH_DATE = "birth_date";
+  public static final List<String> NAMES = List.of("given_name", "family_name");
   private static final List<String> STANDARD_IDENTIFIERS =
       List.of(
           "patient_id",

@@ -138,6 +138,10 @@ class FileFormatsTest {
           diagnoses! E10-E14! ICD-10
           diagnoses! I21.9 A! excluded
           diagnoses! C50.9 VL! suspected
+          diagnoses! I50.9V! suspected
+          diagnoses! I10z! former
+          diagnoses! I50.9A! excluded
+          diagnoses! S72.01VR! suspected
           medications! A10/B01! letters and digits
           procedures! 47,10! separate codes by |
           procedures! 5-820 00! separate codes by |
@@ -318,6 +322,10 @@ class FileFormatsTest {
           procedures = 47.10, 47.19;00100 = 4710|4719|00100
           medications = A10BA02 C03CA01 = A10BA02|C03CA01
           medications = A10B A02|c03ca01 = A10BA02|C03CA01
+          medications = A10B A02, C09A A05 = A10BA02|C09AA05
+          medications = A10B A02 C09A A05 B01 = A10BA02|C09AA05|B01
+          diagnoses = I50.9G|S72.01GL = I509|S7201
+          diagnoses = F32.A|C91.Z|M06.0A|C7A.1|I21.A1 = F32A|C91Z|M060A|C7A1|I21A1
           medications = NULL = ''
           medications = A10BA02|\\N|nan = A10BA02
           diagnoses = NA = ''

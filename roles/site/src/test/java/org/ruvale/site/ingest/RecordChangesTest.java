@@ -137,11 +137,11 @@ class RecordChangesTest {
   void refusesRowThatWouldWithdrawOrDuplicateARecordWithOtherZeros(String stored, String exported)
       throws Exception {
     site.ingestText("record_id,cost\n" + stored + ",1");
-    for (String cells : List.of(",true,", ",,1")) {
+    for (String cells : List.of(",true,", ",,1", ",,2")) {
       assertThatThrownBy(() -> site.ingestText("record_id,deleted,cost\nr,,\n" + exported + cells))
           .hasMessageContainingAll("line 3, column record_id", "the record " + stored, "as text");
     }
-    site.ingestText("record_id,cost\n" + exported + ",2");
+    site.ingestText("record_id,cost\n" + stored + ",1\n" + exported + ",2");
     assertThat(readCosts()).isEqualTo(Map.of(stored, 1, exported.replace("\"", ""), 2));
   }
 
