@@ -283,10 +283,12 @@ class SiteTest extends SiteFixture {
     String csv = "record_id\nundecodable\n";
     for (String query :
         List.of("dry_run=true%ff", "dry_run=false&dry_run=true", "dry%c3run=true")) {
-      assertThat(sendRequest(SITE, "POST", "/v1/batches?" + query, csv).statusCode()).isEqualTo(400);
+      assertThat(sendRequest(SITE, "POST", "/v1/batches?" + query, csv).statusCode())
+          .isEqualTo(400);
     }
     HttpResponse<String> dryRun =
-        sendRequest(SITE, "POST", "/v1/batches?dry_run=true", csv, "Content-Type", "text/csv; charset=");
+        sendRequest(
+            SITE, "POST", "/v1/batches?dry_run=true", csv, "Content-Type", "text/csv; charset=");
     assertThat(parseBody(dryRun).path("status").asString()).isEqualTo("valid");
     assertThat(countBatches()).isEqualTo(batchCount);
   }
@@ -305,7 +307,8 @@ class SiteTest extends SiteFixture {
     }
     assertThat(sendRequest(SITE, "PUT", "/v1/policy", original.toString()).body())
         .contains("policy_changed");
-    assertThat(sendRequest(SITE, "PUT", "/v1/policy", "{}").body()).contains("policy_version_required");
+    assertThat(sendRequest(SITE, "PUT", "/v1/policy", "{}").body())
+        .contains("policy_version_required");
     assertThat(client.fetchPolicy().path("denied_projects"))
         .map(JsonNode::asString)
         .containsExactlyInAnyOrderElementsOf(projects);
