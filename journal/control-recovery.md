@@ -30,9 +30,7 @@ B as first written on paper has three gaps.
    highest term (its log covers all it can commit), or all members. Otherwise a second round raises
    the term of f + 1 witnesses by 2, which leaves that leader, and a candidate one term ahead, without
    a majority. Only the last case forces an election, and it had no reachable leader anyway.
-   Not covered: an unreachable candidate that holds the old vote and is further ahead of every
-   witness. Pre-vote makes that need several passed pre-votes whose real requests reached no witness,
-   and the vote counts only within that election's timeout.
+   A candidate can be further ahead, so the step is now larger: see [bug-control-fence-term.md](bug-control-fence-term.md).
 2. **Empty disks are not witnesses.** A marker file appears when a member has caught up, so a crash
    during recovery leaves it a non-witness. A new network needs all members, all empty. A member that
    moved corrupt files aside never counts as new: otherwise one bug that made all five quarantine their

@@ -44,5 +44,5 @@ replica's copy wins.
 
 ## Not recovered
 
-Token revocations, unspent grants, pins and key rotations: no node but control keeps them. Three workers
-that all come back with old disks are not detected.
+New tokens and key rotations: no node but control keeps them. Revocations, grants, pins and old disks were in this list at first; see
+[bug-restore-reverts-project-changes.md](bug-restore-reverts-project-changes.md) and [bug-restore-trusts-incomplete-journals.md](bug-restore-trusts-incomplete-journals.md).

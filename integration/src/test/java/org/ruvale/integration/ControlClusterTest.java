@@ -31,12 +31,14 @@ import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.NodeState;
 import org.ruvale.cluster.provision.NetworkEditor;
 import org.ruvale.protocol.config.ConfigFiles;
+import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.node.Failpoints;
+import org.ruvale.protocol.rpc.RpcChannels;
 import org.ruvale.protocol.security.PemFiles;
 import org.ruvale.protocol.wire.ControlPeerPollRequest;
 import org.ruvale.protocol.wire.ControlPeerServiceGrpc;
@@ -106,6 +108,7 @@ class ControlClusterTest {
     expectedCallers.put("get_last_index", "aggregator gateway");
     expectedCallers.put("recover_query", "aggregator gateway");
     expectedCallers.put("report_restore", "site other-site shuffler aggregator gateway");
+    expectedCallers.put("report_reset", "site other-site shuffler aggregator gateway");
     expectedCallers.put("list_projects", "site other-site admin");
     expectedCallers.put("list_queries", "site other-site gateway admin");
     expectedCallers.put("get_query", "site other-site gateway aggregator admin");
@@ -175,6 +178,35 @@ class ControlClusterTest {
     }
     writes.join();
     assertThat(watcher.readRegister("sites/counter").getVersion()).isEqualTo(version.get());
+  }
+
+  @Test
+  void clientThatReachesOnlyFollowersWritesReadsAndWatches() throws Exception {
+    NetworkConfig network = cluster.local.getNetwork();
+    String leader = cluster.findLeader().getDescriptor().name();
+    RpcChannels channels = cluster.openChannels(SITE + "-1");
+    List<String> followers =
+        network.getNodes(Role.CONTROL).stream()
+            .map(NodeDescriptor::name)
+            .filter(name -> !name.equals(leader))
+            .toList();
+
+    try (var client =
+        new ControlClient(
+            () -> followers, name -> channels.getChannel(network.getNode(name)), null)) {
+      ControlRegister written = client.writeRegister("sites/forwarded", 0, VALUE);
+      assertThat(client.readRegister("sites/forwarded")).isEqualTo(written);
+      assertThatThrownBy(() -> client.readRegister("site/hospital-02/private"))
+          .hasMessageContaining("may not");
+      assertThat(client.awaitState(state -> state.index() >= written.getVersion(), TIMEOUT))
+          .isPresent();
+
+      cluster.connectAs(SITE + "-2").writeRegister("sites/watched", 0, VALUE);
+
+      assertThat(
+              client.awaitState(state -> state.findRegister("sites/watched").isPresent(), TIMEOUT))
+          .isPresent();
+    }
   }
 
   @Test

@@ -59,6 +59,8 @@ class RestoreTest {
   void restoreRecoversDebitsResultsBatchesIdempotencyKeysAndDenials() throws Exception {
     GatewayClient researcher = cluster.createProject("study", new BigDecimal("3000"));
     GatewayClient denied = cluster.createProject("denied");
+    GatewayClient revoked = cluster.createProject("revoked");
+    GatewayClient exhausted = cluster.createProject("exhausted");
     ingestRecords("A", 0, 20);
     byte[] earlyResult = researcher.runQuery(createQuery("A", 1000)).body();
     Path backup = cluster.directory.resolve("raft-backup");
@@ -76,6 +78,8 @@ class RestoreTest {
     QueryResponse lateResult = researcher.runQuery(createQuery("B", 1000));
     long lostEpoch = lateResult.parseBody().path("epoch").asLong();
     cluster.createProject("later", new BigDecimal("5")).runQuery(createQuery("B", 2));
+    runCommand("project revoke revoked --member token-1");
+    runCommand("project exhaust exhausted");
     runCommand("site policy --site north --deny denied");
     TestCluster.waitUntil(
         "a replica stores the policy",
@@ -130,6 +134,8 @@ class RestoreTest {
         .allMatch(entry -> entry.at("/query/measure/type").asString().equals("count"));
     assertRefused(researcher, createQuery("B", 1001), "budget_exceeded");
     assertRefused(denied, createQuery("B", 1), "site_declined");
+    assertRefused(revoked, createQuery("B", 1), "unauthenticated");
+    assertRefused(exhausted, createQuery("B", 1), "budget_exceeded");
     assertThat(runCommand("project list --json").parseOutput().path("projects"))
         .map(project -> project.path("name").asString() + " " + project.path("epsilon_spent"))
         .contains("later 2");

@@ -33,7 +33,9 @@ import tools.jackson.databind.json.JsonMapper;
 class StoredFormatsTest {
   private static final Path FIXTURE_DIRECTORY = Path.of("src/test/resources/stored-clusters");
 
-  private static final Pattern DAILY_LOG = Pattern.compile("(ledger|audit)/\\d{4}-.*");
+  /** A journal also updates the modification time of its {@code origin}. */
+  private static final Pattern DAILY_LOG =
+      Pattern.compile("(ledger|audit)/\\d{4}-.*|ledger/origin");
 
   /** Log messages of a node that discards or repairs stored data. */
   private static final Pattern REPAIR_MESSAGE =

@@ -57,9 +57,16 @@ final class RestoreCommand {
               description = "Nodes that cannot report.")
           @Nullable List<String> skippedNodes,
       @Option(
+              names = "--confirm-disks",
+              split = ",",
+              paramLabel = "NODE",
+              description =
+                  "Outdated workers that were only stopped, and have no older copy of their disk.")
+          @Nullable List<String> confirmedWorkers,
+      @Option(
               names = "--exhaust-budgets",
               description =
-                  "If debits may be missing, count every project's whole budget as spent.")
+                  "If debits may be missing, count every budget as spent, and revoke every token.")
           boolean mayExhaustBudgets,
       @Option(
               names = "--no-epoch-wait",
@@ -77,7 +84,10 @@ final class RestoreCommand {
     try (AdminClient admin = profile.connectAdmin()) {
       var restore = new RestoreProcedure(admin);
       restore.endCollection(
-          requireNonNullElse(skippedNodes, List.of()), mayExhaustBudgets, timeout);
+          requireNonNullElse(skippedNodes, List.of()),
+          requireNonNullElse(confirmedWorkers, List.of()),
+          mayExhaustBudgets,
+          timeout);
       if (!skipsEpoch) {
         admin.waitUntilPublished(timeout);
       }

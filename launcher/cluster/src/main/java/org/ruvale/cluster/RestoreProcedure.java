@@ -1,13 +1,16 @@
 package org.ruvale.cluster;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.ruvale.cluster.provision.NodeDirectory;
 import org.ruvale.protocol.config.ConfigException;
@@ -36,11 +39,14 @@ public record RestoreProcedure(AdminClient admin) {
    * The state of the last restore.
    *
    * @param completeOperators the operators whose workers together have every debit since the backup
+   * @param outdatedWorkers those that stopped before other nodes, or have an older copy of their
+   *     disk
    */
   public record Progress(
       String phase,
       List<String> awaitedNodes,
       List<String> completeOperators,
+      List<String> outdatedWorkers,
       long recoveredDebits,
       long recoveredResults,
       boolean budgetsExhausted) {}
@@ -50,16 +56,33 @@ public record RestoreProcedure(AdminClient admin) {
   }
 
   public Progress readProgress() {
-    ControlRestore restore = Restores.getRestore(admin.getControl().readState());
+    return readProgress(List.of());
+  }
+
+  private Progress readProgress(List<String> confirmedWorkers) {
+    ControlRestore restore =
+        Restores.getRestore(admin.getControl().readState()).toBuilder()
+            .addAllConfirmedWorkers(confirmedWorkers)
+            .build();
     NetworkConfig network = admin.getNetwork();
+    // A worker that was removed since the backup has taken its journal with it.
+    Map<String, String> operatorsByWorker = new HashMap<>(restore.getOperatorsByWorkerMap());
+    network
+        .getNodes(Role.AGGREGATOR)
+        .forEach(worker -> operatorsByWorker.put(worker.name(), worker.organization()));
     return new Progress(
         Ascii.toLowerCase(restore.getPhase().name()),
         listAwaitedNodes(restore),
         network.aggregatorOperators().stream()
             .filter(operator ->
-                network.getNodes(Role.AGGREGATOR, operator).stream()
-                    .map(NodeDescriptor::name)
-                    .allMatch(restore.getCompleteNodesList()::contains))
+                Maps.filterValues(operatorsByWorker, operator::equals).keySet().stream()
+                    .allMatch(worker -> Restores.isJournalComplete(restore, worker)))
+            .toList(),
+        restore.getCompleteNodesList().stream()
+            .filter(node ->
+                network.findNode(node).filter(found -> found.role() == Role.AGGREGATOR).isPresent())
+            .filter(worker -> Restores.isOutdated(restore, worker))
+            .sorted()
             .toList(),
         restore.getRecoveredDebitCount(),
         restore.getRecoveredResultCount(),
@@ -71,11 +94,17 @@ public record RestoreProcedure(AdminClient admin) {
    * Every released query was confirmed by a worker of each operator, so one complete operator
    * proves all budgets.
    *
+   * @param confirmedWorkers outdated workers whose disks are not older copies
    * @param mayExhaustBudgets without a complete operator, exhausts all budgets instead of failing
    */
-  public void endCollection(List<String> skippedNodes, boolean mayExhaustBudgets, Duration timeout)
+  public void endCollection(
+      List<String> skippedNodes,
+      List<String> confirmedWorkers,
+      boolean mayExhaustBudgets,
+      Duration timeout)
       throws IOException {
     skippedNodes.forEach(admin.getNetwork()::getNode);
+    confirmedWorkers.forEach(admin.getNetwork()::getNode);
     if (Restores.getRestore(admin.getControl().readState()).getPhase() == Phase.PUBLISHING) {
       return;
     }
@@ -89,16 +118,25 @@ public record RestoreProcedure(AdminClient admin) {
           "these nodes have not reported: %s. Reset and start them, or name them in --without"
               .formatted(String.join(", ", readProgress().awaitedNodes())));
     }
-    Progress progress = readProgress();
+    Progress progress = readProgress(confirmedWorkers);
     boolean mayLackDebits = progress.completeOperators().isEmpty();
     if (mayLackDebits && !mayExhaustBudgets && !progress.phase().equals("finished")) {
       throw new IOException(
-          "debits may be missing, because each operator has a worker that is skipped or whose journal starts after the backup. Give --exhaust-budgets to count every budget as spent");
+          "debits may be missing, because each operator has a worker that is skipped or removed, or whose journal is corrupt, ends early or is not proven to start before the backup. "
+              + (progress.outdatedWorkers().isEmpty()
+                  ? ""
+                  : "The journals of %s end early: name in --confirm-disks those that were only stopped, and have no older copy of their disk. "
+                      .formatted(String.join(", ", progress.outdatedWorkers())))
+              + "Give --exhaust-budgets to count every budget as spent and to revoke every token");
     }
     advancePhase(
         ControlAdvanceRestore.newBuilder()
             .setPhase(Phase.PUBLISHING)
             .addAllSkippedNodes(skippedNodes)
+            .putAllSitesByMissingReplica(findMissingReplicas())
+            .addAllDescribedNodes(
+                admin.getNetwork().nodes().stream().map(NodeDescriptor::name).toList())
+            .addAllConfirmedWorkers(confirmedWorkers)
             .setExhaustBudgets(mayLackDebits));
   }
 
@@ -117,12 +155,12 @@ public record RestoreProcedure(AdminClient admin) {
     if (role == Role.CONTROL) {
       return;
     }
-    // Linkers cannot call control, and all their state can be recomputed.
-    if (role != Role.LINKER) {
-      checkRestoreBegun(directory, config, network);
-    }
     Path dataDirectory = directory.path().resolve(config.dataDirectory());
     try (var _ = Node.lockDirectory(dataDirectory)) {
+      // Linkers cannot call control, and all their state can be recomputed.
+      if (role != Role.LINKER) {
+        reportReset(directory, config, network);
+      }
       if (role == Role.LINKER || role == Role.AGGREGATOR) {
         for (Path entry : MoreFiles.listFiles(dataDirectory)) {
           if (Files.isDirectory(entry)
@@ -137,8 +175,8 @@ public record RestoreProcedure(AdminClient admin) {
     }
   }
 
-  private static void checkRestoreBegun(
-      NodeDirectory directory, NodeConfig config, NetworkConfig network) {
+  private static void reportReset(NodeDirectory directory, NodeConfig config, NetworkConfig network)
+      throws IOException {
     var identity =
         new TlsIdentity(
             directory.path().resolve(config.certificate()),
@@ -147,13 +185,28 @@ public record RestoreProcedure(AdminClient admin) {
     try (RpcChannels channels = new RpcChannels(identity);
         ControlClient control = ControlClient.create(() -> network, channels, null)) {
       ControlRestore restore = Restores.getRestore(control.readState());
-      if (restore.getPhase() != Phase.COLLECTING
-          && !restore.getSkippedNodesList().contains(config.name())) {
+      if (restore.getPhase() == Phase.COLLECTING) {
+        Restores.reportReset(control, directory.path().resolve(config.dataDirectory()));
+      } else if (!restore.getSkippedNodesList().contains(config.name())) {
         throw new ConfigException(
             config.name()
                 + " is unchanged: an administrator must run 'ruvale restore begin' first");
       }
     }
+  }
+
+  /** Returns the site of each replica whose site has no replica that has reported. */
+  private Map<String, String> findMissingReplicas() {
+    List<String> reported =
+        Restores.getRestore(admin.getControl().readState()).getReportedNodesList();
+    Map<String, String> sitesByReplica = new HashMap<>();
+    for (String site : admin.getNetwork().sites()) {
+      List<NodeDescriptor> replicas = admin.getNetwork().getNodes(Role.SITE, site);
+      if (replicas.stream().map(NodeDescriptor::name).noneMatch(reported::contains)) {
+        replicas.forEach(replica -> sitesByReplica.put(replica.name(), site));
+      }
+    }
+    return sitesByReplica;
   }
 
   private List<String> listAwaitedNodes(ControlRestore restore) {
@@ -166,6 +219,8 @@ public record RestoreProcedure(AdminClient admin) {
   }
 
   private void advancePhase(ControlAdvanceRestore.Builder advance) {
-    admin.getControl().executeRequest(ControlRequest.newBuilder().setAdvanceRestore(advance));
+    admin
+        .getControl()
+        .executeOrderedCommand(ControlRequest.newBuilder().setAdvanceRestore(advance));
   }
 }

@@ -12,6 +12,7 @@ import org.ruvale.control.raft.RaftMember;
 import org.ruvale.control.raft.RaftOptions;
 import org.ruvale.control.state.ControlState;
 import org.ruvale.protocol.config.ConfigException;
+import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.PrivacyLimits;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.NetworkOrders;
@@ -53,15 +54,21 @@ public final class ControlNode implements RoleServer {
 
   @Override
   public void start() {
+    var clientService =
+        new ControlRpcService(
+            member,
+            state,
+            watches,
+            this::createEntry,
+            peer -> new PeerClient(context, peer),
+            context.metrics(),
+            context.clock());
+    context.rpcServer().register(clientService, ControlRpcService.createAccessPolicy());
     context
         .rpcServer()
-        .register(
-            new ControlRpcService(
-                member, state, watches, this::createEntry, context.metrics(), context.clock()),
-            ControlRpcService.createAccessPolicy());
-    context.rpcServer().register(new PeerService(member), PeerService.createAccessPolicy());
+        .register(new PeerService(member, clientService), PeerService.createAccessPolicy());
     context.metrics().gauge("ruvale.control.leader", member, self -> self.isLeader() ? 1 : 0);
-    watches.start(state, member::isLeader);
+    watches.start(state, member::isLeader, member::isReady);
     member.start();
     long interval = EXPIRY_INTERVAL.toMillis();
     var _ =
@@ -112,6 +119,11 @@ public final class ControlNode implements RoleServer {
       entry
           .setEpochRetentionMillis(TimeUnit.SECONDS.toMillis(settings.epochRetentionSeconds()))
           .setMaxRetainedEpochs(settings.maxRetainedEpochs());
+    }
+    if (request.hasAdvanceRestore()) {
+      context.network().nodes().stream()
+          .map(NodeDescriptor::name)
+          .forEach(entry::addDescribedNodes);
     }
     if (request.hasPinEpoch()) {
       entry.setMaxPinDays(getSettings().maxPinDays());

@@ -1,15 +1,21 @@
 package org.ruvale.control;
 
 import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.InstantSource;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.ruvale.control.raft.RaftMember;
 import org.ruvale.control.raft.RaftOptions;
 import org.ruvale.control.state.ControlState;
@@ -25,6 +31,7 @@ import org.ruvale.protocol.security.Principal;
 import org.ruvale.protocol.wire.AdmissionClaims;
 import org.ruvale.protocol.wire.AdmissionTicket;
 import org.ruvale.protocol.wire.ControlEmpty;
+import org.ruvale.protocol.wire.ControlForwardedRequest;
 import org.ruvale.protocol.wire.ControlLogEntry;
 import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.protocol.wire.ControlRequest;
@@ -45,6 +52,7 @@ final class ControlRpcService extends ControlServiceGrpc.ControlServiceImplBase 
   private final ControlState state;
   private final WatchStreams watches;
   private final BiFunction<Principal, ControlRequest, ControlLogEntry> entryFactory;
+  private final Function<String, PeerClient> peers;
   private final MeterRegistry metrics;
   private final InstantSource clock;
 
@@ -53,8 +61,10 @@ final class ControlRpcService extends ControlServiceGrpc.ControlServiceImplBase 
       ControlState state,
       WatchStreams watches,
       BiFunction<Principal, ControlRequest, ControlLogEntry> entryFactory,
+      Function<String, PeerClient> peers,
       MeterRegistry metrics,
       InstantSource clock) {
+    this.peers = peers;
     this.member = member;
     this.state = state;
     this.watches = watches;
@@ -73,6 +83,25 @@ final class ControlRpcService extends ControlServiceGrpc.ControlServiceImplBase 
   @Override
   public void execute(ControlRequest received, StreamObserver<ControlResponse> observer) {
     Principal caller = Caller.get();
+    Optional<String> leader = member.findOtherLeader().filter(_ -> received.getAllowsForwarding());
+    if (leader.isEmpty()) {
+      executeLocally(caller, received, observer);
+      return;
+    }
+    checkRequest(caller, received);
+    ignoreCancellation(observer);
+    handleResponse(
+        forwardRequest(leader.get(), caller, received),
+        observer,
+        response -> {
+          observer.onNext(response.toBuilder().setForwarded(true).build());
+          observer.onCompleted();
+        });
+  }
+
+  /** Answers only if this member leads. */
+  void executeLocally(
+      Principal caller, ControlRequest received, StreamObserver<ControlResponse> observer) {
     ControlRequest request = Credentials.hashSecrets(received);
     checkRequest(caller, request);
     ignoreCancellation(observer);
@@ -101,19 +130,47 @@ final class ControlRpcService extends ControlServiceGrpc.ControlServiceImplBase 
     ControlRequest historyCheck =
         ControlRequest.newBuilder()
             .setKnownPosition(request.getKnownPosition())
+            .setRequestId(ByteString.copyFrom(new byte[MIN_REQUEST_ID_BYTES]))
             .setGetPosition(ControlEmpty.getDefaultInstance())
             .build();
     handleResponse(
-        executeRead(historyCheck, visibility),
+        member
+            .findOtherLeader()
+            .filter(_ -> request.getAllowsForwarding())
+            .map(leader -> forwardRequest(leader, visibility.caller(), historyCheck))
+            .orElseGet(() -> executeRead(historyCheck, visibility)),
         observer,
         response -> {
           if (response.hasError()) {
             observer.onError(
                 Status.DATA_LOSS.withDescription(response.getError().getMessage()).asException());
+          } else if (state.getView().position().getIndex() < request.getStateIndex()) {
+            observer.onError(
+                Status.UNAVAILABLE
+                    .withDescription("This follower lags behind the caller")
+                    .asException());
           } else {
-            watches.addStream(visibility, stream, state.getView(), request.getStateIndex());
+            watches.addStream(visibility, stream, state.getView(), request);
           }
         });
+  }
+
+  private CompletableFuture<ControlResponse> forwardRequest(
+      String leader, Principal caller, ControlRequest request) {
+    var forwarded =
+        ControlForwardedRequest.newBuilder()
+            .setCallerSubject(caller.toSubject().getName())
+            .setRequest(request)
+            .build();
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return peers.apply(leader).forwardRequest(forwarded);
+          } catch (IOException e) {
+            throw new CompletionException(e);
+          }
+        },
+        Thread::startVirtualThread);
   }
 
   /** Adds the sites' ticket to the response that admits a query. */
@@ -187,11 +244,17 @@ final class ControlRpcService extends ControlServiceGrpc.ControlServiceImplBase 
             handler.accept(value);
           } else {
             observer.onError(
-                Status.UNAVAILABLE
-                    .withDescription(Throwables.getRootCause(failure).getMessage())
-                    .asException());
+                Status.UNAVAILABLE.withDescription(describeFailure(failure)).asException());
           }
         });
+  }
+
+  /** Researchers see this text, so it has no path of a stored file. */
+  private static String describeFailure(Throwable failure) {
+    return Throwables.getCausalChain(failure).stream()
+            .anyMatch(UncheckedIOException.class::isInstance)
+        ? "The leader's storage has failed"
+        : String.valueOf(Throwables.getRootCause(failure).getMessage());
   }
 
   /** With a cancellation handler, writing to a cancelled call does not throw. */

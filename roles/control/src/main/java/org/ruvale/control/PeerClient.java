@@ -10,15 +10,19 @@ import org.ruvale.control.raft.SnapshotSource;
 import org.ruvale.protocol.config.ConfigException;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.wire.ControlEmpty;
+import org.ruvale.protocol.wire.ControlForwardedRequest;
 import org.ruvale.protocol.wire.ControlPeerPollReport;
 import org.ruvale.protocol.wire.ControlPeerPollRequest;
 import org.ruvale.protocol.wire.ControlPeerServiceGrpc;
+import org.ruvale.protocol.wire.ControlResponse;
 import org.ruvale.protocol.wire.ControlSnapshot;
 import org.ruvale.protocol.wire.ControlSnapshotRead;
 
 /** Calls another control node. */
 record PeerClient(NodeContext context, String peer) implements SnapshotSource {
   private static final Duration PEER_POLL_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(3);
+  private static final int MAX_RESPONSE_BYTES = 64 << 20;
   private static final Duration SNAPSHOT_TIMEOUT = Duration.ofSeconds(30);
 
   Optional<ControlPeerPollReport> requestReport(ControlPeerPollRequest request) {
@@ -37,6 +41,17 @@ record PeerClient(NodeContext context, String peer) implements SnapshotSource {
   @Override
   public ByteString readChunk(ControlSnapshotRead request) throws IOException {
     return callPeer(SNAPSHOT_TIMEOUT, stub -> stub.readSnapshot(request)).getData();
+  }
+
+  @Override
+  public void requestVerification() throws IOException {
+    callPeer(SNAPSHOT_TIMEOUT, stub -> stub.verifySnapshot(ControlEmpty.getDefaultInstance()));
+  }
+
+  ControlResponse forwardRequest(ControlForwardedRequest request) throws IOException {
+    return callPeer(
+        FORWARD_TIMEOUT,
+        stub -> stub.withMaxInboundMessageSize(MAX_RESPONSE_BYTES).forwardRequest(request));
   }
 
   private <T> T callPeer(

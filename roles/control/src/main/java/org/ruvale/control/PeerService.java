@@ -3,14 +3,18 @@ package org.ruvale.control;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import javax.security.auth.x500.X500Principal;
 import org.ruvale.control.raft.RaftMember;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.rpc.AccessPolicy;
 import org.ruvale.protocol.rpc.Caller;
+import org.ruvale.protocol.security.Principal;
 import org.ruvale.protocol.wire.ControlEmpty;
+import org.ruvale.protocol.wire.ControlForwardedRequest;
 import org.ruvale.protocol.wire.ControlPeerPollReport;
 import org.ruvale.protocol.wire.ControlPeerPollRequest;
 import org.ruvale.protocol.wire.ControlPeerServiceGrpc;
+import org.ruvale.protocol.wire.ControlResponse;
 import org.ruvale.protocol.wire.ControlSnapshot;
 import org.ruvale.protocol.wire.ControlSnapshotChunk;
 import org.ruvale.protocol.wire.ControlSnapshotRead;
@@ -23,7 +27,10 @@ final class PeerService extends ControlPeerServiceGrpc.ControlPeerServiceImplBas
 
   private final RaftMember member;
 
-  PeerService(RaftMember member) {
+  private final ControlRpcService clientService;
+
+  PeerService(RaftMember member, ControlRpcService clientService) {
+    this.clientService = clientService;
     this.member = member;
   }
 
@@ -31,6 +38,8 @@ final class PeerService extends ControlPeerServiceGrpc.ControlPeerServiceImplBas
     return new AccessPolicy()
         .allow(ControlPeerServiceGrpc.getPollPeerMethod(), Role.CONTROL)
         .allow(ControlPeerServiceGrpc.getListSnapshotMethod(), Role.CONTROL)
+        .allow(ControlPeerServiceGrpc.getForwardRequestMethod(), Role.CONTROL)
+        .allow(ControlPeerServiceGrpc.getVerifySnapshotMethod(), Role.CONTROL)
         .allow(ControlPeerServiceGrpc.getReadSnapshotMethod(), Role.CONTROL);
   }
 
@@ -54,6 +63,25 @@ final class PeerService extends ControlPeerServiceGrpc.ControlPeerServiceImplBas
             ControlSnapshotChunk.newBuilder()
                 .setData(member.getSnapshotSource().readChunk(request))
                 .build());
+  }
+
+  @Override
+  public void verifySnapshot(ControlEmpty request, StreamObserver<ControlEmpty> observer) {
+    sendResponse(
+        observer,
+        () -> {
+          member.getSnapshotSource().requestVerification();
+          return request;
+        });
+  }
+
+  @Override
+  public void forwardRequest(
+      ControlForwardedRequest request, StreamObserver<ControlResponse> observer) {
+    clientService.executeLocally(
+        Principal.fromSubject(new X500Principal(request.getCallerSubject())),
+        request.getRequest(),
+        observer);
   }
 
   private static <T> void sendResponse(StreamObserver<T> observer, Handler<T> handler) {

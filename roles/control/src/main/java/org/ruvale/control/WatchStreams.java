@@ -13,14 +13,19 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.control.state.ControlState;
 import org.ruvale.control.state.Visibility;
+import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.wire.ControlUpdate;
+import org.ruvale.protocol.wire.ControlWatchRequest;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The open watch streams. Each gets the difference between the last state sent to it and the
  * current one, so a slow reader skips states and buffers nothing.
  */
 final class WatchStreams implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WatchStreams.class);
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(300);
 
   private final Map<Subscriber, NetworkState> sentStates = new ConcurrentHashMap<>();
@@ -28,14 +33,16 @@ final class WatchStreams implements AutoCloseable {
   private @Nullable Thread sender;
 
   private record Subscriber(
-      Visibility visibility, ServerCallStreamObserver<ControlUpdate> stream) {}
+      Visibility visibility,
+      ServerCallStreamObserver<ControlUpdate> stream,
+      boolean allowsFollower) {}
 
-  void start(ControlState state, BooleanSupplier isLeader) {
+  void start(ControlState state, BooleanSupplier isLeader, BooleanSupplier isReady) {
     sender =
         Thread.ofPlatform()
             .daemon()
             .name("control-watch")
-            .start(() -> sendUpdates(state, isLeader));
+            .start(() -> sendUpdates(state, isLeader, isReady));
   }
 
   void signalChange() {
@@ -46,9 +53,10 @@ final class WatchStreams implements AutoCloseable {
       Visibility visibility,
       ServerCallStreamObserver<ControlUpdate> stream,
       ControlState.View view,
-      long knownIndex) {
-    stream.onNext(visibility.describeState(view, knownIndex));
-    sentStates.put(new Subscriber(visibility, stream), view.network());
+      ControlWatchRequest request) {
+    stream.onNext(visibility.describeState(view, request.getStateIndex()));
+    sentStates.put(
+        new Subscriber(visibility, stream, request.getAllowsForwarding()), view.network());
     signalChange();
   }
 
@@ -59,7 +67,7 @@ final class WatchStreams implements AutoCloseable {
     }
   }
 
-  private void sendUpdates(ControlState state, BooleanSupplier isLeader) {
+  private void sendUpdates(ControlState state, BooleanSupplier isLeader, BooleanSupplier isReady) {
     long nextHeartbeat = System.nanoTime();
     try {
       while (true) {
@@ -72,11 +80,21 @@ final class WatchStreams implements AutoCloseable {
         }
         boolean leader = isLeader.getAsBoolean();
         for (Subscriber subscriber : List.copyOf(sentStates.keySet())) {
-          if (subscriber.stream().isCancelled() || !leader) {
+          try {
+            if (subscriber.stream().isCancelled()
+                || !(leader || (subscriber.allowsFollower() && isReady.getAsBoolean()))) {
+              sentStates.remove(subscriber);
+              subscriber.stream().onCompleted();
+            } else if (subscriber.stream().isReady()) {
+              sendUpdate(subscriber, state.getView(), heartbeat);
+            }
+          } catch (RuntimeException e) {
+            // Without heartbeats, its client opens a new stream.
             sentStates.remove(subscriber);
-            subscriber.stream().onCompleted();
-          } else if (subscriber.stream().isReady()) {
-            sendUpdate(subscriber, state.getView(), heartbeat);
+            LOG.warn(
+                "Dropping the watch of {}: {}",
+                subscriber.visibility().caller().name(),
+                e.toString());
           }
         }
       }
@@ -93,6 +111,8 @@ final class WatchStreams implements AutoCloseable {
             : subscriber.visibility().describeChanges(sent, view.network()).build();
     if (changed.getSerializedSize() > 0) {
       subscriber.stream().onNext(changed.toBuilder().setPosition(view.position()).build());
+    } else if (heartbeat && subscriber.visibility().caller().role() == Role.AGGREGATOR) {
+      subscriber.stream().onNext(changed.toBuilder().setHeartbeatPosition(view.position()).build());
     } else if (heartbeat) {
       subscriber.stream().onNext(changed);
     }

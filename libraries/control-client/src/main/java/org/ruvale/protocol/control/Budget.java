@@ -39,6 +39,11 @@ public record Budget(BigDecimal epsilon, BigDecimal delta) {
     return new Budget(epsilon.subtract(other.epsilon), delta.subtract(other.delta));
   }
 
+  /** Returns the greater epsilon with the greater delta. */
+  public Budget selectMaximum(Budget other) {
+    return new Budget(epsilon.max(other.epsilon), delta.max(other.delta));
+  }
+
   /** Returns {@code newEpsilon} with a delta in proportion, which grows to at most 1e-3. */
   public Budget scaleTo(BigDecimal newEpsilon) {
     BigDecimal scaled =

@@ -51,6 +51,7 @@ public final class ControlClient implements AutoCloseable {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
   private static final long FLUSH_INTERVAL_MILLIS = 250;
+  private static final int MAX_ORDERED_ATTEMPT_COUNT = 100;
   private static final ControlEmpty EMPTY = ControlEmpty.getDefaultInstance();
 
   private final PositionStore positions;
@@ -263,6 +264,23 @@ public final class ControlClient implements AutoCloseable {
   /** Executes any request; the other methods are typed forms of this one. */
   public ControlResponse executeRequest(ControlRequest.Builder request) {
     return connection.executeRequest(request, TIMEOUT);
+  }
+
+  /**
+   * Executes an administrator's command. If this call fails while the command is still in transit,
+   * control drops it once a later command has changed the same project, query or restore.
+   */
+  public ControlResponse executeOrderedCommand(ControlRequest.Builder request) {
+    for (int attempt = 1; ; attempt++) {
+      long index = executeRequest(createRequest().setGetPosition(EMPTY)).getPosition().getIndex();
+      try {
+        return executeRequest(request.setObservedIndex(index));
+      } catch (ControlException refusal) {
+        if (!refusal.hasCode(ErrorCode.FENCED) || attempt == MAX_ORDERED_ATTEMPT_COUNT) {
+          throw refusal;
+        }
+      }
+    }
   }
 
   @Override

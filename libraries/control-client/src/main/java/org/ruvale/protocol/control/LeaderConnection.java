@@ -26,11 +26,19 @@ import org.ruvale.protocol.wire.ControlServiceGrpc;
 /**
  * Sends requests to control's leader. A paused leader keeps its sockets open, so a request that is
  * late is also sent to the other members, repeatedly, until one of them answers as the leader.
- * Control deduplicates the copies by request id.
+ * Control deduplicates the copies by request id. If the leader stays silent, followers pass the
+ * request on to it.
  */
 final class LeaderConnection {
   private static final int MAX_MESSAGE_BYTES = 64 << 20;
   private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /** Longer than a usual election, whose winner the client then calls directly. */
+  private static final long FORWARDING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** How often a client that goes through a follower tries all members again. */
+  private static final long DIRECT_PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
   private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -50,6 +58,8 @@ final class LeaderConnection {
   private final PositionStore positions;
   private volatile @Nullable String leader;
   private volatile boolean historyLost;
+  private volatile boolean forwarding;
+  private volatile long lastProbeNanos = System.nanoTime();
 
   LeaderConnection(
       Supplier<List<String>> members,
@@ -63,6 +73,11 @@ final class LeaderConnection {
   /** Returns the member that answered last, if any did. */
   @Nullable String getLeader() {
     return leader;
+  }
+
+  /** Returns whether the member that answered last is a follower. */
+  boolean isForwarding() {
+    return forwarding;
   }
 
   /** Returns whether the last response refused the position that this client has seen. */
@@ -102,18 +117,22 @@ final class LeaderConnection {
     long deadline = start + timeout.toNanos();
     long nextRound = start;
     String presumedLeader = leader;
-    if (presumedLeader != null && members.get().contains(presumedLeader)) {
+    boolean wasForwarding = forwarding;
+    if (wasForwarding && start - lastProbeNanos > DIRECT_PROBE_INTERVAL_NANOS) {
+      lastProbeNanos = start;
+    } else if (presumedLeader != null && members.get().contains(presumedLeader)) {
       pending.add(presumedLeader);
-      context.run(() -> sendRequest(presumedLeader, request, replies));
+      context.run(() -> sendRequest(presumedLeader, request, wasForwarding, replies));
       nextRound += HEDGE_DELAY_NANOS;
     }
     boolean hedged = false;
     Status lastFailure = Status.DEADLINE_EXCEEDED;
     for (long now = start; now - deadline < 0; now = System.nanoTime()) {
       if (now - nextRound >= 0 || (pending.isEmpty() && !hedged)) {
+        boolean allowsForwarding = wasForwarding || now - start >= FORWARDING_DELAY_NANOS;
         for (String member : members.get()) {
           if (pending.add(member)) {
-            context.run(() -> sendRequest(member, request, replies));
+            context.run(() -> sendRequest(member, request, allowsForwarding, replies));
           }
         }
         hedged = true;
@@ -125,6 +144,7 @@ final class LeaderConnection {
       }
       if (reply.response() != null) {
         leader = reply.member();
+        forwarding = reply.response().getForwarded();
         return reply.response();
       }
       pending.remove(reply.member());
@@ -144,11 +164,15 @@ final class LeaderConnection {
                 lastFailure.getDescription()));
   }
 
-  private void sendRequest(String member, ControlRequest request, BlockingQueue<Reply> replies) {
+  private void sendRequest(
+      String member,
+      ControlRequest request,
+      boolean allowsForwarding,
+      BlockingQueue<Reply> replies) {
     createStub(member)
         .withDeadline(Deadline.after(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS))
         .execute(
-            request,
+            request.toBuilder().setAllowsForwarding(allowsForwarding).build(),
             new StreamObserver<>() {
               private @Nullable ControlResponse response;
 

@@ -3,26 +3,36 @@ package org.ruvale.protocol.control;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.ruvale.protocol.config.NodeDescriptor;
+import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.file.AtomicFiles;
 import org.ruvale.protocol.file.MessageLog;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.wire.ControlPosition;
 import org.ruvale.protocol.wire.ControlQuery;
+import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ControlRequest;
 import org.ruvale.protocol.wire.ControlRestoreReport;
 import org.ruvale.protocol.wire.LedgerJournalEntry;
@@ -31,7 +41,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's durable copy of the debits that it has confirmed, or of the results that it has stored,
- * from which a restored control recovers them. Thread-safe.
+ * and of the projects, epoch numbers and workers that it has seen, from which a restored control
+ * recovers them. Thread-safe.
  *
  * <p>The file {@code origin} has the control position since which no entry is missing. A failed
  * write deletes it instead of failing the query, because two other operators keep the same debit.
@@ -41,23 +52,38 @@ public final class LedgerJournal implements AutoCloseable {
   public static final String DIRECTORY_NAME = "ledger";
 
   private static final Logger LOG = LoggerFactory.getLogger(LedgerJournal.class);
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final String ORIGIN_FILE = "origin";
   private static final int RECOVERY_CONCURRENCY = 8;
 
   private final Supplier<ControlPosition> position;
   private final Path originFile;
   private final MessageLog<LedgerJournalEntry> entries;
-  private final ExecutorService syncer =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("ledger-sync").factory());
+  private final InstantSource clock;
+  private final Map<String, Long> journaledVersions = new HashMap<>();
+  private final Supplier<Map<String, String>> workers;
+  private Map<String, String> journaledWorkers = Map.of();
+  private long journaledEpoch;
+  private final ScheduledExecutorService syncer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().daemon().name("ledger-sync").factory());
   private CompletableFuture<Void> lastSync = CompletableFuture.completedFuture(null);
   private boolean syncQueued;
 
-  /** {@code position} returns the highest position of control's log that the node has seen. */
-  private LedgerJournal(
-      Path dataDirectory, Supplier<ControlPosition> position, InstantSource clock) {
+  /**
+   * {@code position} returns the highest position of control's log that the node has seen, and
+   * {@code workers} the operator of each worker.
+   */
+  LedgerJournal(
+      Path dataDirectory,
+      Supplier<ControlPosition> position,
+      Supplier<Map<String, String>> workers,
+      InstantSource clock) {
+    this.workers = workers;
     Path directory = dataDirectory.resolve(DIRECTORY_NAME);
     this.position = position;
-    originFile = directory.resolve("origin");
+    this.clock = clock;
+    originFile = directory.resolve(ORIGIN_FILE);
     entries = new MessageLog<>(directory, LedgerJournalEntry.parser(), clock);
   }
 
@@ -66,23 +92,60 @@ public final class LedgerJournal implements AutoCloseable {
    * any restore.
    */
   public static LedgerJournal create(NodeContext context, ControlClient control) {
-    var journal = new LedgerJournal(context.dataDirectory(), control::getPosition, context.clock());
-    control.addListener(_ -> journal.recordOrigin());
+    var journal =
+        new LedgerJournal(
+            context.dataDirectory(),
+            control::getPosition,
+            () ->
+                context.network().getNodes(Role.AGGREGATOR).stream()
+                    .collect(Collectors.toMap(NodeDescriptor::name, NodeDescriptor::organization)),
+            context.clock());
+    control.addListener(journal::appendChanges);
+    var _ = journal.syncer.scheduleWithFixedDelay(journal::touchOrigin, 1, 1, TimeUnit.MINUTES);
     Restores.addRecovery(
         context.self().name(), control, () -> Optional.of(journal.sendLostEntries(control)));
     return journal;
   }
 
   /** Appends a debited query and starts a sync. {@code result} is empty on workers. */
-  public synchronized void appendQuery(ControlQuery query, ByteString result) {
+  public void appendQuery(ControlQuery query, ByteString result) {
+    appendWorkers();
+    appendEntry(LedgerJournalEntry.newBuilder().setQuery(query).setResult(result));
+  }
+
+  /** Appends the projects and the epoch number that have changed, and at first all of them. */
+  synchronized void appendChanges(NetworkState state) {
+    recordOrigin();
+    appendWorkers();
+    for (ControlRegister register : state.listRegisters(Restores.PROJECT_PREFIX)) {
+      Long previous = journaledVersions.put(register.getKey(), register.getVersion());
+      if (previous == null || previous != register.getVersion()) {
+        appendEntry(
+            LedgerJournalEntry.newBuilder().setProject(Restores.parseProjectCopy(register)));
+      }
+    }
+    if (state.latestEpoch().getNumber() > journaledEpoch) {
+      journaledEpoch = state.latestEpoch().getNumber();
+      appendEntry(LedgerJournalEntry.newBuilder().setPublishedEpoch(journaledEpoch));
+    }
+  }
+
+  /** Repeats the previous workers before a change, since a clean-up may delete their entry. */
+  private synchronized void appendWorkers() {
+    Map<String, String> current = workers.get();
+    if (!current.equals(journaledWorkers)) {
+      Stream.of(journaledWorkers, current)
+          .filter(described -> !described.isEmpty())
+          .forEach(described ->
+              appendEntry(LedgerJournalEntry.newBuilder().putAllOperatorsByWorker(described)));
+      journaledWorkers = current;
+    }
+  }
+
+  private synchronized void appendEntry(LedgerJournalEntry.Builder entry) {
     try {
       entries.appendMessage(
-          LedgerJournalEntry.newBuilder()
-              .setFormatVersion(FORMAT_VERSION)
-              .setPosition(position.get())
-              .setQuery(query)
-              .setResult(result)
-              .build());
+          entry.setFormatVersion(FORMAT_VERSION).setPosition(position.get()).build());
     } catch (IOException e) {
       deleteOrigin(e);
     }
@@ -113,30 +176,72 @@ public final class LedgerJournal implements AutoCloseable {
                         control
                             .executeRequest(ControlRequest.newBuilder().setGetLastIndex(proposer))
                             .getLastIndex());
-    try (Stream<LedgerJournalEntry> stored = entries.readMessages()) {
+    return sendLostEntries(
+        isLost,
+        Restores.getRestore(control.getState()).getBeginIndex(),
+        entry -> control.executeRequest(ControlRequest.newBuilder().setRecoverQuery(entry)));
+  }
+
+  /** The report has no origin if a corrupt line may have held a lost entry. */
+  ControlRestoreReport sendLostEntries(
+      Predicate<ControlPosition> isLost, long beginIndex, Function<LedgerJournalEntry, ?> sender)
+      throws IOException {
+    AtomicBoolean hasGap = new AtomicBoolean();
+    ControlRestoreReport.Builder report = ControlRestoreReport.newBuilder();
+    try (Stream<Optional<LedgerJournalEntry>> stored = entries.readMessagesAndGaps()) {
       stored
-          .filter(entry -> isLost.test(entry.getPosition()))
-          .gather(
-              Gatherers.mapConcurrent(
-                  RECOVERY_CONCURRENCY,
-                  entry ->
-                      control.executeRequest(ControlRequest.newBuilder().setRecoverQuery(entry))))
+          .<LedgerJournalEntry>mapMulti((line, lostEntries) -> {
+            if (line.isEmpty()) {
+              hasGap.set(true);
+              return;
+            }
+            LedgerJournalEntry entry = line.get();
+            boolean lost = isLost.test(entry.getPosition());
+            // The backup then has this entry, and so all earlier ones.
+            boolean inBackup = !lost && entry.getPosition().getIndex() < beginIndex;
+            if (inBackup) {
+              hasGap.set(false);
+            }
+            if (entry.getOperatorsByWorkerCount() > 0) {
+              if (inBackup) {
+                report.clearOperatorsByWorker();
+              }
+              report.putAllOperatorsByWorker(entry.getOperatorsByWorkerMap());
+            } else if (lost) {
+              lostEntries.accept(entry);
+            }
+          })
+          .gather(Gatherers.mapConcurrent(RECOVERY_CONCURRENCY, sender::apply))
           .forEach(_ -> {});
     }
-    Optional<ControlPosition> origin = findOrigin();
-    if (origin.filter(isLost).isPresent()) {
+    Optional<ControlPosition> origin = parseOrigin(originFile);
+    if (origin.isEmpty() || isLost.test(origin.get())) {
       // The next change of the state records an origin in the new history.
-      Files.delete(originFile);
+      Files.deleteIfExists(originFile);
     }
-    ControlRestoreReport.Builder report = ControlRestoreReport.newBuilder();
-    origin.ifPresent(report::setJournalOrigin);
+    origin.filter(_ -> !hasGap.get()).ifPresent(report::setJournalOrigin);
     return report.build();
   }
 
-  private synchronized Optional<ControlPosition> findOrigin() throws IOException {
-    return Files.exists(originFile)
-        ? Optional.of(ControlPosition.parseFrom(Files.readAllBytes(originFile)))
-        : Optional.empty();
+  static Optional<ControlPosition> readOrigin(Path dataDirectory) throws IOException {
+    return parseOrigin(dataDirectory.resolve(DIRECTORY_NAME).resolve(ORIGIN_FILE));
+  }
+
+  private static Optional<ControlPosition> parseOrigin(Path file) throws IOException {
+    try {
+      return Optional.of(ControlPosition.parseFrom(Files.readAllBytes(file)));
+    } catch (NoSuchFileException | InvalidProtocolBufferException e) {
+      return Optional.empty();
+    }
+  }
+
+  /** Keeps the file out of a clean-up that deletes files by their age. */
+  private void touchOrigin() {
+    try {
+      Files.setLastModifiedTime(originFile, FileTime.from(clock.instant()));
+    } catch (IOException e) {
+      LOG.debug("Cannot touch {}: {}", originFile, e.toString());
+    }
   }
 
   @Override
@@ -154,6 +259,10 @@ public final class LedgerJournal implements AutoCloseable {
       if (Files.notExists(originFile)) {
         Files.createDirectories(requireNonNull(originFile.getParent()));
         AtomicFiles.write(originFile, position.get().toByteArray());
+        // The failed write may have been of a project or an epoch.
+        journaledVersions.clear();
+        journaledEpoch = 0;
+        journaledWorkers = Map.of();
       }
     } catch (IOException e) {
       LOG.warn("Cannot write {}: {}", originFile, e.toString());
@@ -166,6 +275,7 @@ public final class LedgerJournal implements AutoCloseable {
     }
     try {
       entries.syncMessages();
+      touchOrigin();
     } catch (IOException e) {
       deleteOrigin(e);
     }

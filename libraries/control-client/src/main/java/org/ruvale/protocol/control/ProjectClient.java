@@ -22,17 +22,17 @@ public record ProjectClient(ControlClient control) {
 
   /** Fails with {@code CONFLICT} if the project exists, or with {@code GRANT_CAP_EXCEEDED}. */
   public ControlProject createProject(String project, Budget total) {
-    return executeRequest(ControlRequest.newBuilder().setCreateProject(setBudget(project, total)));
+    return executeCommand(ControlRequest.newBuilder().setCreateProject(setBudget(project, total)));
   }
 
   /** Sets a new {@code total}, which must be at least the current one. */
   public ControlProject raiseBudget(String project, Budget total) {
-    return executeRequest(ControlRequest.newBuilder().setRaiseBudget(setBudget(project, total)));
+    return executeCommand(ControlRequest.newBuilder().setRaiseBudget(setBudget(project, total)));
   }
 
   /** Marks the whole budget as spent; fails with {@code CONFLICT} while a query reserves some. */
   public ControlProject exhaustBudget(String project) {
-    return executeRequest(ControlRequest.newBuilder().setExhaustBudget(project));
+    return executeCommand(ControlRequest.newBuilder().setExhaustBudget(project));
   }
 
   /** Returns a new bearer token for {@code member}. Control receives only its hash. */
@@ -42,14 +42,14 @@ public record ProjectClient(ControlClient control) {
         ControlAddToken.newBuilder()
             .setCredential(Credentials.hashSecret(Credentials.fromToken(project, token)))
             .setMember(member);
-    executeRequest(ControlRequest.newBuilder().setAddToken(add));
+    executeCommand(ControlRequest.newBuilder().setAddToken(add));
     return token;
   }
 
   /** Revokes the token with this id, or all tokens of the member with this name. */
   public ControlProject revokeTokens(String project, String idOrMember) {
     var revoke = ControlRevokeTokens.newBuilder().setProject(project).setIdOrMember(idOrMember);
-    return executeRequest(ControlRequest.newBuilder().setRevokeTokens(revoke));
+    return executeCommand(ControlRequest.newBuilder().setRevokeTokens(revoke));
   }
 
   public ControlProject getProject(String project) {
@@ -70,13 +70,13 @@ public record ProjectClient(ControlClient control) {
   public ControlProject pinEpoch(String project, EpochNumber epoch, int days) {
     var pin =
         ControlPinEpoch.newBuilder().setProject(project).setEpoch(epoch.value()).setDays(days);
-    return executeRequest(ControlRequest.newBuilder().setPinEpoch(pin));
+    return executeCommand(ControlRequest.newBuilder().setPinEpoch(pin));
   }
 
   /** Ends the query if it is open, and returns its ledger entry either way. */
   public ControlQuery cancelQuery(String project, QueryId queryId) {
     var cancel = ControlCancelQuery.newBuilder().setProject(project).setQueryId(queryId.text());
-    control.executeRequest(ControlRequest.newBuilder().setCancelQuery(cancel));
+    control.executeOrderedCommand(ControlRequest.newBuilder().setCancelQuery(cancel));
     return control.getQuery(queryId);
   }
 
@@ -96,6 +96,10 @@ public record ProjectClient(ControlClient control) {
 
   private static ControlSetBudget.Builder setBudget(String project, Budget total) {
     return ControlSetBudget.newBuilder().setProject(project).setTotal(total.toMessage());
+  }
+
+  private ControlProject executeCommand(ControlRequest.Builder request) {
+    return control.executeOrderedCommand(request).getProjects(0);
   }
 
   private ControlProject executeRequest(ControlRequest.Builder request) {

@@ -3,10 +3,15 @@ package org.ruvale.protocol.control;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
+import org.ruvale.protocol.wire.ControlPosition;
+import org.ruvale.protocol.wire.ControlProjectCopy;
+import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ControlRequest;
+import org.ruvale.protocol.wire.ControlResetReport;
 import org.ruvale.protocol.wire.ControlRestore;
 import org.ruvale.protocol.wire.ControlRestore.Phase;
 import org.ruvale.protocol.wire.ControlRestoreReport;
@@ -16,8 +21,13 @@ import org.slf4j.LoggerFactory;
 /** A node's part in a restore of control: it sends what control has lost, and then reports. */
 public final class Restores {
   public static final String REGISTER_KEY = "network/restore";
+  public static final String PROJECT_PREFIX = "project/";
 
   private static final Logger LOG = LoggerFactory.getLogger(Restores.class);
+
+  /** About a second of entries at peak load, by which a running worker's position can lag. */
+  private static final long MAX_POSITION_LAG = 16;
+
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
 
   /** Sends a node's lost state to control. It may run more than once. */
@@ -38,6 +48,50 @@ public final class Restores {
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("The register " + REGISTER_KEY + " is malformed", e);
     }
+  }
+
+  public static ControlProjectCopy parseProjectCopy(ControlRegister register) {
+    try {
+      return ControlProjectCopy.parseFrom(register.getValue());
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("The register " + register.getKey() + " is malformed", e);
+    }
+  }
+
+  /**
+   * Returns whether other nodes followed the lost history for longer than {@code worker}. It has
+   * then stopped early, or its disk is an older copy; only its operator knows which.
+   */
+  public static boolean isOutdated(ControlRestore restore, String worker) {
+    long endIndex = restore.getLostIndexesMap().values().stream().reduce(0L, Math::max);
+    long knownIndex = restore.getKnownIndexesOrDefault(worker, 0);
+    // An entry of the restored control says nothing about the lost history.
+    long lastIndex =
+        restore.getLostIndexesOrDefault(
+            worker, knownIndex <= restore.getBackupIndex() ? knownIndex : 0);
+    return lastIndex + MAX_POSITION_LAG < endIndex
+        && !restore.getConfirmedWorkersList().contains(worker);
+  }
+
+  /** Returns whether the journal of {@code node} is proven to lack nothing since the backup. */
+  public static boolean isJournalComplete(ControlRestore restore, String node) {
+    ControlPosition origin = restore.getJournalOriginsMap().get(node);
+    // An empty node that starts on the restored control can get the backup's last position.
+    return origin != null
+        && !isOutdated(restore, node)
+        && (origin.getIndex() < restore.getBackupIndex()
+            || origin.equals(restore.getProvenOriginsMap().get(node)));
+  }
+
+  /** Sends control what a stopped node has seen of the lost history. */
+  public static void reportReset(ControlClient control, Path dataDirectory) throws IOException {
+    var report =
+        ControlResetReport.newBuilder()
+            .setLastPosition(
+                new PositionStore(dataDirectory.resolve(ControlClient.POSITION_FILE))
+                    .getPosition());
+    LedgerJournal.readOrigin(dataDirectory).ifPresent(report::setJournalOrigin);
+    control.executeRequest(ControlRequest.newBuilder().setReportReset(report));
   }
 
   /** Runs {@code recovery} and reports, whenever a restore awaits the report of {@code node}. */
@@ -71,7 +125,12 @@ public final class Restores {
   }
 
   private static boolean awaitsReport(NetworkState state, String node) {
-    ControlRestore restore = getRestore(state);
-    return restore.getPhase() == Phase.COLLECTING && !restore.getReportedNodesList().contains(node);
+    return awaitsReport(getRestore(state), node);
+  }
+
+  /** A node that was skipped reports once it has been reset. */
+  public static boolean awaitsReport(ControlRestore restore, String node) {
+    return (restore.getPhase() == Phase.COLLECTING || restore.getSkippedNodesList().contains(node))
+        && !restore.getReportedNodesList().contains(node);
   }
 }

@@ -132,6 +132,7 @@ final class StateWatcher implements AutoCloseable {
         ControlWatchRequest.newBuilder()
             .setKnownPosition(positions.getPosition())
             .setStateIndex(streamed.index())
+            .setAllowsForwarding(connection.isForwarding())
             .build();
     try (Context.CancellableContext context = Context.ROOT.withCancellation()) {
       context.run(() -> connection.createStub(member).watch(request, new QueueObserver(updates)));
@@ -149,6 +150,7 @@ final class StateWatcher implements AutoCloseable {
           streamed = streamed.applyUpdate(update.get());
           offerState(streamed);
         }
+        positions.advancePosition(update.get().getHeartbeatPosition());
         detector.recordHeartbeat();
         timeout = detector.getTimeout();
       }

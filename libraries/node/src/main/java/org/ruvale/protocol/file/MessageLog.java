@@ -46,7 +46,13 @@ public final class MessageLog<T extends MessageLite> implements Closeable {
   /** Returns the messages that pass their checksum, oldest first. Close the stream. */
   @MustBeClosed
   public Stream<T> readMessages() throws IOException {
-    return lines.readLines(LocalDate.EPOCH).flatMap(line -> parseLine(line).stream());
+    return readMessagesAndGaps().flatMap(Optional::stream);
+  }
+
+  /** Like {@link #readMessages}, but with an empty value for each line that fails its checksum. */
+  @MustBeClosed
+  public Stream<Optional<T>> readMessagesAndGaps() throws IOException {
+    return lines.readLines(LocalDate.EPOCH).map(this::parseLine);
   }
 
   @Override

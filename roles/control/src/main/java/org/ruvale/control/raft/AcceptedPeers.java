@@ -7,7 +7,7 @@ import java.util.function.Predicate;
 
 /**
  * The certificates of the handshakes on Ratis's links. Ratis checks a peer only then, so only a
- * restart of the Raft server ends the access of one that was revoked later. Thread-safe.
+ * restart of the Raft server ends the access of one that was revoked or removed later. Thread-safe.
  */
 public final class AcceptedPeers {
   private final Set<X509Certificate> certificates = ConcurrentHashMap.newKeySet();

@@ -54,7 +54,8 @@ final class CheckpointStorage implements StateMachineStorage {
   /** Loads the newest snapshot into the state, and returns the last entry that it includes. */
   Optional<TermIndex> loadLatestSnapshot() throws IOException {
     List<TermIndex> snapshots = listSnapshots();
-    if (snapshots.isEmpty()) {
+    // Entry 0 changes no state, and release 0.2.0 could apply one that was never committed.
+    if (snapshots.isEmpty() || snapshots.getFirst().getIndex() == 0) {
       state.loadCheckpoint(null, 0);
       return Optional.empty();
     }
@@ -75,8 +76,22 @@ final class CheckpointStorage implements StateMachineStorage {
     publishSnapshot(lastEntry);
   }
 
-  /** Moves a downloaded checkpoint to where {@link #loadLatestSnapshot} finds it. */
+  void verifyLatestSnapshot() throws IOException {
+    SnapshotInfo snapshot = latest;
+    if (snapshot != null) {
+      state.verifyCheckpoint(getPath(snapshot.getTermIndex()), snapshot.getIndex());
+    }
+  }
+
+  /**
+   * Verifies a downloaded checkpoint, and moves it to where {@link #loadLatestSnapshot} finds it.
+   */
   void addSnapshot(Path checkpoint, TermIndex lastEntry) throws IOException {
+    try {
+      state.verifyCheckpoint(checkpoint, lastEntry.getIndex());
+    } catch (IOException e) {
+      throw RaftMember.isCorruption(e) ? new SnapshotDownloader.CorruptSnapshotException(e) : e;
+    }
     if (Files.notExists(getPath(lastEntry))) {
       AtomicFiles.move(checkpoint, getPath(lastEntry));
     }

@@ -59,6 +59,10 @@ final class ControlStateMachine extends BaseStateMachine {
   @SuppressWarnings("NullAway")
   public CompletableFuture<TermIndex> notifyInstallSnapshotFromLeader(
       RoleInfoProto role, TermIndex firstLeaderEntry) {
+    if (firstLeaderEntry.getIndex() == 0) {
+      // Ratis notifies each follower whose appender it restarts, although the log has all entries.
+      return CompletableFuture.completedFuture(null);
+    }
     String leader = role.getFollowerInfo().getLeaderInfo().getId().getId().toStringUtf8();
     return downloader
         .startDownload(
@@ -66,7 +70,22 @@ final class ControlStateMachine extends BaseStateMachine {
             getLastAppliedTermIndex().getIndex(),
             storage.getLatestSnapshot(),
             storage::addSnapshot)
-        .thenApply(installed -> installed.orElse(null));
+        .thenApply(installed -> installed.filter(this::canLoadWithoutRestart).orElse(null));
+  }
+
+  /** Ratis moves its log writer back to an installed snapshot, but keeps the entries after it. */
+  private boolean canLoadWithoutRestart(TermIndex snapshot) {
+    try {
+      TermIndex lastEntry =
+          getServer().join().getDivision(getGroupId()).getRaftLog().getLastEntryTermIndex();
+      if (lastEntry != null && lastEntry.getIndex() > snapshot.getIndex()) {
+        throw new IOException("The log continues after the downloaded snapshot " + snapshot);
+      }
+      return true;
+    } catch (IOException e) {
+      logFailure = e;
+      return false;
+    }
   }
 
   /** After one failed write, Ratis keeps running but fails every later write. */
@@ -75,9 +94,13 @@ final class ControlStateMachine extends BaseStateMachine {
     logFailure = cause;
   }
 
+  void verifySnapshot() throws IOException {
+    storage.verifyLatestSnapshot();
+  }
+
   void checkLogWritable() throws IOException {
     if (logFailure != null) {
-      throw new IOException("A write to the log failed", logFailure);
+      throw new IOException("The log accepts no write until a restart", logFailure);
     }
   }
 

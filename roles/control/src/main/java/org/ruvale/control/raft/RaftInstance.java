@@ -8,11 +8,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
@@ -24,6 +27,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -41,13 +45,32 @@ import org.ruvale.protocol.wire.ControlResponse;
  */
 final class RaftInstance implements AutoCloseable {
   /**
-   * The log ends before the snapshot, as after a crash right after a download. Ratis would keep its
-   * open segment, and report that entry as its last in elections.
+   * The log ends before a downloaded snapshot, or contradicts it. Ratis would keep its open
+   * segment, report its last entry in elections, and send its entries to followers.
    */
   static final class OutdatedLogException extends IOException {
     private static final long serialVersionUID = 1;
   }
 
+  /** The stored members cannot elect a leader, as in a backup that is restored on new machines. */
+  static final class OutdatedMembersException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private final LogEntryProto replacement;
+
+    OutdatedMembersException(LogEntryProto replacement) {
+      this.replacement = replacement;
+    }
+
+    LogEntryProto getReplacement() {
+      return replacement;
+    }
+  }
+
+  /** No sequence of elections raises the term this far without committing an entry. */
+  private static final long MIN_LOST_TERM_STEP = 1 << 20;
+
+  private final ControlState state;
   private final RaftDirectory directory;
   private final RaftMessageFilter messageFilter;
   private final ControlStateMachine stateMachine;
@@ -68,8 +91,9 @@ final class RaftInstance implements AutoCloseable {
       Function<String, SnapshotSource> snapshotSources)
       throws IOException {
     this.directory = directory;
+    this.state = state;
     directory.prepareStorage();
-    messageFilter = new RaftMessageFilter(directory);
+    messageFilter = new RaftMessageFilter(directory, options::isMember);
     downloader = new SnapshotDownloader(directory.getDownloadPath(), snapshotSources);
     stateMachine = new ControlStateMachine(state, downloader);
     snapshotFiles = new SnapshotFiles(stateMachine::getLatestSnapshot);
@@ -89,6 +113,8 @@ final class RaftInstance implements AutoCloseable {
       if (isLogBehindSnapshot(division)) {
         throw new OutdatedLogException();
       }
+      checkMembersCanElect(options.members().get());
+      replaceLostTerm();
     } catch (IOException | RuntimeException e) {
       server.close();
       throw e;
@@ -110,6 +136,27 @@ final class RaftInstance implements AutoCloseable {
 
   void checkLogWritable() throws IOException {
     stateMachine.checkLogWritable();
+  }
+
+  /** Returns the failure of a read of the stored log or state, if any has failed. */
+  Optional<Throwable> findReadFailure() {
+    return messageFilter.findReadFailure().or(state::findReadFailure);
+  }
+
+  /** Returns whether a download has failed its checksums since the last call. */
+  boolean takeVerificationRequest() {
+    return snapshotFiles.takeVerificationRequest() || downloader.takeVerificationRequest();
+  }
+
+  /** Ratis's leader ignores the higher term of a follower whose appender it has restarted. */
+  void adoptFollowerTerm() throws IOException {
+    if (messageFilter.getFollowerTerm() > getInfo().getCurrentTerm()) {
+      raiseTerm(messageFilter.getFollowerTerm());
+    }
+  }
+
+  void verifySnapshot() throws IOException {
+    stateMachine.verifySnapshot();
   }
 
   Optional<RecoveryFloor> findFloor() {
@@ -151,7 +198,7 @@ final class RaftInstance implements AutoCloseable {
     TermIndex lastEntry = getLastEntry();
     return ControlPeerPollReport.newBuilder()
         .setLeader(leader && term == getInfo().getCurrentTerm())
-        .setTerm(getInfo().getCurrentTerm())
+        .setTerm(Math.max(getInfo().getCurrentTerm(), lastEntry.getTerm()))
         .setLastTerm(lastEntry.getTerm())
         .setLastIndex(lastEntry.getIndex())
         .setIncomplete(!directory.isComplete())
@@ -206,10 +253,48 @@ final class RaftInstance implements AutoCloseable {
     }
   }
 
+  /**
+   * Only a leader can change the members, and no leader can be elected once the description lacks a
+   * majority of them. The others' reports still decide whether this member joins: a group of the
+   * same size does so only if a majority has complete disks, which takes a copy of a backup.
+   */
+  private void checkMembersCanElect(List<RaftPeer> described) throws OutdatedMembersException {
+    RaftConfiguration stored = division.getRaftConf();
+    if (directory.isComplete()
+        && described.size() >= stored.getCurrentPeers().size()
+        && !ReadBarrier.hasQuorum(stored, Set.copyOf(described))) {
+      throw new OutdatedMembersException(
+          LogEntryProto.newBuilder()
+              .setTerm(getLastEntry().getTerm())
+              .setIndex(Math.max(getLastEntry().getIndex() + 1, stored.getLogEntryIndex()))
+              .setConfigurationEntry(
+                  RaftConfigurationProto.newBuilder()
+                      .addAllPeers(ProtoUtils.toRaftPeerProtos(described)))
+              .build());
+    }
+  }
+
+  /**
+   * Moves beyond every term in which this member may have voted, if its stored term is lost. The
+   * step is random, so that a second loss does not lead to the same terms.
+   */
+  private void replaceLostTerm() throws IOException {
+    long lastTerm = getLastEntry().getTerm();
+    if (getInfo().getCurrentTerm() < lastTerm
+        && getInfo().getLifeCycleState() == LifeCycle.State.RUNNING) {
+      raiseTerm(lastTerm + new SecureRandom().nextLong(MIN_LOST_TERM_STEP, Integer.MAX_VALUE));
+    }
+  }
+
   private static boolean isLogBehindSnapshot(RaftServer.Division division) {
     TermIndex lastEntry = division.getRaftLog().getLastEntryTermIndex();
     SnapshotInfo snapshot = division.getStateMachine().getLatestSnapshot();
-    return lastEntry != null && snapshot != null && lastEntry.getIndex() < snapshot.getIndex();
+    if (lastEntry == null || snapshot == null) {
+      return false;
+    }
+    TermIndex counterpart = division.getRaftLog().getTermIndex(snapshot.getIndex());
+    return lastEntry.getIndex() < snapshot.getIndex()
+        || (counterpart != null && counterpart.getTerm() != snapshot.getTerm());
   }
 
   private ControlResponse readResponse(RaftClientReply reply) {

@@ -8,6 +8,7 @@ import java.net.BindException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,6 +19,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.control.state.ControlState;
 import org.ruvale.protocol.wire.ControlLogEntry;
@@ -36,6 +38,7 @@ public final class RaftMember implements AutoCloseable {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
   private static final Duration INITIAL_STALL_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration SCRUB_INTERVAL = Duration.ofHours(1);
 
   /** The JDK, Ratis and RocksDB report these operating system errors only in messages. */
   private static final Pattern ENVIRONMENT_FAILURE =
@@ -54,6 +57,8 @@ public final class RaftMember implements AutoCloseable {
   private CompletableFuture<?> membershipChange = CompletableFuture.completedFuture(null);
   private Duration stallTimeout = INITIAL_STALL_TIMEOUT;
   private long lastReadyNanos;
+  private long lastScrubNanos = System.nanoTime();
+  private @Nullable Throwable corruption;
 
   /** {@code snapshotSources} returns the source of the member with a name. */
   public RaftMember(
@@ -81,6 +86,14 @@ public final class RaftMember implements AutoCloseable {
   /** Returns whether this member believes that it leads. Only a commit or a barrier proves it. */
   public boolean isLeader() {
     return findInstance().filter(current -> current.getInfo().isLeaderReady()).isPresent();
+  }
+
+  /** Returns the leader that this member follows; empty if it knows none, or leads itself. */
+  public Optional<String> findOtherLeader() {
+    return findInstance()
+        .map(current -> current.getInfo().getLeaderId())
+        .map(RaftPeerId::toString)
+        .filter(leader -> !leader.equals(options.name()));
   }
 
   public Map<String, Object> getStatusDetails() {
@@ -162,6 +175,8 @@ public final class RaftMember implements AutoCloseable {
   private void superviseInstances() {
     do {
       options.acceptedPeers().clearCertificates();
+      corruption = null;
+      Map<RaftPeerId, String> addresses = new HashMap<>();
       try (state;
           RaftInstance current = startInstance()) {
         instance = current;
@@ -169,10 +184,14 @@ public final class RaftMember implements AutoCloseable {
         Recovery recovery = new Recovery(options, directory, current, transport);
         while (current.getInfo().isAlive() && !awaitClose(POLL_INTERVAL)) {
           current.checkLogWritable();
+          current.adoptFollowerTerm();
           recovery.advanceRecovery();
           restartIfStalled(current, recovery);
-          if (options.acceptedPeers().hasRevokedCertificate() && recovery.canRejoin()) {
-            LOG.warn("Restarting the Raft server to close the links of a revoked certificate");
+          restartIfCorrupt(current, recovery);
+          if ((options.acceptedPeers().hasRevokedCertificate() || hasMovedMember(addresses))
+              && recovery.canRejoin()) {
+            LOG.warn(
+                "Restarting the Raft server to close the links of a revoked, removed or moved member");
             break;
           }
           reconcileMembers(current);
@@ -206,25 +225,75 @@ public final class RaftMember implements AutoCloseable {
     }
   }
 
+  /** A start verifies all files, and replaces them if the others can supply a copy. */
+  private void restartIfCorrupt(RaftInstance current, Recovery recovery) throws IOException {
+    if (corruption == null) {
+      corruption = current.findReadFailure().orElse(null);
+    }
+    if (corruption == null
+        && (current.takeVerificationRequest()
+            || System.nanoTime() - lastScrubNanos > SCRUB_INTERVAL.toNanos())) {
+      lastScrubNanos = System.nanoTime();
+      try {
+        current.verifySnapshot();
+      } catch (IOException e) {
+        corruption = isCorruption(e) ? e : null;
+      }
+    }
+    if (corruption != null && recovery.canRejoinEmpty()) {
+      throw new IOException("A stored file is unreadable", corruption);
+    }
+  }
+
+  /**
+   * Ratis keeps the first address of each member, which {@code addresses} records, until it stops.
+   */
+  private boolean hasMovedMember(Map<RaftPeerId, String> addresses) {
+    List<RaftPeer> members = options.members().get();
+    members.forEach(member -> addresses.putIfAbsent(member.getId(), member.getAddress()));
+    return members.stream()
+        .anyMatch(member -> !member.getAddress().equals(addresses.get(member.getId())));
+  }
+
+  /** Storage is corrupt if two starts fail on it, while the disk has room before and after. */
   private RaftInstance startInstance() throws IOException {
     boolean hadStorage = Files.exists(directory.getStoragePath());
-    try {
-      return new RaftInstance(options, directory, state, transport, snapshotSources);
-    } catch (RaftInstance.OutdatedLogException e) {
-      directory.deleteLogSegments();
-      return new RaftInstance(options, directory, state, transport, snapshotSources);
-    } catch (IOException | RuntimeException e) {
-      if (!hadStorage || !isCorruption(e)) {
-        throw e;
+    for (int failureCount = 0; ; failureCount++) {
+      try {
+        if (failureCount > 0) {
+          directory.truncateTornEntries();
+        }
+        return openStorage();
+      } catch (IOException | RuntimeException e) {
+        if (!hadStorage || !isCorruption(e) || !options.isMember(options.name())) {
+          throw e;
+        }
+        state.close();
+        directory.checkWritable();
+        if (failureCount > 0) {
+          LOG.error("Moved corrupt storage to {}", directory.quarantineStorage(), e);
+          return openStorage();
+        }
       }
-      state.close();
-      LOG.error("Moved corrupt storage to {}", directory.quarantineStorage(), e);
-      return new RaftInstance(options, directory, state, transport, snapshotSources);
+    }
+  }
+
+  private RaftInstance openStorage() throws IOException {
+    while (true) {
+      try {
+        return new RaftInstance(options, directory, state, transport, snapshotSources);
+      } catch (RaftInstance.OutdatedLogException e) {
+        directory.deleteLogSegments();
+      } catch (RaftInstance.OutdatedMembersException e) {
+        LOG.warn(
+            "The network description lacks a majority of the stored members; using its members");
+        directory.writeConfiguration(e.getReplacement());
+      }
     }
   }
 
   /** Returns whether the files' content caused {@code failure}, rather than the environment. */
-  private static boolean isCorruption(Exception failure) {
+  static boolean isCorruption(Exception failure) {
     return Throwables.getCausalChain(failure).stream()
         .noneMatch(cause ->
             cause instanceof Error

@@ -12,13 +12,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcFactory;
 import org.apache.ratis.grpc.server.GrpcLogAppender;
 import org.apache.ratis.grpc.server.GrpcServices;
 import org.apache.ratis.grpc.server.GrpcServicesImpl;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.exceptions.ServerNotReadyException;
@@ -28,6 +32,7 @@ import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.jspecify.annotations.Nullable;
 
@@ -45,12 +50,29 @@ final class RaftMessageFilter {
   private record Appender(LeaderState leader, LogAppender appender) {}
 
   private final RaftDirectory directory;
+  private final Predicate<String> isMember;
   private final Map<RaftPeerId, Appender> appenders = new ConcurrentHashMap<>();
   private final AtomicLong fenceTerm = new AtomicLong();
+  private final AtomicLong followerTerm = new AtomicLong();
+  private long downloadIndex;
   private volatile @Nullable RecoveryFloor floor;
 
-  RaftMessageFilter(RaftDirectory directory) {
+  private volatile @Nullable Throwable readFailure;
+
+  /** {@code isMember} tells whether the network description has the control node with a name. */
+  RaftMessageFilter(RaftDirectory directory, Predicate<String> isMember) {
     this.directory = directory;
+    this.isMember = isMember;
+  }
+
+  /** Returns why this leader could not read an entry of its log for a follower. */
+  Optional<Throwable> findReadFailure() {
+    return Optional.ofNullable(readFailure);
+  }
+
+  /** Returns the highest term with which a follower has refused this member as its leader. */
+  long getFollowerTerm() {
+    return followerTerm.get();
   }
 
   Optional<RecoveryFloor> findFloor() {
@@ -84,8 +106,11 @@ final class RaftMessageFilter {
 
       @Override
       public GrpcServices newRaftServerRpc(RaftServer server) {
-        services = (GrpcServicesImpl) super.newRaftServerRpc(filterCalls(RaftServer.class, server));
-        return filterCalls(GrpcServices.class, services);
+        var sequencer = new AppendSequencer(server);
+        services =
+            (GrpcServicesImpl)
+                super.newRaftServerRpc(filterCalls(RaftServer.class, server, sequencer));
+        return filterCalls(GrpcServices.class, services, sequencer);
       }
 
       @Override
@@ -102,6 +127,27 @@ final class RaftMessageFilter {
               public @Nullable TermIndex shouldNotifyToInstallSnapshot() {
                 return requireNewestSnapshot(
                     super.shouldNotifyToInstallSnapshot(), division, follower);
+              }
+
+              @Override
+              public AppendEntriesRequestProto newAppendEntriesRequest(
+                  long callId, boolean heartbeat) throws RaftLogIOException {
+                try {
+                  return super.newAppendEntriesRequest(callId, heartbeat);
+                } catch (RaftLogIOException e) {
+                  // A concurrent purge or a shutdown also fails a read.
+                  if (isRunning()
+                      && follower.getNextIndex() >= division.getRaftLog().getStartIndex()) {
+                    readFailure = e;
+                  }
+                  throw e;
+                }
+              }
+
+              @Override
+              public boolean onFollowerTerm(long term) {
+                followerTerm.accumulateAndGet(term, Math::max);
+                return super.onFollowerTerm(term);
               }
 
               @Override
@@ -129,6 +175,7 @@ final class RaftMessageFilter {
       @Nullable TermIndex firstEntry, RaftServer.Division division, FollowerInfo follower) {
     SnapshotInfo newest = division.getStateMachine().getLatestSnapshot();
     return firstEntry != null
+            && firstEntry.getIndex() > 0
             && firstEntry.getIndex() == follower.getNextIndex()
             && newest != null
             && newest.getIndex() >= firstEntry.getIndex()
@@ -136,34 +183,74 @@ final class RaftMessageFilter {
         : firstEntry;
   }
 
-  private <T> T filterCalls(Class<T> type, T target) {
+  private <T> T filterCalls(Class<T> type, T target, AppendSequencer sequencer) {
     return Reflection.newProxy(
-        type, (_, method, arguments) -> filterCall(target, method, arguments));
+        type, (_, method, arguments) -> filterCall(target, method, arguments, sequencer));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The proxy returns the future to Ratis.
-  private Object filterCall(Object target, Method method, Object @Nullable [] arguments)
+  private Object filterCall(
+      Object target, Method method, Object @Nullable [] arguments, AppendSequencer sequencer)
       throws Throwable {
     Object request = arguments == null ? null : arguments[0];
-    if (request instanceof RequestVoteRequestProto vote) {
-      checkAllowed(findFloor().filter(current -> current.allowsVote(vote)).isPresent());
-      checkAllowed(vote.getPreVote() || vote.getCandidateTerm() >= fenceTerm.get());
-    } else if (request instanceof AppendEntriesRequestProto
-        || request instanceof InstallSnapshotRequestProto) {
-      checkAllowed(floor != null);
+    if (request instanceof AppendEntriesRequestProto append) {
+      checkSender(append.getServerRequest());
+      CompletableFuture<?> reply = sequencer.appendEntries(append);
+      return append.getEntriesCount() == 0
+          ? reply
+          : reply.thenApply(value -> releaseAcknowledgement(append, value));
     }
-    try {
-      Object result = method.invoke(target, arguments);
-      if (request instanceof RequestVoteRequestProto vote && !vote.getPreVote()) {
+    if (request instanceof RequestVoteRequestProto vote) {
+      checkSender(vote.getServerRequest());
+      checkAllowed(findFloor().filter(current -> current.allowsVote(vote)).isPresent());
+      if (!vote.getPreVote()) {
+        checkAllowed(vote.getCandidateTerm() >= fenceTerm.get());
+        sequencer.awaitStartedAppends();
+        Object reply =
+            target instanceof RaftServer
+                ? sequencer.requestVote(vote)
+                : invokeMethod(target, method, arguments);
         directory.syncLogDirectory();
-      } else if (request instanceof AppendEntriesRequestProto append
-          && append.getEntriesCount() > 0
-          && result instanceof CompletableFuture<?> reply) {
-        return reply.thenApply(value -> releaseAcknowledgement(append, value));
+        return reply;
       }
-      return result;
+    } else if (request instanceof InstallSnapshotRequestProto installation) {
+      checkSender(installation.getServerRequest());
+      if (target instanceof RaftServer server) {
+        return installSnapshot(server, installation);
+      }
+    }
+    return invokeMethod(target, method, arguments);
+  }
+
+  /** During a download, Ratis rejects every notification with a lower index, as of a new leader. */
+  private synchronized InstallSnapshotReplyProto installSnapshot(
+      RaftServer server, InstallSnapshotRequestProto request) throws IOException {
+    InstallSnapshotRequestProto.Builder raised = request.toBuilder();
+    var firstEntry = raised.getNotificationBuilder().getFirstAvailableTermIndexBuilder();
+    firstEntry.setIndex(Math.max(firstEntry.getIndex(), downloadIndex));
+    InstallSnapshotReplyProto reply = server.installSnapshot(raised.build());
+    if (reply.getResult() != InstallSnapshotResult.NOT_LEADER) {
+      downloadIndex =
+          reply.getResult() == InstallSnapshotResult.IN_PROGRESS ? firstEntry.getIndex() : 0;
+    }
+    return reply;
+  }
+
+  private static Object invokeMethod(Object target, Method method, Object @Nullable [] arguments)
+      throws Throwable {
+    try {
+      return method.invoke(target, arguments);
     } catch (InvocationTargetException e) {
       throw requireNonNull(e.getCause());
+    }
+  }
+
+  /** A removed leader must lose its majority, since no client calls it. */
+  private void checkSender(RaftRpcRequestProto request) throws IOException {
+    checkAllowed(floor != null);
+    String sender = request.getRequestorId().toStringUtf8();
+    if (!isMember.test(sender)) {
+      throw new ServerNotReadyException(sender + " is not in the network description");
     }
   }
 

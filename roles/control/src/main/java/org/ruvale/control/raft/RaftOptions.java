@@ -25,6 +25,7 @@ import org.ruvale.control.ControlSettings;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.node.NodeContext;
+import org.ruvale.protocol.security.Principal;
 
 /**
  * How one member runs.
@@ -49,7 +50,10 @@ public record RaftOptions(
 
   /** Returns the options of the control node of {@code context}. */
   public static RaftOptions fromContext(NodeContext context, ControlSettings settings) {
-    var acceptedPeers = new AcceptedPeers(context.tls()::isRevoked);
+    var acceptedPeers =
+        new AcceptedPeers(peer ->
+            context.tls().isRevoked(peer)
+                || context.network().findNode(Principal.fromCertificate(peer).name()).isEmpty());
     return new RaftOptions(
         context.self().name(),
         () -> context.network().getNodes(Role.CONTROL).stream().map(RaftOptions::toPeer).toList(),
@@ -65,6 +69,10 @@ public record RaftOptions(
             .build(),
         acceptedPeers,
         settings);
+  }
+
+  boolean isMember(String node) {
+    return members.get().stream().anyMatch(member -> member.getId().toString().equals(node));
   }
 
   Parameters createParameters(RaftMessageFilter messageFilter) {
@@ -105,6 +113,9 @@ public record RaftOptions(
     RaftServerConfigKeys.Log.setSegmentSizeMax(
         properties, SizeInBytes.valueOf(settings.logSegmentBytes()));
     RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
+    // Composed appends reach the log after later votes, and are deduplicated by their first index
+    // alone. AppendSequencer orders them instead.
+    RaftServerConfigKeys.Log.setAppendEntriesComposeEnabled(properties, false);
     // Entries that only record the commit index would double the number of fsync calls.
     RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
     RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);

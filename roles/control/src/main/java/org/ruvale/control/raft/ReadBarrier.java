@@ -93,7 +93,7 @@ final class ReadBarrier {
   }
 
   /** During a membership change, both the previous and the current members need a majority. */
-  private static boolean hasQuorum(RaftConfiguration configuration, Set<RaftPeer> confirming) {
+  static boolean hasQuorum(RaftConfiguration configuration, Set<RaftPeer> confirming) {
     return Stream.of(configuration.getCurrentPeers(), configuration.getPreviousPeers())
         .allMatch(members ->
             members.isEmpty()

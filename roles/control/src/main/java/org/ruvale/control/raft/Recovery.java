@@ -20,8 +20,11 @@ final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
   private static final Duration WARNING_INTERVAL = Duration.ofSeconds(10);
 
-  /** An unreachable candidate may be one term ahead of every member that answers. */
-  private static final long FENCE_TERM_STEP = 2;
+  /**
+   * An unreachable candidate is one term further ahead of the members that answer for each election
+   * whose pre-vote passed and whose requests reached none of them.
+   */
+  private static final long FENCE_TERM_STEP = 1 << 16;
 
   private final RaftOptions options;
   private final RaftDirectory directory;
@@ -61,6 +64,14 @@ final class Recovery {
   /** Returns whether enough members answer for a new start to find its floor. */
   boolean canRejoin() throws IOException {
     return runPeerPoll(0).isSufficient();
+  }
+
+  /** Returns whether that would also hold if this member's storage were discarded. */
+  boolean canRejoinEmpty() throws IOException {
+    PeerPoll peerPoll = runPeerPoll(0);
+    ControlPeerPollReport empty =
+        ControlPeerPollReport.newBuilder().setIncomplete(true).setQuarantined(true).build();
+    return new PeerPoll(peerPoll.memberCount(), empty, peerPoll.reports()).isSufficient();
   }
 
   private void establishFloor() throws IOException {

@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.regex.Pattern;
@@ -50,8 +51,18 @@ final class SnapshotDownloader implements AutoCloseable {
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().daemon().name("control-download").factory());
   private final AtomicLong remainingBytes = new AtomicLong();
+  private final AtomicBoolean verificationRequested = new AtomicBoolean();
   private volatile boolean running;
   private int failureCount;
+
+  /** A downloaded checkpoint fails its checksums. */
+  static final class CorruptSnapshotException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    CorruptSnapshotException(IOException cause) {
+      super(cause);
+    }
+  }
 
   /** Moves a complete checkpoint to its final path. */
   interface Installer {
@@ -66,6 +77,11 @@ final class SnapshotDownloader implements AutoCloseable {
 
   boolean isRunning() {
     return running;
+  }
+
+  /** Returns whether a download, which can reuse own files, was corrupt since the last call. */
+  boolean takeVerificationRequest() {
+    return verificationRequested.getAndSet(false);
   }
 
   long getRemainingBytes() {
@@ -116,6 +132,13 @@ final class SnapshotDownloader implements AutoCloseable {
         // If the leader's log no longer continues this snapshot, the next download adds the rest.
         downloadFiles(source, snapshot);
         return Optional.of(assembleSnapshot(snapshot, installer));
+      } catch (CorruptSnapshotException e) {
+        Directories.deleteRecursively(directory);
+        verificationRequested.set(true);
+        source.requestVerification();
+        // The source needs time to restart. The leader then asks for the next download.
+        BACKOFF.sleepBeforeRetry(MAX_FAILURE_COUNT);
+        throw e;
       } catch (IOException e) {
         if (failureCount >= MAX_FAILURE_COUNT) {
           throw e;

@@ -10,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -31,6 +32,7 @@ final class SnapshotFiles implements SnapshotSource {
   private static final int TABLE_TAIL_BYTES = 64 << 10;
 
   private final Supplier<@Nullable SnapshotInfo> latestSnapshot;
+  private final AtomicBoolean verificationRequested = new AtomicBoolean();
   private volatile Map<String, Path> filesByContentId = Map.of();
 
   SnapshotFiles(Supplier<@Nullable SnapshotInfo> latestSnapshot) {
@@ -78,5 +80,15 @@ final class SnapshotFiles implements SnapshotSource {
     }
     return ByteString.copyFrom(
         MoreFiles.asByteSource(file).slice(request.getOffset(), CHUNK_BYTES).read());
+  }
+
+  @Override
+  public void requestVerification() {
+    verificationRequested.set(true);
+  }
+
+  /** Returns whether a verification was requested since the last call. */
+  boolean takeVerificationRequest() {
+    return verificationRequested.getAndSet(false);
   }
 }

@@ -12,4 +12,7 @@ public interface SnapshotSource {
 
   /** Returns at least one byte of a listed file, unless its snapshots were deleted since. */
   ByteString readChunk(ControlSnapshotRead request) throws IOException;
+
+  /** Asks the member to verify its newest snapshot, since a copy of it has failed its checksums. */
+  void requestVerification() throws IOException;
 }

@@ -168,6 +168,7 @@ record Admission(Transaction transaction, ControlLogEntry entry, long logIndex) 
   private List<String> listContributingSites(ControlAdmitQuery request, long epochNumber) {
     ControlEpoch epoch = new Epochs(transaction).getEpoch(epochNumber);
     List<String> sites = request.getQuery().getSitesList();
+    new Restore(transaction).checkSitesRecovered(epoch, sites);
     Checks.checkState(
         request.getSitesNamed()
             || epoch.getWatermarksList().stream()

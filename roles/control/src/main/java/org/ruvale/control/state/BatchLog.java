@@ -152,7 +152,7 @@ record BatchLog(Transaction transaction) {
     transaction.getUpdate().addHeads(head);
   }
 
-  private ControlWatermark getHead(String site) {
+  ControlWatermark getHead(String site) {
     return transaction
         .findMessage("head/" + site, ControlWatermark.parser())
         .orElse(ControlWatermark.getDefaultInstance());

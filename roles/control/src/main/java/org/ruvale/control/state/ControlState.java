@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.StringValue;
 import com.google.protobuf.UInt64Value;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ import org.ruvale.protocol.wire.ControlUpdate;
 
 /** The replicated state: applies each log entry once and deterministically, and answers reads. */
 public final class ControlState implements AutoCloseable {
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
 
   /** A retry within this many later commands gets the first response. */
   private static final int REMEMBERED_COMMAND_COUNT = 1 << 16;
@@ -33,6 +34,8 @@ public final class ControlState implements AutoCloseable {
 
   private final Path directory;
   private final Runnable changeListener;
+  private final Object verificationLock = new Object();
+  private volatile @Nullable Throwable readFailure;
   private @Nullable StateStore store;
   private volatile View view = new View(ControlPosition.getDefaultInstance(), NetworkState.EMPTY);
 
@@ -51,7 +54,8 @@ public final class ControlState implements AutoCloseable {
   public synchronized void loadCheckpoint(@Nullable Path checkpoint, long logIndex)
       throws IOException {
     close();
-    store = new StateStore(directory, checkpoint);
+    readFailure = null;
+    store = new StateStore(directory, checkpoint, failure -> readFailure = failure);
     Transaction transaction = beginTransaction();
     if (checkpoint != null) {
       // RocksDB opens a truncated manifest as an earlier state.
@@ -82,6 +86,25 @@ public final class ControlState implements AutoCloseable {
     transaction.putMessage(CHECKPOINT_KEY, UInt64Value.of(logIndex));
     transaction.commitWrites();
     requireNonNull(store).createCheckpoint(checkpoint);
+  }
+
+  /** Throws unless {@code checkpoint} passes all checks of {@link #loadCheckpoint}. */
+  public void verifyCheckpoint(Path checkpoint, long logIndex) throws IOException {
+    Path copyDirectory = directory.resolveSibling("verifying");
+    synchronized (verificationLock) {
+      try (var copy = new ControlState(copyDirectory, () -> {})) {
+        copy.loadCheckpoint(checkpoint, logIndex);
+      } catch (UncheckedIOException e) {
+        throw e.getCause();
+      } finally {
+        Directories.deleteRecursively(copyDirectory);
+      }
+    }
+  }
+
+  /** Returns the failure of a read from the working copy, if one has failed since it was loaded. */
+  public Optional<Throwable> findReadFailure() {
+    return Optional.ofNullable(readFailure);
   }
 
   public View getView() {

@@ -48,6 +48,16 @@ record EpochPins(Transaction transaction) {
     return projects.putProject(project.toBuilder().setPin(pin));
   }
 
+  /** Sets a pin that a backup lacks, or removes the backup's if that epoch is not retained. */
+  void recoverPin(ControlProject project, ControlEpochPin pin) {
+    if (new Epochs(transaction).getIndex().getRetainedEpochsList().contains(pin.getEpoch())) {
+      transaction.putMessage(PREFIX + project.getName(), StringValue.of(project.getName()));
+      new Projects(transaction).putProject(project.toBuilder().setPin(pin));
+    } else {
+      removePin(project);
+    }
+  }
+
   List<ControlProject> listPinningProjects() {
     return transaction.scanMessages(PREFIX, StringValue.parser()).stream()
         .map(name -> new Projects(transaction).getProject(name.getValue()))

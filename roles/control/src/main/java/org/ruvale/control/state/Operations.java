@@ -15,6 +15,14 @@ import org.ruvale.protocol.wire.ControlWriteRegisters;
 /** Dispatches each request of control.proto to the part of the state that it concerns. */
 record Operations(Transaction transaction) {
   ControlResponse.Builder executeCommand(ControlLogEntry entry, long logIndex) {
+    new CommandOrder(transaction).checkAndRecord(entry.getRequest(), logIndex);
+    ControlResponse.Builder response = dispatchCommand(entry, logIndex);
+    ProjectCopies.findChangedProject(entry.getRequest())
+        .ifPresent(new ProjectCopies(transaction, entry, logIndex)::updateCopy);
+    return response;
+  }
+
+  private ControlResponse.Builder dispatchCommand(ControlLogEntry entry, long logIndex) {
     ControlRequest request = entry.getRequest();
     String caller = entry.getCallerName();
     long time = entry.getTimeMillis();
@@ -52,7 +60,9 @@ record Operations(Transaction transaction) {
       case RAISE_BUDGET ->
           response.addProjects(projects.raiseBudget(request.getRaiseBudget(), entry, logIndex));
       case EXHAUST_BUDGET ->
-          response.addProjects(projects.exhaustBudget(request.getExhaustBudget()));
+          response.addProjects(
+              new ProjectCopies(transaction, entry, logIndex)
+                  .exhaustBudget(request.getExhaustBudget()));
       case ADD_TOKEN -> response.addProjects(projects.addToken(request.getAddToken(), time));
       case REVOKE_TOKENS -> response.addProjects(projects.revokeTokens(request.getRevokeTokens()));
       case PIN_EPOCH ->
@@ -66,7 +76,7 @@ record Operations(Transaction transaction) {
       case CANCEL_QUERY -> respondWith(ledger.cancelQuery(request.getCancelQuery(), time));
       case STORE_RESULT -> respondWith(ledger.storeResult(request.getStoreResult(), time));
       case ADVANCE_RESTORE -> {
-        restore.advancePhase(request.getAdvanceRestore(), time, logIndex);
+        restore.advancePhase(request.getAdvanceRestore(), entry, logIndex);
         yield response;
       }
       case RECOVER_QUERY -> {
@@ -74,7 +84,11 @@ record Operations(Transaction transaction) {
         yield response;
       }
       case REPORT_RESTORE -> {
-        restore.recordReport(request.getReportRestore(), caller, logIndex);
+        restore.recordReport(request.getReportRestore(), entry, logIndex);
+        yield response;
+      }
+      case REPORT_RESET -> {
+        restore.recordReset(request.getReportReset(), caller, logIndex);
         yield response;
       }
       case EXPIRE -> {

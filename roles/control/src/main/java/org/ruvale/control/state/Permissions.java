@@ -5,6 +5,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.EpochSchedule;
+import org.ruvale.protocol.control.Restores;
 import org.ruvale.protocol.security.Principal;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ControlRequest;
@@ -71,7 +72,7 @@ public final class Permissions {
       case RECOVER_QUERY ->
           role == Role.GATEWAY
               || (role == Role.AGGREGATOR && request.getRecoverQuery().getResult().isEmpty());
-      case REPORT_RESTORE -> role != Role.ADMIN;
+      case REPORT_RESTORE, REPORT_RESET -> role != Role.ADMIN;
       case EXPIRE, OPERATION_NOT_SET -> false;
     };
   }
@@ -79,6 +80,8 @@ public final class Permissions {
   static boolean mayReadRegister(Principal caller, String key) {
     return mayWriteRegister(caller, key)
         || key.startsWith("network/")
+        || (key.startsWith(Restores.PROJECT_PREFIX)
+            && (caller.role() == Role.AGGREGATOR || caller.role() == Role.GATEWAY))
         || (caller.role() == Role.SHUFFLER && key.startsWith(SITES_PREFIX))
         || mayReadSiteStatus(caller, key)
         || (WATERMARK_READERS.contains(caller.role()) && SITE_PUBLIC_KEY.matcher(key).matches());

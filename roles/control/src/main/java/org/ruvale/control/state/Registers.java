@@ -1,5 +1,6 @@
 package org.ruvale.control.state;
 
+import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
 import org.ruvale.protocol.control.ControlException;
@@ -50,6 +51,14 @@ record Registers(Transaction transaction) {
     }
     transaction.getUpdate().addAllRegisters(written);
     return written;
+  }
+
+  /** Writes a register that only control changes, of any size. */
+  void putRegister(String key, ByteString value, long logIndex) {
+    ControlRegister register =
+        ControlRegister.newBuilder().setKey(key).setValue(value).setVersion(logIndex).build();
+    transaction.putMessage(PREFIX + key, register);
+    transaction.getUpdate().addRegisters(register);
   }
 
   /** Refuses a query of {@code project} if one of {@code sites} has declined that project. */

@@ -3,14 +3,18 @@ package org.ruvale.control.state;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_ENDED;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
 
+import com.google.common.collect.Maps;
 import java.util.List;
-import java.util.Optional;
-import org.ruvale.protocol.control.Budget;
+import java.util.Map;
+import java.util.Set;
+import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.control.Restores;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.wire.ControlAdvanceRestore;
 import org.ruvale.protocol.wire.ControlAttempt;
+import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.ControlLogEntry;
 import org.ruvale.protocol.wire.ControlPosition;
 import org.ruvale.protocol.wire.ControlProject;
@@ -18,10 +22,10 @@ import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.protocol.wire.ControlRefundQuery;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ControlRequest;
+import org.ruvale.protocol.wire.ControlResetReport;
 import org.ruvale.protocol.wire.ControlRestore;
 import org.ruvale.protocol.wire.ControlRestore.Phase;
 import org.ruvale.protocol.wire.ControlRestoreReport;
-import org.ruvale.protocol.wire.ControlSetBudget;
 import org.ruvale.protocol.wire.ControlStoreResult;
 import org.ruvale.protocol.wire.LedgerJournalEntry;
 
@@ -48,29 +52,46 @@ record Restore(Transaction transaction) {
   }
 
   /** Moves to the next phase. */
-  void advancePhase(ControlAdvanceRestore request, long timeMillis, long logIndex) {
+  void advancePhase(ControlAdvanceRestore request, ControlLogEntry entry, long logIndex) {
     ControlRestore restore = getRestore();
     switch (request.getPhase()) {
       case COLLECTING -> {
         // A backup may have been taken during an earlier restore, whose reports are outdated.
-        refundReservations(timeMillis);
+        refundReservations(entry.getTimeMillis());
+        boolean repeated = restore.getPhase() != Phase.FINISHED;
         putRestore(
             ControlRestore.newBuilder()
                 .setPhase(Phase.COLLECTING)
                 .setBeginIndex(logIndex)
-                .setHighestEpoch(restore.getHighestEpoch()),
+                .setBackupEpoch(new Epochs(transaction).getLatestNumber())
+                .setHighestEpoch(restore.getHighestEpoch())
+                // A node proves these only once, and a later backup contains the earlier one.
+                .setBackupIndex(restore.getBackupIndex())
+                .putAllProvenOrigins(restore.getProvenOriginsMap())
+                .putAllLostIndexes(repeated ? restore.getLostIndexesMap() : Map.of())
+                .putAllKnownIndexes(repeated ? restore.getKnownIndexesMap() : Map.of()),
             logIndex);
       }
       case PUBLISHING -> {
         checkCollecting(restore);
-        if (request.getExhaustBudgets()) {
-          Projects projects = new Projects(transaction);
-          projects.listProjects().forEach(project -> projects.exhaustBudget(project.getName()));
+        Checks.checkRequest(
+            Set.copyOf(request.getDescribedNodesList())
+                .equals(Set.copyOf(entry.getDescribedNodesList())),
+            "The network description of this profile has other nodes than that of control's leader; install the newest one in both");
+        ProjectCopies copies = new ProjectCopies(transaction, entry, logIndex);
+        for (ControlProject project : new Projects(transaction).listProjects()) {
+          if (request.getExhaustBudgets()) {
+            copies.closeProject(project.getName());
+          } else {
+            copies.completeExhaustion(project.getName());
+          }
         }
         putRestore(
             restore.toBuilder()
                 .setPhase(Phase.PUBLISHING)
                 .addAllSkippedNodes(request.getSkippedNodesList())
+                .putAllSitesByMissingReplica(request.getSitesByMissingReplicaMap())
+                .addAllConfirmedWorkers(request.getConfirmedWorkersList())
                 .setBudgetsExhausted(request.getExhaustBudgets()),
             logIndex);
       }
@@ -87,18 +108,40 @@ record Restore(Transaction transaction) {
 
   /**
    * Debits the query of {@code recovered} unless it is debited, and stores its result if it has
-   * one.
+   * one. An entry without a query has a project or an epoch's number.
    */
   void recoverQuery(LedgerJournalEntry recovered, ControlLogEntry entry, long logIndex) {
     ControlRestore restore = getRestore();
-    checkCollecting(restore);
+    if (isLate(restore, entry)) {
+      // A later epoch may have taken the number of a lost one that control does not know.
+      if (!recovered.hasProject()
+          && new QueryTable(transaction)
+              .findQuery(recovered.getQuery().getId())
+              .filter(QueryStates::isDebited)
+              .filter(query -> query.getPlanDigest().equals(recovered.getQuery().getPlanDigest()))
+              .isEmpty()) {
+        return;
+      }
+    } else {
+      checkCollecting(restore);
+    }
+    ProjectCopies copies = new ProjectCopies(transaction, entry, logIndex);
+    if (recovered.hasProject()) {
+      copies.recoverCopy(recovered.getProject());
+      return;
+    }
+    if (recovered.getPublishedEpoch() > 0) {
+      long highestEpoch = Math.max(restore.getHighestEpoch(), recovered.getPublishedEpoch());
+      putRestore(restore.toBuilder().setHighestEpoch(highestEpoch), logIndex);
+      return;
+    }
     ControlRestore.Builder next = restore.toBuilder();
     ControlQuery lost = recovered.getQuery();
     QueryTable queries = new QueryTable(transaction);
     ControlQuery query =
         queries.findQuery(lost.getId()).filter(QueryStates::isDebited).orElse(null);
     if (query == null) {
-      chargeProject(lost.getProject(), Checks.parseBudget(lost.getCost()), entry, logIndex);
+      copies.chargeProject(lost.getProject(), Checks.parseBudget(lost.getCost()));
       query =
           queries.putQuery(
               lost.toBuilder()
@@ -125,41 +168,75 @@ record Restore(Transaction transaction) {
     }
   }
 
-  void recordReport(ControlRestoreReport report, String node, long logIndex) {
+  /**
+   * Refuses a query of sites whose batches since the backup {@code epoch} may lack, although an
+   * earlier epoch had them.
+   */
+  void checkSitesRecovered(ControlEpoch epoch, List<String> sites) {
     ControlRestore restore = getRestore();
+    if (epoch.getNumber() <= restore.getBackupEpoch()
+        && epoch.getNumber() != new Epochs(transaction).getLatestNumber()) {
+      return;
+    }
+    List<String> missing =
+        sites.stream()
+            .filter(site ->
+                restore.getSitesByMissingReplicaMap().containsValue(site)
+                    || NetworkState.findFirstIncompleteBatch(NetworkState.getWatermark(epoch, site))
+                        < restore.getLateBatchCountsOrDefault(site, 0))
+            .toList();
+    if (!missing.isEmpty()) {
+      throw new ControlException(
+          ErrorCode.SITE_UNAVAILABLE,
+          "Control was restored without %s, so epoch %d may lack batches that were published. List the other sites under `sites`, or wait until they are reset and an epoch has all their batches"
+              .formatted(String.join(", ", missing), epoch.getNumber()),
+          missing);
+    }
+  }
+
+  void recordReport(ControlRestoreReport report, ControlLogEntry entry, long logIndex) {
+    ControlRestore restore = getRestore();
+    String node = entry.getCallerName();
+    if (isLate(restore, entry)) {
+      recordLateReport(restore, node, logIndex);
+      return;
+    }
     checkCollecting(restore);
     if (!restore.getReportedNodesList().contains(node)) {
-      ControlRestore.Builder next = restore.toBuilder().addReportedNodes(node);
+      ControlRestore.Builder next =
+          restore.toBuilder()
+              .addReportedNodes(node)
+              .putAllOperatorsByWorker(report.getOperatorsByWorkerMap());
       ControlPosition origin = report.getJournalOrigin();
       if (report.hasJournalOrigin()
           && origin.getIndex() < restore.getBeginIndex()
           && origin.getIndex() <= ControlState.getLastIndex(transaction, origin.getProposer())) {
-        next.addCompleteNodes(node);
+        next.addCompleteNodes(node).putJournalOrigins(node, origin);
       }
       putRestore(next, logIndex);
     }
   }
 
   /**
-   * A lost debit proves a lost grant: the total rises as far as needed, whatever the period's cap.
+   * Control cannot see where the backup ends, since it appends entries as soon as it runs on it.
+   * But whatever precedes a lost entry and is in this history must be in the backup.
    */
-  private void chargeProject(String name, Budget cost, ControlLogEntry entry, long logIndex) {
-    Projects projects = new Projects(transaction);
-    ControlLogEntry uncapped = entry.toBuilder().clearPeriodEpsilonCap().build();
-    Optional<ControlProject> project = projects.findProject(name);
-    ControlSetBudget.Builder grant = ControlSetBudget.newBuilder().setProject(name);
-    if (project.isEmpty()) {
-      projects.createProject(grant.setTotal(cost.toMessage()).build(), uncapped, logIndex);
-    } else {
-      Budget total = Budget.fromMessage(project.get().getTotal());
-      Budget spent = Budget.fromMessage(project.get().getSpent()).add(cost);
-      if (spent.exceeds(total)) {
-        var raised =
-            new Budget(spent.epsilon().max(total.epsilon()), spent.delta().max(total.delta()));
-        projects.raiseBudget(grant.setTotal(raised.toMessage()).build(), uncapped, logIndex);
+  void recordReset(ControlResetReport report, String node, long logIndex) {
+    ControlRestore restore = getRestore();
+    checkCollecting(restore);
+    ControlPosition seen = report.getLastPosition();
+    long lastIndex = ControlState.getLastIndex(transaction, seen.getProposer());
+    ControlRestore.Builder next = restore.toBuilder();
+    if (seen.getIndex() > lastIndex) {
+      next.setBackupIndex(Math.max(restore.getBackupIndex(), lastIndex))
+          .putLostIndexes(node, seen.getIndex());
+      if (report.hasJournalOrigin()) {
+        next.putProvenOrigins(node, report.getJournalOrigin());
       }
+    } else if (!restore.containsKnownIndexes(node)) {
+      next.putKnownIndexes(node, seen.getIndex());
     }
-    projects.settleReservation(name, Budget.ZERO, cost);
+    putRestore(next, logIndex);
   }
 
   /** A reservation of the backup may have been refunded, and its budget spent, since. */
@@ -175,6 +252,25 @@ record Restore(Transaction transaction) {
                   ErrorCode.RESERVATION_EXPIRED.createError("Control was restored from a backup"));
       new Ledger(transaction).refundQuery(refund.build(), timeMillis);
     }
+  }
+
+  private void recordLateReport(ControlRestore restore, String node, long logIndex) {
+    ControlRestore.Builder next = restore.toBuilder().addReportedNodes(node);
+    String site = restore.getSitesByMissingReplicaMap().get(node);
+    if (site != null) {
+      next.putLateBatchCounts(site, new BatchLog(transaction).getHead(site).getBatchCount())
+          .clearSitesByMissingReplica()
+          .putAllSitesByMissingReplica(
+              Maps.filterValues(
+                  restore.getSitesByMissingReplicaMap(), other -> !other.equals(site)));
+    }
+    putRestore(next, logIndex);
+  }
+
+  private static boolean isLate(ControlRestore restore, ControlLogEntry entry) {
+    return entry.getFormatVersion() >= ProjectCopies.FIRST_FORMAT_VERSION
+        && restore.getPhase() != Phase.COLLECTING
+        && Restores.awaitsReport(restore, entry.getCallerName());
   }
 
   private ControlRestore getRestore() {

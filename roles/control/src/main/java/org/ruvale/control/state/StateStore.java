@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -50,9 +51,12 @@ final class StateStore implements AutoCloseable {
   private final BloomFilter filter;
   private final WriteOptions writeOptions;
   private final RocksDB database;
+  private final Consumer<Throwable> readFailureListener;
 
   /** Replaces {@code directory} with a verified copy of {@code checkpoint}, or an empty store. */
-  StateStore(Path directory, @Nullable Path checkpoint) throws IOException {
+  StateStore(Path directory, @Nullable Path checkpoint, Consumer<Throwable> readFailureListener)
+      throws IOException {
+    this.readFailureListener = readFailureListener;
     Directories.deleteRecursively(directory);
     Files.createDirectories(directory);
     // A fixed directory, because a killed process would leave one library in /tmp at each start.
@@ -94,6 +98,7 @@ final class StateStore implements AutoCloseable {
     try {
       return database.get(key.getBytes(UTF_8));
     } catch (RocksDBException e) {
+      readFailureListener.accept(e);
       throw new UncheckedIOException(new IOException(e));
     }
   }
@@ -119,6 +124,7 @@ final class StateStore implements AutoCloseable {
       }
       iterator.status();
     } catch (RocksDBException e) {
+      readFailureListener.accept(e);
       throw new UncheckedIOException(new IOException(e));
     }
   }

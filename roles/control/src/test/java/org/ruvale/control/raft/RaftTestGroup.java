@@ -114,6 +114,10 @@ final class RaftTestGroup implements AutoCloseable {
     return running.get(name).member();
   }
 
+  ControlState getState(String name) {
+    return running.get(name).state();
+  }
+
   Path getDisk(String name) {
     return directory.resolve(name);
   }
@@ -144,13 +148,18 @@ final class RaftTestGroup implements AutoCloseable {
             .setKey(key)
             .setValue(ByteString.copyFromUtf8(key.repeat(50)))
             .build();
+    commitRequest(
+        key,
+        ControlRequest.newBuilder()
+            .setWriteRegisters(ControlWriteRegisters.newBuilder().addWrites(write)));
+  }
+
+  /** Commits {@code request} with {@code key} as its id, and returns once it is acknowledged. */
+  void commitRequest(String key, ControlRequest.Builder request) {
     ControlLogEntry entry =
         ControlLogEntry.newBuilder()
             .setFormatVersion(ControlState.FORMAT_VERSION)
-            .setRequest(
-                ControlRequest.newBuilder()
-                    .setRequestId(ByteString.copyFromUtf8(key))
-                    .setWriteRegisters(ControlWriteRegisters.newBuilder().addWrites(write)))
+            .setRequest(request.setRequestId(ByteString.copyFromUtf8(key)))
             .build();
     waitUntil(
         key + " is committed",
@@ -221,6 +230,11 @@ final class RaftTestGroup implements AutoCloseable {
       @Override
       public ByteString readChunk(ControlSnapshotRead request) throws IOException {
         return getSource().readChunk(request);
+      }
+
+      @Override
+      public void requestVerification() throws IOException {
+        getSource().requestVerification();
       }
 
       private SnapshotSource getSource() throws IOException {

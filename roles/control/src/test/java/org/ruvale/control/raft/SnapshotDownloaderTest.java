@@ -49,6 +49,11 @@ class SnapshotDownloaderTest {
           }
 
           @Override
+          public void requestVerification() {
+            files.requestVerification();
+          }
+
+          @Override
           public ByteString readChunk(ControlSnapshotRead request) throws IOException {
             if (sentBytes.get() >= FILE_BYTES && Files.exists(first)) {
               publishSnapshot(second, 20);

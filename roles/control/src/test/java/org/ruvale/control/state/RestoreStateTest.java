@@ -25,14 +25,23 @@ import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.wire.ControlAddToken;
 import org.ruvale.protocol.wire.ControlAdmitQuery;
 import org.ruvale.protocol.wire.ControlAdvanceRestore;
+import org.ruvale.protocol.wire.ControlAttempt;
 import org.ruvale.protocol.wire.ControlBudget;
+import org.ruvale.protocol.wire.ControlCancelQuery;
 import org.ruvale.protocol.wire.ControlCredential;
+import org.ruvale.protocol.wire.ControlEpochPin;
+import org.ruvale.protocol.wire.ControlPinEpoch;
 import org.ruvale.protocol.wire.ControlPosition;
 import org.ruvale.protocol.wire.ControlProject;
+import org.ruvale.protocol.wire.ControlProjectCopy;
 import org.ruvale.protocol.wire.ControlQuery;
+import org.ruvale.protocol.wire.ControlRequest;
+import org.ruvale.protocol.wire.ControlResetReport;
 import org.ruvale.protocol.wire.ControlRestore.Phase;
 import org.ruvale.protocol.wire.ControlRestoreReport;
+import org.ruvale.protocol.wire.ControlRevokeTokens;
 import org.ruvale.protocol.wire.ControlSetBudget;
+import org.ruvale.protocol.wire.ControlToken;
 import org.ruvale.protocol.wire.LedgerJournalEntry;
 
 class RestoreStateTest {
@@ -40,6 +49,7 @@ class RestoreStateTest {
       Credentials.hashSecret(Credentials.fromToken("study", "token"));
   private static final long LOST_EPOCH = 7;
 
+  @TempDir Path lostDirectory;
   private StateTestDriver driver;
 
   @BeforeEach
@@ -138,6 +148,289 @@ class RestoreStateTest {
     assertThat(getProject().getSpent()).isEqualTo(getProject().getTotal());
   }
 
+  @Test
+  void journalOfAWorkerThatStartedEmptyOnTheRestoredControlIsNotComplete() {
+    ControlPosition early = driver.state.getView().position().toBuilder().setIndex(1).build();
+    ControlPosition lastOfBackup = driver.state.getView().position();
+    ControlPosition lost = lastOfBackup.toBuilder().setIndex(lastOfBackup.getIndex() + 1).build();
+    driver.proposer = 2;
+    driver.acquireLease("shuffler-1");
+    ControlPosition restored = driver.state.getView().position();
+    Map<String, ControlPosition> origins =
+        Map.of("idle", early, "empty", lastOfBackup, "later-empty", restored);
+    advancePhase(Phase.COLLECTING, false);
+    origins.forEach((node, origin) -> reportReset(node, origin, origin));
+    reportOrigins(origins);
+    assertThat(origins.keySet()).noneMatch(this::isJournalComplete);
+
+    reportReset("shuffler-1", lost, early);
+    // A repeated `restore begin` neither loses nor weakens the proof.
+    advancePhase(Phase.COLLECTING, false);
+    reportOrigins(origins);
+
+    assertThat(origins.keySet()).filteredOn(this::isJournalComplete).containsExactly("idle");
+  }
+
+  @Test
+  void workerThatHasSeenALostLeaderProvesItsOwnJournal() {
+    ControlPosition origin = driver.state.getView().position();
+    driver.proposer = 3;
+    advancePhase(Phase.COLLECTING, false);
+    reportReset(
+        "intact", ControlPosition.newBuilder().setProposer(2).setIndex(100).build(), origin);
+    reportOrigins(Map.of("intact", origin, "empty", origin));
+
+    assertThat(List.of("intact", "empty"))
+        .filteredOn(this::isJournalComplete)
+        .containsExactly("intact");
+  }
+
+  @Test
+  void workerWithAnOlderCopyOfItsDiskIsCompleteOnlyOnItsOperatorsWord() {
+    ControlPosition origin = driver.state.getView().position();
+    driver.proposer = 2;
+    advancePhase(Phase.COLLECTING, false);
+    Map.of("shuffler-1", 200, "running", 197, "old-disk", 100, "stopped", 100)
+        .forEach(
+            (node, index) -> reportReset(node, origin.toBuilder().setIndex(index).build(), origin));
+    reportOrigins(Map.of("running", origin, "old-disk", origin, "stopped", origin));
+
+    driver.executeRequest(
+        createRequest()
+            .setAdvanceRestore(
+                ControlAdvanceRestore.newBuilder()
+                    .setPhase(Phase.PUBLISHING)
+                    .addConfirmedWorkers("stopped")));
+
+    assertThat(List.of("running", "old-disk", "stopped"))
+        .filteredOn(this::isJournalComplete)
+        .containsExactly("running", "stopped");
+  }
+
+  @Test
+  void recoversRevocationsExhaustionsGrantsAndEndedPinsInAnyOrder() throws IOException {
+    driver.executeRequest(createPin(1));
+    List<LedgerJournalEntry> journal = new ArrayList<>();
+    StateTestDriver backup = driver;
+    createBackupState(lostDirectory);
+    try (StateTestDriver lost = driver) {
+      lost.periodEpsilonCap = "";
+      // No worker confirms this debit, so no journal has it.
+      ControlQuery unconfirmed = admitQuery("unconfirmed");
+      lost.executeRequest(
+          createRequest()
+              .setDebitQuery(
+                  ControlAttempt.newBuilder()
+                      .setQueryId(unconfirmed.getId())
+                      .setAttempt(unconfirmed.getAttempt())));
+      for (ControlRequest.Builder request :
+          List.of(
+              createPin(1),
+              createRaise("5"),
+              createRequest().setExhaustBudget("study"),
+              createRaise("8"),
+              createRevocation(),
+              createPin(0))) {
+        lost.executeRequest(request);
+        journal.add(
+            LedgerJournalEntry.newBuilder()
+                .setProject(
+                    Restores.parseProjectCopy(
+                        lost.getNetwork().findRegister("project/study").orElseThrow()))
+                .build());
+      }
+    }
+    driver = backup;
+    journal.addAll(List.copyOf(journal));
+    Collections.shuffle(journal, new Random(1));
+
+    advancePhase(Phase.COLLECTING, false);
+    journal.forEach(entry -> driver.executeRequest(createRequest().setRecoverQuery(entry)));
+    finishRestore(false);
+
+    assertThat(List.of(getProject().getTotal(), getProject().getSpent()))
+        .map(ControlBudget::getEpsilon)
+        .containsExactly("8", "5");
+    assertThat(getProject().hasPin()).isFalse();
+    assertRefused(ErrorCode.UNAUTHENTICATED, () -> admitQuery("new"));
+  }
+
+  @Test
+  void restoreWithoutACompleteJournalRevokesEveryTokenUnlessAnEarlierReleaseLoggedIt() {
+    driver.formatVersion = 2;
+    advancePhase(Phase.COLLECTING, false);
+    finishRestore(true);
+    assertThat(getProject().getTokensList()).noneMatch(ControlToken::getRevoked);
+
+    driver.formatVersion = ControlState.FORMAT_VERSION;
+    advancePhase(Phase.COLLECTING, false);
+    finishRestore(true);
+
+    assertRefused(ErrorCode.UNAUTHENTICATED, () -> admitQuery("new"));
+  }
+
+  @Test
+  void recoversALaterPinOfAnEpochThatTheBackupHas() {
+    var pin = ControlEpochPin.newBuilder().setEpoch(1).setExpiresAtMillis(Long.MAX_VALUE).build();
+    ControlProjectCopy pinned =
+        Restores.parseProjectCopy(driver.getNetwork().findRegister("project/study").orElseThrow())
+            .toBuilder()
+            .setPin(pin)
+            .setPinChangedAtMillis(1)
+            .build();
+    advancePhase(Phase.COLLECTING, false);
+    driver.executeRequest(
+        createRequest().setRecoverQuery(LedgerJournalEntry.newBuilder().setProject(pinned)));
+    driver.executeRequest(
+        createRequest()
+            .setRecoverQuery(LedgerJournalEntry.newBuilder().setPublishedEpoch(LOST_EPOCH)));
+    finishRestore(false);
+    driver.publishEmptyEpoch();
+    driver.expireEntries();
+
+    assertThat(admitQuery("pinned"))
+        .returns(1L, ControlQuery::getEpoch)
+        .returns(false, ControlQuery::hasRefusal);
+  }
+
+  @Test
+  void refusesToEndTheCollectionForAnotherNetworkDescription() {
+    advancePhase(Phase.COLLECTING, false);
+    var advance =
+        ControlAdvanceRestore.newBuilder().setPhase(Phase.PUBLISHING).addDescribedNodes("removed");
+
+    assertRefused(
+        ErrorCode.INVALID_REQUEST,
+        () -> driver.executeRequest(createRequest().setAdvanceRestore(advance)));
+  }
+
+  @Test
+  void skippedGatewayReturnsTheResultsOfRecoveredDebitsLater() {
+    advancePhase(Phase.COLLECTING, false);
+    var entry = LedgerJournalEntry.newBuilder().setQuery(createLostQuery("a"));
+    driver.executeRequest(createRequest().setRecoverQuery(entry));
+    var advance =
+        ControlAdvanceRestore.newBuilder().setPhase(Phase.PUBLISHING).addSkippedNodes("gateway-1");
+    driver.executeRequest(createRequest().setAdvanceRestore(advance));
+    advancePhase(Phase.FINISHED, false);
+
+    driver.executeRequest(
+        "gateway-1",
+        createRequest().setRecoverQuery(entry.setResult(ByteString.copyFromUtf8("result"))));
+
+    assertThat(admitQuery("a").getState()).isEqualTo(CONTROL_QUERY_RELEASED);
+    assertThat(getProject().getSpent().getEpsilon()).isEqualTo("1");
+  }
+
+  @Test
+  void skippedSiteIsRefusedUntilAnEpochHasItsLostBatches() {
+    driver.commitBatch("south", 0, "in-backup");
+    driver.publishNextEpoch();
+    advancePhase(Phase.COLLECTING, false);
+    var advance =
+        ControlAdvanceRestore.newBuilder()
+            .setPhase(Phase.PUBLISHING)
+            .addSkippedNodes("south-1")
+            .putSitesByMissingReplica("south-1", "south");
+    driver.executeRequest(createRequest().setAdvanceRestore(advance));
+    advancePhase(Phase.FINISHED, false);
+    String unavailable = ErrorCode.SITE_UNAVAILABLE.getText();
+
+    assertThat(admitQuery(createQuery("a").addSites("south")).getRefusal().getCode())
+        .isEqualTo(unavailable);
+    assertThat(admitQuery("other-sites").hasRefusal()).isFalse();
+    driver.commitBatch("south", 1, "lost");
+    driver.executeRequest(
+        "south-1", createRequest().setReportRestore(ControlRestoreReport.getDefaultInstance()));
+    assertThat(admitQuery(createQuery("a").addSites("south")).getRefusal().getCode())
+        .isEqualTo(unavailable);
+    driver.publishNextEpoch();
+
+    assertThat(admitQuery(createQuery("a").addSites("south")).hasRefusal()).isFalse();
+  }
+
+  @Test
+  void skipsTheNumbersOfLostEpochsThatNoQueryUsed() {
+    advancePhase(Phase.COLLECTING, false);
+    driver.executeRequest(
+        createRequest()
+            .setRecoverQuery(LedgerJournalEntry.newBuilder().setPublishedEpoch(LOST_EPOCH)));
+    finishRestore(false);
+
+    driver.publishEmptyEpoch();
+
+    assertThat(driver.getNetwork().latestEpoch().getNumber()).isEqualTo(LOST_EPOCH + 1);
+  }
+
+  @Test
+  void dropsAbandonedCommandsThatArriveAfterALaterChange() {
+    driver.periodEpsilonCap = "";
+    ControlQuery query = admitQuery("cancelled");
+    var cancel = ControlCancelQuery.newBuilder().setProject("study").setQueryId(query.getId());
+    var begin = ControlAdvanceRestore.newBuilder().setPhase(Phase.COLLECTING);
+    long sentIndex = driver.logIndex;
+    for (ControlRequest.Builder request :
+        List.of(
+            createRequest().setCancelQuery(cancel), createRequest().setExhaustBudget("study"))) {
+      driver.executeRequest(request.setObservedIndex(driver.logIndex));
+    }
+    admitQuery("cancelled");
+    driver.executeRequest(
+        createRequest().setAdvanceRestore(begin).setObservedIndex(driver.logIndex));
+    finishRestore(false);
+
+    for (ControlRequest.Builder late :
+        List.of(
+            createRaise("5"),
+            createPin(1),
+            createRevocation(),
+            createRequest().setCancelQuery(cancel),
+            createRequest().setAdvanceRestore(begin))) {
+      assertRefused(
+          ErrorCode.FENCED, () -> driver.executeRequest(late.setObservedIndex(sentIndex)));
+    }
+
+    assertThat(getProject().getTotal()).isEqualTo(getProject().getSpent());
+    driver.executeRequest(createRaise("5").setObservedIndex(driver.logIndex));
+    assertThat(getProject().getTotal().getEpsilon()).isEqualTo("5");
+  }
+
+  private static ControlRequest.Builder createRaise(String epsilon) {
+    return createRequest()
+        .setRaiseBudget(
+            ControlSetBudget.newBuilder()
+                .setProject("study")
+                .setTotal(createBudget(epsilon, "0.5")));
+  }
+
+  private static ControlRequest.Builder createPin(long epoch) {
+    return createRequest()
+        .setPinEpoch(ControlPinEpoch.newBuilder().setProject("study").setEpoch(epoch).setDays(1));
+  }
+
+  private static ControlRequest.Builder createRevocation() {
+    return createRequest()
+        .setRevokeTokens(ControlRevokeTokens.newBuilder().setProject("study").setIdOrMember("ada"));
+  }
+
+  private void reportReset(String node, ControlPosition lastPosition, ControlPosition origin) {
+    var report =
+        ControlResetReport.newBuilder().setLastPosition(lastPosition).setJournalOrigin(origin);
+    driver.executeRequest(node, createRequest().setReportReset(report));
+  }
+
+  private void reportOrigins(Map<String, ControlPosition> origins) {
+    origins.forEach((node, origin) ->
+        driver.executeRequest(
+            node,
+            createRequest()
+                .setReportRestore(ControlRestoreReport.newBuilder().setJournalOrigin(origin))));
+  }
+
+  private boolean isJournalComplete(String node) {
+    return Restores.isJournalComplete(Restores.getRestore(driver.getNetwork()), node);
+  }
+
   private void finishRestore(boolean exhaustBudgets) {
     advancePhase(Phase.PUBLISHING, exhaustBudgets);
     advancePhase(Phase.FINISHED, false);
@@ -153,10 +446,15 @@ class RestoreStateTest {
   }
 
   private ControlQuery admitQuery(String identity) {
+    return admitQuery(createQuery(identity));
+  }
+
+  private ControlQuery admitQuery(ControlQuery.Builder query) {
     var admit =
         ControlAdmitQuery.newBuilder()
             .setCredential(CREDENTIAL)
-            .setQuery(createQuery(identity))
+            .setQuery(query)
+            .setSitesNamed(true)
             .setTimeoutMillis(1000);
     return driver.executeRequest(createRequest().setAdmitQuery(admit)).getQueries(0);
   }

@@ -1,0 +1,168 @@
+package org.ruvale.control.state;
+
+import java.util.Optional;
+import org.ruvale.protocol.control.Budget;
+import org.ruvale.protocol.control.Restores;
+import org.ruvale.protocol.wire.ControlLogEntry;
+import org.ruvale.protocol.wire.ControlProject;
+import org.ruvale.protocol.wire.ControlProjectCopy;
+import org.ruvale.protocol.wire.ControlRequest;
+import org.ruvale.protocol.wire.ControlSetBudget;
+import org.ruvale.protocol.wire.ControlToken;
+
+/**
+ * The registers from which workers and gateways journal each project's grant, exhaustion, revoked
+ * tokens and pin, and their recovery in a restore. Entries before format version 3 write none.
+ */
+record ProjectCopies(Transaction transaction, ControlLogEntry entry, long logIndex) {
+  static final int FIRST_FORMAT_VERSION = 3;
+
+  /** Returns the project of an administrator's command. */
+  static Optional<String> findChangedProject(ControlRequest request) {
+    return switch (request.getOperationCase()) {
+      case CREATE_PROJECT -> Optional.of(request.getCreateProject().getProject());
+      case RAISE_BUDGET -> Optional.of(request.getRaiseBudget().getProject());
+      case EXHAUST_BUDGET -> Optional.of(request.getExhaustBudget());
+      case ADD_TOKEN -> Optional.of(request.getAddToken().getCredential().getProject());
+      case REVOKE_TOKENS -> Optional.of(request.getRevokeTokens().getProject());
+      case PIN_EPOCH -> Optional.of(request.getPinEpoch().getProject());
+      default -> Optional.empty();
+    };
+  }
+
+  void updateCopy(String name) {
+    ControlProjectCopy.Builder copy = getCopy(name).toBuilder();
+    if (entry.getRequest().hasPinEpoch()) {
+      copy.setPinChangedAtMillis(Math.max(entry.getTimeMillis(), copy.getPinChangedAtMillis() + 1));
+    }
+    putCopy(copy);
+  }
+
+  ControlProject exhaustBudget(String name) {
+    Projects projects = new Projects(transaction);
+    Budget spent = Budget.fromMessage(projects.getProject(name).getSpent());
+    ControlProject project = projects.exhaustBudget(name);
+    addForfeit(
+        getCopy(name).toBuilder().setExhaustedTotal(project.getTotal()),
+        Budget.fromMessage(project.getTotal()).subtract(spent));
+    return project;
+  }
+
+  /** Exhausts the budget, and revokes all tokens, since their revocations may be lost. */
+  void closeProject(String name) {
+    ControlProject.Builder project = exhaustBudget(name).toBuilder();
+    if (entry.getFormatVersion() >= FIRST_FORMAT_VERSION) {
+      project.getTokensBuilderList().forEach(token -> token.setRevoked(true));
+      new Projects(transaction).putProject(project);
+      updateCopy(name);
+    }
+  }
+
+  /** Merges a journaled copy. Neither the order nor the repetition of copies matters. */
+  void recoverCopy(ControlProjectCopy lost) {
+    String name = lost.getName();
+    Projects projects = new Projects(transaction);
+    raiseTotal(name, Checks.parseBudget(lost.getTotal()));
+
+    ControlProject.Builder builder = projects.getProject(name).toBuilder();
+    builder.getTokensBuilderList().stream()
+        .filter(token -> lost.getRevokedTokensList().contains(describeRevocation(token.build())))
+        .forEach(token -> token.setRevoked(true));
+    ControlProject project = projects.putProject(builder);
+    ControlProjectCopy copy = getCopy(name);
+    if (lost.getPinChangedAtMillis() > copy.getPinChangedAtMillis()) {
+      new EpochPins(transaction).recoverPin(project, lost.getPin());
+      copy = copy.toBuilder().setPinChangedAtMillis(lost.getPinChangedAtMillis()).build();
+    }
+
+    Budget forfeited = Budget.fromMessage(copy.getForfeited());
+    Budget missing =
+        forfeited.selectMaximum(Checks.parseBudget(lost.getForfeited())).subtract(forfeited);
+    chargeProject(name, missing);
+    addForfeit(
+        copy.toBuilder()
+            .setExhaustedTotal(
+                Budget.fromMessage(copy.getExhaustedTotal())
+                    .selectMaximum(Checks.parseBudget(lost.getExhaustedTotal()))
+                    .toMessage()),
+        missing);
+  }
+
+  /** An exhausted budget also had debits that no worker confirmed, and that no journal has. */
+  void completeExhaustion(String name) {
+    ControlProjectCopy copy = getCopy(name);
+    Budget spent = Budget.fromMessage(new Projects(transaction).getProject(name).getSpent());
+    Budget missing =
+        spent.selectMaximum(Budget.fromMessage(copy.getExhaustedTotal())).subtract(spent);
+    if (!missing.equals(Budget.ZERO)) {
+      chargeProject(name, missing);
+      addForfeit(copy.toBuilder(), missing);
+    }
+  }
+
+  /** A lost debit proves a lost grant: the total rises as far as needed. */
+  void chargeProject(String name, Budget cost) {
+    Projects projects = new Projects(transaction);
+    Budget spent =
+        projects
+            .findProject(name)
+            .map(project -> Budget.fromMessage(project.getSpent()))
+            .orElse(Budget.ZERO);
+    raiseTotal(name, spent.add(cost));
+    projects.settleReservation(name, Budget.ZERO, cost);
+  }
+
+  /** Repeats a lost grant, whatever the period's cap. */
+  private void raiseTotal(String name, Budget minimum) {
+    Projects projects = new Projects(transaction);
+    ControlLogEntry uncapped = entry.toBuilder().clearPeriodEpsilonCap().build();
+    ControlSetBudget.Builder grant = ControlSetBudget.newBuilder().setProject(name);
+    Optional<Budget> total =
+        projects.findProject(name).map(project -> Budget.fromMessage(project.getTotal()));
+    if (total.isEmpty()) {
+      projects.createProject(grant.setTotal(minimum.toMessage()).build(), uncapped, logIndex);
+    } else if (minimum.exceeds(total.get())) {
+      grant.setTotal(minimum.selectMaximum(total.get()).toMessage());
+      projects.raiseBudget(grant.build(), uncapped, logIndex);
+    }
+  }
+
+  private void addForfeit(ControlProjectCopy.Builder copy, Budget amount) {
+    putCopy(copy.setForfeited(Budget.fromMessage(copy.getForfeited()).add(amount).toMessage()));
+  }
+
+  private ControlProjectCopy getCopy(String name) {
+    ControlProjectCopy stored =
+        Restores.parseProjectCopy(
+            new Registers(transaction).getRegister(Restores.PROJECT_PREFIX + name));
+    return stored.hasTotal()
+        ? stored
+        : ControlProjectCopy.newBuilder()
+            .setName(name)
+            .setForfeited(Budget.ZERO.toMessage())
+            .setExhaustedTotal(Budget.ZERO.toMessage())
+            .build();
+  }
+
+  /** Stores {@code copy} with the project's current values, unless nothing has changed. */
+  private void putCopy(ControlProjectCopy.Builder copy) {
+    ControlProject project = new Projects(transaction).getProject(copy.getName());
+    copy.setTotal(project.getTotal()).setPin(project.getPin()).clearRevokedTokens();
+    project.getTokensList().stream()
+        .filter(ControlToken::getRevoked)
+        .forEach(token -> copy.addRevokedTokens(describeRevocation(token)));
+    if (entry.getFormatVersion() >= FIRST_FORMAT_VERSION
+        && !copy.build().equals(getCopy(copy.getName()))) {
+      new Registers(transaction)
+          .putRegister(
+              Restores.PROJECT_PREFIX + copy.getName(), copy.build().toByteString(), logIndex);
+    }
+  }
+
+  /**
+   * A restore can give the id of a lost token to a new one, so the time of creation is included.
+   */
+  private static ControlToken describeRevocation(ControlToken token) {
+    return token.toBuilder().clearMember().setRevoked(true).build();
+  }
+}
