@@ -56,6 +56,14 @@ values <- list(
   `rate after attrition` = list_values(
     mean(persons$event[persons$age >= 45 & !persons$d1])
   ),
+  `unclamped linear` = summarize_fit(
+    lm(systolic_bp ~ age + sex + cost, persons)
+  ),
+  `unclamped logistic` = fit_logistic(c("age", "sex", "systolic_bp")),
+  `unclamped poisson` = summarize_fit(glm(
+    deaths ~ age + sex + systolic_bp + offset(log(years)), poisson, persons
+  )),
+  `unclamped cox` = fit_cox(c("age", "sex", "systolic_bp")),
   `mean over episodes` = list_values(mean(persons$days)),
   mean = list_values(mean(persons$pressure)),
   `mean of a long tail` = list_values(mean(persons$cost, na.rm = TRUE)),

@@ -2,7 +2,6 @@ package org.ruvale.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
-import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -191,20 +190,15 @@ class GovernanceTest {
   }
 
   @Test
-  void resultHasTheRoundedLinkageEstimatesOfItsEpoch() throws Exception {
+  void onlyOperatorsSeeTheLinkageEstimatesOfASmallNetwork() throws Exception {
     runSuccessfully("project create estimates --epsilon 1");
     JsonNode status = fetchLinkageStatus();
 
     JsonNode linkage =
         addMember("estimates", "ada").runQuery(createQuery("0.5")).parseBody().path("linkage");
 
-    for (String name :
-        List.of("estimated_precision", "estimated_recall", "estimated_person_count_error")) {
-      assertThat(linkage.path(name).asDouble())
-          .isCloseTo(status.path(name).asDouble(), within(0.01));
-      assertThat(linkage.path(name).toString()).matches("-?[01]\\.\\d{1,2}5?");
-    }
-    assertThat(linkage.path("estimated_recall").asDouble()).isGreaterThan(0.95);
+    assertThat(linkage.isNull()).as("%s", linkage).isTrue();
+    assertThat(status.path("estimated_recall").asDouble()).isGreaterThan(0.95);
   }
 
   private static void ingestText(String csv) throws Exception {

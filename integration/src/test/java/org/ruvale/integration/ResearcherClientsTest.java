@@ -134,7 +134,7 @@ class ResearcherClientsTest {
                 result = ruvale.Client.from_profile("study").run_query(pathlib.Path("study.yaml"))
                 frames = result.measures
                 ratios = frames["odds"]["odds_ratio"][1], frames["rates"]["rate_ratio"][1], frames["hazard"]["hazard_ratio"][0]
-                print(result.attrition["count"][0], *(int(1000 * x) for x in ratios), result.document["freshness"]["cut_at"], len(result.document["linkage"]))
+                print(result.attrition["count"][0], *(int(1000 * x) for x in ratios), result.document["freshness"]["cut_at"], len(result.document["linkage"] or {}))
                 """))
         .isEqualTo(expected + "\n");
     assertThat(
@@ -157,7 +157,7 @@ class ResearcherClientsTest {
             "odds_ratio",
             "rate_ratio",
             "adult",
-            "recall",
+            "linkage",
             adultCount,
             cutTime);
   }

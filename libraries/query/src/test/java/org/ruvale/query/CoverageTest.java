@@ -2,8 +2,10 @@ package org.ruvale.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.ruvale.query.Coverage.computeMissLimit;
 import static org.ruvale.query.TestQueries.EXACT_EPSILON;
 import static org.ruvale.query.TestQueries.compileMeasure;
+import static org.ruvale.query.TestQueries.formatWinsorized;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -84,9 +86,10 @@ class CoverageTest {
             .collect(Collectors.joining(" | ", "| " + measure + " | ", " |")));
     assertThat(outcomes.getLast().getFirst().releasedCount).isEqualTo(getRunCount(query));
     List<Outcome> all = outcomes.stream().flatMap(List::stream).toList();
-    assertThat(all).allMatch(outcome -> outcome.missCount <= computeMissLimit(getRunCount(query)));
+    assertThat(all)
+        .allMatch(outcome -> outcome.missCount <= computeMissLimit(outcome.releasedCount));
     // A measure's estimates together detect a smaller deficit than each one does.
-    assertThat((double) all.stream().mapToInt(Outcome::missCount).sum())
+    assertThat(all.stream().mapToInt(Outcome::missCount).sum())
         .isLessThanOrEqualTo(computeMissLimit(all.stream().mapToInt(Outcome::releasedCount).sum()));
   }
 
@@ -155,7 +158,7 @@ class CoverageTest {
     System.out.println(measure + ": " + formatOutcomes(outcomes, RUN_COUNT));
     assertThat(outcomes)
         .allMatch(outcome -> outcome.releasedCount >= 0.998 * RUN_COUNT)
-        .allMatch(outcome -> outcome.missCount <= computeMissLimit(RUN_COUNT))
+        .allMatch(outcome -> outcome.missCount <= computeMissLimit(outcome.releasedCount))
         .allMatch(outcome -> outcome.meanWidth <= 1.5);
   }
 
@@ -166,8 +169,12 @@ class CoverageTest {
         compileMeasure(
             "{type: cox_regression, time: days, bins: [0, 60, 180, 365, 730],"
                 + " event: died AND (d1 OR (age > 60 AND male) OR pressure > 150),"
-                + " covariates: {age: {value: age, min: 20, max: 89}, old: age >= 65, male: male,"
-                + " d1: d1, d2: d2, either: d1 OR d3, pressure: {value: pressure, min: 100, max: 180}}}",
+                + " covariates: {age: "
+                + formatWinsorized("age", 20, 89)
+                + ", old: age >= 65, male: male,"
+                + " d1: d1, d2: d2, either: d1 OR d3, pressure: "
+                + formatWinsorized("pressure", 100, 180)
+                + "}}",
             1);
 
     List<Outcome> outcomes =
@@ -180,7 +187,7 @@ class CoverageTest {
 
     assertThat(outcomes)
         .allMatch(outcome -> outcome.releasedCount >= 0.95 * RUN_COUNT)
-        .allMatch(outcome -> outcome.missCount <= computeMissLimit(RUN_COUNT));
+        .allMatch(outcome -> outcome.missCount <= computeMissLimit(outcome.releasedCount));
   }
 
   /** The rarest levels are released in a tenth to a half of the runs, when chance adds events. */
@@ -242,8 +249,61 @@ class CoverageTest {
       System.out.printf(
           "mean of %s in %d to %d, %d persons: %d null, %d misses%n",
           value, min, max, cohortSize, nullCount, missCount);
-      assertThat((double) missCount).isLessThanOrEqualTo(computeMissLimit(RUN_COUNT));
+      assertThat(missCount).isLessThanOrEqualTo(computeMissLimit(RUN_COUNT - nullCount));
     }
+  }
+
+  /**
+   * Draws each number's bounds at random, from wide ones to those that clamp a third of the values.
+   * R's fit is to the values without bounds.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "linear | outcome: %s | 200",
+        "logistic | outcome: event | 12",
+        "poisson | time: days, event: died, max: 730 | 12",
+        "cox | time: days, event: died, bins: [0, 60, 180, 365, 730] | 12"
+      })
+  void clampedFitCoversTheUnclampedOneOrHasAReason(String model, String fields, int runCount) {
+    var random = new SplittableRandom(model.hashCode());
+    Coverage total = Coverage.EMPTY;
+    int estimateCount = 0;
+    for (int design = 0; design < 12; design++) {
+      String pressure = drawBounds("pressure", 134, 17, random);
+      String text =
+          "{type: %s_regression, %s, covariates: {age: %s, male: male, x: %s}}"
+              .formatted(
+                  model,
+                  fields.formatted(pressure),
+                  drawBounds("age", 55, 12, random),
+                  model.equals("linear")
+                      ? "{value: cost, min: 0, max: %d}".formatted(10_000 << random.nextInt(4))
+                      : pressure);
+      CompiledQuery query = compileMeasure(text, 1);
+      int cohortSize = List.of(10_000, 50_000, 1_000_000).get(design % 3);
+      List<Outcome> outcomes =
+          simulateCohorts(
+              "unclamped " + model, query, new TestPopulation(query.plan()), cohortSize, runCount);
+      System.out.println(text + ", " + cohortSize + ": " + formatOutcomes(outcomes, runCount));
+      for (Outcome outcome : outcomes) {
+        var coverage = new Coverage(outcome.releasedCount, outcome.missCount);
+        assertThat(coverage).as("%s, %d persons", text, cohortSize).matches(Coverage::isNominal);
+        total = total.addRuns(coverage);
+        estimateCount += runCount;
+      }
+    }
+    assertThat(total).matches(Coverage::isNominal);
+    assertThat(total.releasedCount()).isGreaterThan(estimateCount / 4);
+  }
+
+  private static String drawBounds(String name, int centre, int spread, SplittableRandom random) {
+    return "{value: %s, min: %d, max: %d}"
+        .formatted(
+            name,
+            centre - random.nextInt(spread, 4 * spread),
+            centre + random.nextInt(spread, 4 * spread));
   }
 
   /** A Newton fit reads the whole cohort in each step, so one with many columns gets fewer runs. */
@@ -253,11 +313,6 @@ class CoverageTest {
     }
     int columnCount = query.plan().tabulation().listFitColumns().size();
     return RUN_COUNT / (columnCount > 0 && columnCount <= 5 ? 2 : 10);
-  }
-
-  /** Returns the misses that reject a coverage of 93%, at three standard deviations. */
-  private static double computeMissLimit(int intervalCount) {
-    return 0.07 * intervalCount + 3 * Math.sqrt(0.07 * 0.93 * intervalCount);
   }
 
   private static List<Outcome> simulateCohorts(

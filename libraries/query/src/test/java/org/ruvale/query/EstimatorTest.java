@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -175,6 +176,73 @@ class EstimatorTest {
     if (advice != null) {
       assertThat(cell.get("warning").asString()).contains(advice);
     }
+  }
+
+  @Test
+  void slopeIsNullWithAReasonWhereClampingBiasesIt() {
+    String measure =
+        "{type: linear_regression, outcome: {value: pressure, min: 80, max: %d},"
+            + " covariates: {age: {value: age, min: 0, max: 90}}}";
+
+    JsonNode clamped = releaseCell(measure.formatted(135), 1);
+
+    assertThat(clamped.get("coefficients")).hasSize(2).allMatch(JsonNode::isNull);
+    assertThat(clamped.get("xtx").isNull()).isTrue();
+    assertThat(clamped.get("warning").asString()).contains("'outcome' above max; raise max");
+    assertThat(releaseCell(measure.formatted(220), 1).has("warning")).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 50000, true", "0.1, 500, false"})
+  void standardDeviationIsNullWhereNoiseHidesIt(double epsilon, int cohortSize, boolean isShown) {
+    CompiledQuery query =
+        compileMeasure("{type: mean, value: pressure, min: 50, max: 300}", epsilon);
+    var population = new TestPopulation(query.plan());
+    var random = new SplittableRandom(1);
+
+    List<JsonNode> cells =
+        Stream.generate(() ->
+                population.releaseCell(
+                    query, TestPopulation.sampleWeights(cohortSize, random), random))
+            .limit(50)
+            .filter(cell -> cell.has("mean"))
+            .toList();
+
+    assertThat(cells)
+        .isNotEmpty()
+        .allMatch(cell -> cell.get("standard_deviation").isNumber() == isShown)
+        .allMatch(cell -> cell.has("note") != isShown);
+  }
+
+  /** Alphabetical order would put {@code death} first, and give its weight to another stratum. */
+  @ParameterizedTest
+  @CsvSource({
+    "min, kind",
+    "max, kind",
+    "first, 'LEAST(kind, kind)'",
+    "first, 'GREATEST(kind, kind)'"
+  })
+  void levelsKeepTheDictionarysOrder(String aggregate, String expression) {
+    CompiledQuery query =
+        COMPILER.compile(
+            """
+            variables:
+              kind: {aggregate: %s, value: record_type}
+            group_by:
+              kind: %s
+            measure: {type: count}
+            epsilon: %s
+            """
+                .formatted(aggregate, expression, EXACT_EPSILON));
+    long[] totals = new TestPopulation(query.plan()).sumTotals(_ -> 1);
+    long deathCount =
+        TestPopulation.RECORDS.stream().filter(x -> x.values().get("record_type") == 4).count();
+
+    JsonNode cells = releaseCells(query, totals, new SplittableRandom(1));
+
+    assertThat(cells.findValuesAsString("kind"))
+        .startsWith("inpatient", "emergency", "outpatient", "registry", "death");
+    assertThat(cells.at("/4/count").asLong()).isEqualTo(deathCount);
   }
 
   @Test

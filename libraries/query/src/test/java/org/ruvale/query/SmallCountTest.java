@@ -7,6 +7,7 @@ import static org.ruvale.query.TestQueries.EXACT_EPSILON;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -149,13 +150,78 @@ class SmallCountTest {
     JsonNode many = releaseResult(query, 500, 7);
     JsonNode few = releaseResult(query, 4, 7);
 
-    // The 4,000 units are rounded to a multiple of 60, which hides a suppressed group.
-    assertThat(many.get("truncated_share").asDouble())
-        .isCloseTo(2000.0 / (2000 + 4020), within(1e-9));
+    // 2,000 of 6,000 records, with two digits, as more would give the number of units.
+    assertThat(many.get("truncated_share")).hasToString("0.33");
     assertThat(many.get("warning").asString())
-        .startsWith("33.2% or more of the index records are past limit: 3");
+        .startsWith("about 33% of the index records are past limit: 3");
     assertThat(few.get("truncated_share").isNull()).isTrue();
     assertThat(few.at("/truncated_share_interval/1").asDouble()).isBetween(16.0 / 3024, 0.05);
+  }
+
+  /** The rare persons are female, and one in 70 of the others has the age 20. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "outcome: {value: age, min: 0, max: 90}, covariates: {male: male, x: {value: 'CASE WHEN male THEN age ELSE rare_visits END', min: 0, max: 90}}",
+        "outcome: {value: 'CASE WHEN male THEN age ELSE rare_visits END', min: 0, max: 90}, covariates: {male: male}",
+        "outcome: {value: age, min: 0, max: 90}, covariates: {x: {value: 'CASE WHEN rare THEN 1 WHEN male THEN 2 ELSE 0 END', min: 0, max: 2}}",
+        "outcome: {value: age, min: 0, max: 90}, covariates: {x: {value: 'CASE WHEN male THEN age ELSE rare_visits END', min: 0, max: 90}, z: {value: 'CASE WHEN male THEN 0 ELSE age END', min: 0, max: 90}}"
+      })
+  void momentsAreNullIfANumberCountsTheRarePersons(String model) {
+    String query = VARIABLES + "measure: {type: linear_regression, " + model + "}";
+
+    JsonNode cell = releaseResult(query, 3).at("/cells/0");
+
+    assertThat(List.of("xtx", "xty", "yty")).allMatch(field -> cell.get(field).isNull());
+    assertThat(cell.get("coefficients")).hasSizeGreaterThan(1).allMatch(JsonNode::isNumber);
+  }
+
+  @Test
+  void momentsAreShownIfANumberCountsManyPersons() {
+    String measure =
+        "measure: {type: linear_regression, outcome: {value: age, min: 0, max: 90}, covariates:"
+            + " {x: {value: 'CASE WHEN rare THEN 1 WHEN male THEN 2 ELSE 0 END', min: 0, max: 2}}}";
+
+    assertThat(releaseResult(VARIABLES + measure, 1000).at("/cells/0/xtx"))
+        .hasToString("[[3000,4000],[4000,7000]]");
+  }
+
+  /** With nearly all weight on the women, the rate would be their few events over 1,500. */
+  @Test
+  void standardizedRateDoesNotShowOneStratumsFewEvents() {
+    String query =
+        VARIABLES
+            + "measure: {type: rate, event: rare OR (male AND age > 50),"
+            + " standardize: {by: {male: male}, weights: [1000000, 1]}}";
+
+    assertThat(releaseResult(query, 3).at("/cells/0/rate").isNull()).isTrue();
+    assertThat(releaseResult(query, 300).at("/cells/0/rate").asDouble())
+        .isCloseTo(0.2, within(1e-5));
+  }
+
+  /** The released group has each size modulo 20, so the total is at each distance from an edge. */
+  @Test
+  void attritionIsTheSameForAllSizesOfASuppressedGroup() {
+    CompiledQuery query =
+        COMPILER.compile(
+            "index: {select: first}\nvariables: {old: {aggregate: index, value: age > 50}}\n"
+                + "attrition: {known: old IS NOT NULL}\ngroup_by: {old: old}\n"
+                + "measure: {type: count}\nepsilon: "
+                + EXACT_EPSILON);
+    for (int youngCount = 100; youngCount < 120; youngCount++) {
+      var tables = new HashSet<JsonNode>();
+      for (int oldCount = 0; oldCount < 10; oldCount++) {
+        var persons = new ArrayList<List<long[]>>();
+        for (int person = 0; person < youngCount + oldCount; person++) {
+          Map<String, Long> record = Map.of("age", person < oldCount ? 80L : 30L, "start_date", 0L);
+          persons.add(PlanSimulator.evaluateColumns(query.plan(), List.of(record)));
+        }
+        long[] output =
+            PlaintextRelease.releasePersons(query.plan(), persons, new SplittableRandom(1));
+        tables.add(PlanSimulator.buildResult(query, output).get("attrition"));
+      }
+      assertThat(tables).as("%d persons in the released group", youngCount).hasSize(1);
+    }
   }
 
   private static JsonNode releaseResult(String query, int rareCount) {

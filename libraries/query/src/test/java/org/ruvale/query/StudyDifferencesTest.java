@@ -55,6 +55,8 @@ class StudyDifferencesTest {
   @CsvSource({"1e15, 1", "1e15, 3", "10, 1", "2, 1", "10, 2"})
   void noTwoCountsOfARandomStudyDifferByFewPersons(double epsilon, int unitLimit) {
     var random = new SplittableRandom(21);
+    // With one generator, the studies would depend on how many noise samples a plan draws.
+    var noise = new SplittableRandom(21);
     int withheldCount = 0;
     int shownCount = 0;
     for (int run = 0; run < 100; run++) {
@@ -69,7 +71,7 @@ class StudyDifferencesTest {
                       "", "measures:\n", "attrition: {kept: id >= " + firstId + "}"));
       BitSet cohort = selectRange(firstId, PERSON_COUNT);
 
-      JsonNode result = releaseResult(study, epsilon, unitLimit, random);
+      JsonNode result = releaseResult(study, epsilon, unitLimit, noise);
 
       var counts =
           new ArrayList<>(

@@ -70,7 +70,11 @@ final class TestQueries {
         "Cox regression, rare patterns",
         "{type: cox_regression, time: days, event: died, bins: [0, 60, 180, 365, 730], covariates: {male: male, d1: d1, d2: d2, d3: d3, d4: d4, d5: d5, d6: d6, d7: d7}}");
     String tenCovariates =
-        "covariates: {age: {value: age, min: 20, max: 89}, bmi: {value: bmi, min: 18, max: 38}, male: male, d1: d1, d2: d2, d3: d3, d4: d4, d5: d5, d6: d6, d7: d7}}";
+        "covariates: {age: "
+            + formatWinsorized("age", 20, 89)
+            + ", bmi: "
+            + formatWinsorized("bmi", 18, 38)
+            + ", male: male, d1: d1, d2: d2, d3: d3, d4: d4, d5: d5, d6: d6, d7: d7}}";
     MEASURES.put(
         "logistic regression, 10 covariates",
         "{type: logistic_regression, outcome: event, " + tenCovariates);
@@ -96,6 +100,12 @@ final class TestQueries {
   }
 
   private TestQueries() {}
+
+  /** Returns a term that is clamped on purpose, as in the model that R fits. */
+  static String formatWinsorized(String name, int min, int max) {
+    return "{value: 'CASE WHEN %1$s IS NOT NULL THEN LEAST(GREATEST(%1$s, %2$d), %3$d) END', min: %2$d, max: %3$d}"
+        .formatted(name, min, max);
+  }
 
   static QueryCompiler createCompiler(DataDictionary dictionary, int minCellSize) {
     return new QueryCompiler(

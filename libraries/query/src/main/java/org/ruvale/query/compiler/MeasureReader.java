@@ -13,10 +13,8 @@ import static org.ruvale.query.expression.Expressions.and;
 import static org.ruvale.query.expression.Expressions.clamp;
 import static org.ruvale.query.expression.Expressions.constant;
 import static org.ruvale.query.expression.Expressions.divide;
-import static org.ruvale.query.expression.Expressions.lessOrEqual;
 import static org.ruvale.query.expression.Expressions.replace;
 import static org.ruvale.query.expression.Expressions.subtract;
-import static org.ruvale.query.expression.Implications.provesImplication;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -27,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Interval;
 import org.ruvale.query.measure.BoundedValue;
+import org.ruvale.query.measure.Excess;
 import org.ruvale.query.measure.FollowUp;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.Measure.Model;
@@ -143,26 +142,14 @@ final class MeasureReader {
   }
 
   private Measure readMean(DocumentNode node) {
-    BoundedValue bounded = readBounded(node);
+    return new Measure.Mean(readBounded(node), readExcesses(node));
+  }
+
+  private List<Excess> readExcesses(DocumentNode node) {
     SqlValue value = scope.bindExpression(node.getField("value")).requireNumeric();
     BoundedValue clamped =
         bound(value, node.getField("min").readNumber(), node.getField("max").readNumber());
-    Interval bounds = add(clamped.steps(), constant(clamped.offset())).getRange();
-    long extension = Math.ceilDiv(clamped.range(), 2);
-    Expression exact = value.withScale(clamped.scale()).value();
-    Expression premise = and(cohort, value.present());
-    var extensions =
-        new Interval(
-            provesImplication(premise, lessOrEqual(constant(bounds.min()), exact)) ? 0 : -extension,
-            provesImplication(premise, lessOrEqual(exact, constant(bounds.max()))) ? 0 : extension);
-    Expression wide = clamp(exact, bounds.add(extensions));
-    Interval range = wide.getRange().union(bounds);
-    long maxExcess = Math.max(bounds.min() - range.min(), range.max() - bounds.max());
-    return new Measure.Mean(
-        bounded,
-        maxExcess == 0
-            ? null
-            : new Measure.Excess(toBoundedValue(wide, range, clamped.scale()), clamped, maxExcess));
+    return Excesses.listExcesses(value, clamped, cohort);
   }
 
   private Measure readQuantiles(DocumentNode node) {
@@ -286,7 +273,10 @@ final class MeasureReader {
   private RegressionTerm readTerm(String name, DocumentNode node) {
     if (node.isMapping() && node.findField("min").or(() -> node.findField("max")).isPresent()) {
       return new RegressionTerm(
-          name, readBounded(node.checkFields("value", "min", "max")), List.of());
+          name,
+          readBounded(node.checkFields("value", "min", "max")),
+          List.of(),
+          readExcesses(node));
     }
     Categorical term = Categorical.read(node, scope).removeExcludedLevels(cohort);
     if (term.labels().size() < 2) {

@@ -137,7 +137,9 @@ final class SqlOperators {
               greatest ? Expressions.max(a, b) : Expressions.min(a, b),
               or(result.present(), next.present()));
     }
-    return result;
+    // Groups, reference levels and weights follow the declared order, not that of the comparison.
+    return result.withLevelOrder(
+        operands.stream().flatMap(x -> x.levels().stream()).distinct().toList());
   }
 
   /**

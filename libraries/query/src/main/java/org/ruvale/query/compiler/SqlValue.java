@@ -120,6 +120,13 @@ record SqlValue(
     return new SqlValue(type, multiply(value, constant(factor)), present, newScale, levels, scaled);
   }
 
+  /** Returns the same value, with its levels in {@code order}, a permutation of them. */
+  SqlValue withLevelOrder(List<String> order) {
+    return type == SqlType.TEXT
+        ? new SqlValue(type, mapLevels(order::indexOf), present, scale, order, literals)
+        : this;
+  }
+
   /** Returns the expression that maps each text to {@code mapping}'s result. */
   Expression mapLevels(ToLongFunction<String> mapping) {
     List<Long> results = levels.stream().map(mapping::applyAsLong).toList();

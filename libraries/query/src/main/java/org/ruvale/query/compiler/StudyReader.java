@@ -2,10 +2,12 @@ package org.ruvale.query.compiler;
 
 import static org.ruvale.query.QueryLimits.MAX_ATTRITION_STEPS;
 import static org.ruvale.query.QueryLimits.MAX_MEASURES;
+import static org.ruvale.query.expression.Expressions.TRUE;
+import static org.ruvale.query.expression.Expressions.and;
 import static org.ruvale.query.expression.Expressions.andAll;
-import static org.ruvale.query.expression.Expressions.clamp;
 import static org.ruvale.query.expression.Expressions.constant;
-import static org.ruvale.query.expression.Expressions.subtract;
+import static org.ruvale.query.expression.Expressions.less;
+import static org.ruvale.query.expression.Expressions.splitOperands;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +15,8 @@ import java.util.Map;
 import java.util.Optional;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Implications;
-import org.ruvale.query.expression.Interval;
+import org.ruvale.query.expression.Input;
+import org.ruvale.query.expression.Operator;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.Study;
 import org.ruvale.query.measure.Study.AttritionStep;
@@ -21,9 +24,6 @@ import org.ruvale.query.syntax.DocumentNode;
 
 /** Reads {@code cohort}, {@code attrition}, and {@code measure} or {@code measures}. */
 final class StudyReader {
-  /** A person's records past {@code limit} are counted up to this multiple of it. */
-  private static final int MAX_EXCESS_RATIO = 4;
-
   private final DocumentNode root;
   private final PersonScope scope;
   private final Optional<IndexDefinition> index;
@@ -80,10 +80,21 @@ final class StudyReader {
       conditions.removeIf(condition -> Implications.provesImplication(cohort, condition));
       entries.add(new Study.Entry(name, measure, andAll(conditions)));
     });
-    Optional<Study.Truncation> truncation =
-        index.filter(IndexDefinition::all).map(x -> createTruncation(variables, x.limit()));
+    if (index.filter(IndexDefinition::all).isEmpty()) {
+      return new Study(List.copyOf(entries), usesNames, TRUE, List.copyOf(attrition), null);
+    }
+    List<Expression> conjuncts = splitOperands(Operator.AND, getFilter());
+    Expression steps = andAll(attrition.stream().map(AttritionStep::condition).toList());
+    Study.Truncation truncation = createTruncation(variables, and(getFilter(), steps));
+    // The filter must keep all units of a person or none, for the truncation's sake.
+    filters.clear();
+    conjuncts.stream().filter(variables::isConstantWithinPerson).forEach(filters::add);
     return new Study(
-        List.copyOf(entries), usesNames, List.copyOf(attrition), truncation.orElse(null));
+        List.copyOf(entries),
+        usesNames,
+        andAll(conjuncts.stream().filter(x -> !filters.contains(x)).toList()),
+        List.copyOf(attrition),
+        truncation);
   }
 
   private static Map<String, DocumentNode> readNamedFields(DocumentNode node, int maxCount) {
@@ -94,9 +105,20 @@ final class StudyReader {
     return node.readOrderedFields();
   }
 
-  private static Study.Truncation createTruncation(Variables variables, int limit) {
-    int maxExcess = MAX_EXCESS_RATIO * limit;
-    Expression excess = subtract(variables.countIndexRecords(), constant(limit));
-    return new Study.Truncation(clamp(excess, new Interval(0, maxExcess)), maxExcess);
+  /** A condition that reads other records relative to the index is unknown past the limit. */
+  private Study.Truncation createTruncation(Variables variables, Expression retained) {
+    List<Expression> conjuncts = splitOperands(Operator.AND, retained);
+    Expression qualifies = andAll(conjuncts.stream().filter(StudyReader::readsOnlyIndex).toList());
+    int limit = index.orElseThrow().limit();
+    return new Study.Truncation(
+        qualifies,
+        less(constant(limit), variables.countIndexRecords(TRUE)),
+        variables.countIndexRecords(qualifies),
+        limit);
+  }
+
+  private static boolean readsOnlyIndex(Expression condition) {
+    return Expression.listInputs(List.of(condition)).stream()
+        .noneMatch(input -> input.getInput() instanceof Input.VariableValue);
   }
 }

@@ -72,13 +72,31 @@ final class Variables {
                     && RecordParts.isSiteExpression(x.filter));
   }
 
-  /** Returns the number of the person's records that qualify as index records. */
-  Expression countIndexRecords() {
-    Expression filter = index.orElseThrow().filter();
+  /**
+   * Returns the number of the person's records that qualify as index records, and meet {@code
+   * condition}.
+   */
+  Expression countIndexRecords(Expression condition) {
+    Expression filter = and(index.orElseThrow().filter(), condition);
     return addReduction(
         new Reduction(Aggregate.EXISTS, filter, Optional.empty(), false, TRUE, Interval.BOOLEAN),
         Aggregate.COUNT,
         TRUE);
+  }
+
+  /** Returns whether a person expression has the same value for each index record of a person. */
+  boolean isConstantWithinPerson(Expression expression) {
+    return Expression.listInputs(List.of(expression)).stream()
+        .allMatch(input ->
+            input.getInput() instanceof Input.VariableValue(int reductionIndex)
+                && ignoresIndex(reductions.get(reductionIndex)));
+  }
+
+  private static boolean ignoresIndex(Reduction reduction) {
+    return reduction.window.isEmpty()
+        && !reduction.excludeIndex
+        && Expression.listInputs(List.of(reduction.filter, reduction.value)).stream()
+            .noneMatch(input -> input.getInput() instanceof Input.OfIndex);
   }
 
   private SqlValue readVariable(DocumentNode node) {
@@ -155,7 +173,9 @@ final class Variables {
           addReduction(exists, least ? Aggregate.MIN : Aggregate.MAX, date), present);
     }
     SqlValue operand = SqlOperators.unify(List.of(value), ordersValues).getFirst();
-    return operand.withExpressions(addReduction(exists, aggregate, operand.value()), present);
+    return operand
+        .withExpressions(addReduction(exists, aggregate, operand.value()), present)
+        .withLevelOrder(value.levels());
   }
 
   private DateBounds inferDates(Reduction records) {

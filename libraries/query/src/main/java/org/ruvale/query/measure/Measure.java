@@ -16,16 +16,8 @@ public sealed interface Measure {
   record StandardizedRate(Expression event, List<Factor> strata, List<Double> weights)
       implements Measure {}
 
-  /** {@code excess} is null if the type of the value allows none outside the bounds. */
-  record Mean(BoundedValue value, @Nullable Excess excess) implements Measure {}
-
-  /**
-   * What clamping removes from a value: {@code wide - clamped}, which have the same scale.
-   *
-   * @param wide the value, clamped to wider bounds
-   * @param maxSteps the largest magnitude of the difference
-   */
-  record Excess(BoundedValue wide, BoundedValue clamped, long maxSteps) {}
+  /** {@code excesses} has the bounds that the value can exceed. */
+  record Mean(BoundedValue value, List<Excess> excesses) implements Measure {}
 
   /**
    * Quantiles of a histogram that covers the value's whole range.

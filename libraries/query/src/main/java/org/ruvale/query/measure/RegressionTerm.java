@@ -7,8 +7,13 @@ import org.ruvale.query.plan.Tabulation.Factor;
  * A covariate or an outcome. A Boolean is a number of range 1.
  *
  * @param levels the labels of a categorical term, whose value is the level's index; else empty
+ * @param excesses the bounds that a number can exceed
  */
-public record RegressionTerm(String name, BoundedValue value, List<String> levels) {
+public record RegressionTerm(
+    String name, BoundedValue value, List<String> levels, List<Excess> excesses) {
+  public RegressionTerm(String name, BoundedValue value, List<String> levels) {
+    this(name, value, levels, List.of());
+  }
 
   /** Whether the term needs several indicator columns; two levels need one, like a Boolean. */
   public boolean isMultilevel() {

@@ -9,16 +9,20 @@ import org.ruvale.query.expression.Expressions;
  * Everything that a query releases about its cohort.
  *
  * @param usesNames whether the query has {@code measures} rather than {@code measure}
+ * @param cohort the conditions of the cohort that the tabulation's filter lacks, so that {@code
+ *     truncation} sees all units of a person
  */
 public record Study(
     List<Entry> entries,
     boolean usesNames,
+    Expression cohort,
     List<AttritionStep> attrition,
     @Nullable Truncation truncation) {
 
   /** Returns the condition for a unit to remain after all steps of {@code attrition}. */
   public Expression getRetainedCondition() {
-    return Expressions.andAll(attrition.stream().map(AttritionStep::condition).toList());
+    return Expressions.and(
+        cohort, Expressions.andAll(attrition.stream().map(AttritionStep::condition).toList()));
   }
 
   /**
@@ -33,7 +37,24 @@ public record Study(
   /**
    * The index records that {@code limit} leaves out.
    *
-   * @param excess the number of such records of the unit's person, at most {@code maxExcess}
+   * @param qualifies the conditions of the cohort that read the index record alone
+   * @param isTruncated whether the unit's person has more than {@code limit} index records
+   * @param recordCount the person's index records with {@code qualifies}, also past {@code limit}
    */
-  public record Truncation(Expression excess, int maxExcess) {}
+  public record Truncation(
+      Expression qualifies, Expression isTruncated, Expression recordCount, int limit) {
+    /** Persons with more records than this multiple of the limit are counted separately. */
+    public static final int NARROW_RATIO = 4;
+
+    /** Those persons' records are counted up to this multiple of that. */
+    public static final int WIDE_RATIO = 64;
+
+    public long getNarrowCap() {
+      return (long) NARROW_RATIO * limit;
+    }
+
+    public long getWideCap() {
+      return WIDE_RATIO * getNarrowCap();
+    }
+  }
 }

@@ -58,7 +58,7 @@ final class CountedSets {
     if (values.size() <= MeasureStatistics.MOMENT_COUNT) {
       for (int row = 0; row < values.size(); row++) {
         Expression hasValue = equal(mean.value().steps(), constant(values.get(row)));
-        addSet(hasValue, selectRows(row, row + 1), "/standard_deviation");
+        addSet(hasValue, selectRows(row, row + 1), "/mean");
       }
     }
   }

@@ -50,9 +50,6 @@ public final class DisclosureControl {
   /** The part of epsilon for {@link SeparationFlags}, if the study has any. */
   private static final double SEPARATION_SHARE = 0.1;
 
-  /** The part of a Newton fit's epsilon for the thresholded counts that it starts from. */
-  private static final double FIT_START_SHARE = 0.08;
-
   /** Keeps the noise of a fit's smallest vector within 61 bits. */
   private static final double MIN_FIT_EPSILON = 0.005;
 
@@ -167,7 +164,7 @@ public final class DisclosureControl {
 
   private Mechanism buildMechanism() {
     for (Component component : components) {
-      double share = getShare(component) * (component.design() == null ? 1 : FIT_START_SHARE);
+      double share = getShare(component) * component.sectionShare();
       List<StatisticVector> vectors =
           component.section().rows().stream().map(Row::vector).distinct().toList();
       double totalWeight = vectors.stream().mapToDouble(vector -> vector.weight).sum();
@@ -270,12 +267,13 @@ public final class DisclosureControl {
       addFit(
           component.design(),
           component.fitUsesTable(),
-          getShare(component) * (1 - FIT_START_SHARE));
+          getShare(component) * (1 - component.sectionShare()));
     }
     flags.forEach(
         flag -> releases.add(new Release(List.of(), listThresholds(flag), component.pooled())));
     return new Part(
         section.rows().size(),
+        component.firstExcessRow(),
         countLevels(component) + flags.size(),
         rows.getFirst().vector().sensitivity,
         thresholds.stream().mapToLong(SizedThreshold::likelyReleasedCount).max().orElseThrow(),

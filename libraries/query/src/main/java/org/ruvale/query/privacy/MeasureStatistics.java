@@ -33,13 +33,10 @@ public final class MeasureStatistics {
   private static final long MAX_BERNSTEIN_RANGE = 1 << 17;
 
   /** The count, mean and variance determine the count of each of this many values. */
-  static final int MOMENT_COUNT = 3;
+  public static final int MOMENT_COUNT = 3;
 
   /** Times are summed in each cell as histograms of their digits in this base. */
   private static final int DIGIT_BASE = 4;
-
-  /** The part of a mean's epsilon that measures the bias of clamping. */
-  private static final double EXCESS_SHARE = 0.2;
 
   private MeasureStatistics() {}
 
@@ -50,8 +47,7 @@ public final class MeasureStatistics {
           thresholdEventAndComplement(List.of(), event, List.of());
       case Measure.StandardizedRate rate ->
           thresholdEventAndComplement(rate.strata(), rate.event(), List.of());
-      case Measure.Mean(BoundedValue value, Measure.Excess excess) ->
-          excess == null ? specifyMean(value) : appendExcess(specifyMean(value), excess);
+      case Measure.Mean mean -> specifyMean(mean.value());
       case Measure.Quantiles x -> thresholdTotal(countCells(List.of(x.bin())), List.of());
       case Measure.Incidence(BoundedValue days, Expression event) -> {
         var vector = new StatisticVector("person time", days.getRadius(), 1);
@@ -124,25 +120,6 @@ public final class MeasureStatistics {
         List.of(
             ThresholdedCount.ofSum(bernstein ? List.of(0, 1, 3) : List.of(0, 3), main.sensitivity),
             ThresholdedCount.ofSum(listIndexes(0, bernstein ? 3 : 2), main.sensitivity)));
-  }
-
-  /** Appends a row with the sum of what clamping removes. */
-  private static Section appendExcess(Section mean, Measure.Excess excess) {
-    double meanWeight =
-        mean.rows().stream().map(Row::vector).distinct().mapToDouble(x -> x.weight).sum();
-    var vector =
-        new StatisticVector(
-            "excess over the bounds",
-            excess.maxSteps(),
-            meanWeight * EXCESS_SHARE / (1 - EXCESS_SHARE));
-    LinearForm sum = sumValues(excess.wide()).plus(sumValues(excess.clamped()), -1);
-    return new Section(
-        Stream.concat(mean.rows().stream(), Stream.of(new Row(vector, sum))).toList(),
-        mean.thresholdedCounts());
-  }
-
-  private static LinearForm sumValues(BoundedValue value) {
-    return combineMoments(value, value.offset(), 1, 0);
   }
 
   /** Thresholds the units with each value if the result determines them, else those without it. */

@@ -28,6 +28,7 @@ public record Mechanism(
   /**
    * The layout of one section's releases.
    *
+   * @param firstExcessRow the first statistic of what clamping removes, if the measure has any
    * @param unitWeight what one unit adds to a count in the section's first vector
    * @param likelyReleasedCount the smallest thresholded count that passes its threshold in 95% of
    *     runs
@@ -35,6 +36,7 @@ public record Mechanism(
    */
   public record Part(
       int statisticCount,
+      int firstExcessRow,
       int flagCount,
       long unitWeight,
       long likelyReleasedCount,

@@ -3,6 +3,8 @@ package org.ruvale.query.privacy;
 import static org.ruvale.query.expression.Expressions.TRUE;
 import static org.ruvale.query.expression.Expressions.and;
 import static org.ruvale.query.expression.Expressions.constant;
+import static org.ruvale.query.expression.Expressions.less;
+import static org.ruvale.query.expression.Expressions.min;
 import static org.ruvale.query.expression.Expressions.not;
 import static org.ruvale.query.expression.Expressions.select;
 
@@ -23,10 +25,15 @@ import org.ruvale.query.privacy.Section.ThresholdedCount;
 final class StudyStatistics {
   private static final double TRUNCATION_SHARE = 0.1;
 
+  /** The part of a Newton fit's epsilon for the thresholded counts that it starts from. */
+  private static final double FIT_START_SHARE = 0.08;
+
   /**
    * A section with its share of epsilon.
    *
    * @param prefix precedes the names of the section's vectors in a dry run
+   * @param sectionShare the section's part of {@code share}; the rest is for {@code design}
+   * @param firstExcessRow the first row of {@link ExcessStatistics}, if the measure has any
    * @param pooled whether the section covers all groups together
    * @param design the Newton fit that follows the section, within the same share
    * @param fitUsesTable see {@link Measure.NewtonRegression#usesTable}
@@ -36,12 +43,15 @@ final class StudyStatistics {
       String prefix,
       Section section,
       double share,
+      double sectionShare,
+      int firstExcessRow,
       boolean pooled,
       ModelFit.@Nullable Design design,
       boolean fitUsesTable,
       List<CountedSet> countedSets) {
     static Component createPooled(String prefix, Section section, double share) {
-      return new Component(prefix, section, share, true, null, false, List.of());
+      return new Component(
+          prefix, section, share, 1, section.rows().size(), true, null, false, List.of());
     }
   }
 
@@ -55,9 +65,12 @@ final class StudyStatistics {
     Expression retained = study.getRetainedCondition();
     var components = new ArrayList<Component>();
     for (Study.Entry entry : study.entries()) {
+      var excess = new ExcessStatistics(entry.measure());
+      boolean hasFit = entry.measure() instanceof Measure.NewtonRegression;
+      double mainShare = hasFit ? FIT_START_SHARE : 1 - excess.getShare();
+      Section main = MeasureStatistics.specifyMeasure(entry.measure());
       Section section =
-          MeasureStatistics.specifyMeasure(entry.measure())
-              .restrictTo(and(retained, entry.complete()));
+          excess.appendRows(main, mainShare).restrictTo(and(retained, entry.complete()));
       if (!entry.complete().equals(TRUE)) {
         section = section.appendDisjointCount(and(retained, not(entry.complete())));
       }
@@ -66,6 +79,8 @@ final class StudyStatistics {
               study.usesNames() ? entry.name() + ": " : "",
               section,
               share,
+              hasFit ? mainShare + excess.getShare() : 1,
+              main.rows().size(),
               false,
               entry.measure() instanceof Measure.NewtonRegression regression
                   ? FitStatistics.createDesign(regression, and(retained, entry.complete()))
@@ -76,7 +91,10 @@ final class StudyStatistics {
     }
     if (!study.attrition().isEmpty()) {
       components.add(
-          Component.createPooled("attrition: ", specifyAttrition(study.attrition()), share));
+          Component.createPooled(
+              "attrition: ",
+              specifyAttrition(study.attrition()).restrictTo(study.cohort()),
+              share));
     }
     if (truncation != null) {
       components.add(Component.createPooled("", specifyTruncation(truncation), TRUNCATION_SHARE));
@@ -100,18 +118,44 @@ final class StudyStatistics {
   }
 
   /**
-   * Rows: the sums of {@code maxExcess - excess} and of {@code excess}. The flag thresholds the
-   * last.
+   * Rows: a remainder; the qualifying units; the excess of the persons with few records; and, of
+   * those with many, the excess and its distance from the wide cap. A person with an excess has
+   * {@code limit} units, and each adds the person's records less {@code limit} if it qualifies.
+   * That can be negative, but the sum over the person's units is {@code limit} times the excess. So
+   * each person adds to each row a non-negative sum, which the pooled release needs. The flag
+   * thresholds the last three rows.
    */
   private static Section specifyTruncation(Study.Truncation truncation) {
-    int max = truncation.maxExcess();
-    var vector = new StatisticVector("truncated records", max, 1);
-    LinearForm excess = LinearForm.sumProducts(truncation.excess(), TRUE);
+    long limit = truncation.limit();
+    long wideCap = truncation.getWideCap();
+    long unitWeight = Study.Truncation.WIDE_RATIO * limit;
+    var vector = new StatisticVector("truncated records", wideCap + unitWeight, 1);
+    Expression hasMany = less(constant(truncation.getNarrowCap()), truncation.recordCount());
+    Expression hasFew = and(truncation.isTruncated(), not(hasMany));
+    LinearForm qualifying = LinearForm.sumProducts(truncation.qualifies(), TRUE);
+    LinearForm narrow =
+        LinearForm.sumProducts(
+                min(truncation.recordCount(), constant(truncation.getNarrowCap())), TRUE)
+            .plus(qualifying, -limit)
+            .restrictTo(hasFew)
+            .times(Study.Truncation.WIDE_RATIO);
+    LinearForm wide =
+        LinearForm.sumProducts(min(truncation.recordCount(), constant(wideCap)), TRUE)
+            .plus(qualifying, -limit)
+            .restrictTo(hasMany);
+    var forms =
+        new ArrayList<>(
+            List.of(
+                qualifying.times(unitWeight),
+                narrow,
+                wide,
+                LinearForm.sumProducts(hasMany, TRUE).times(wideCap).plus(wide, -1)));
+    forms.addFirst(
+        forms.stream()
+            .reduce(LinearForm.UNIT_COUNT.times(vector.sensitivity), (a, b) -> a.plus(b, -1)));
     return new Section(
-        List.of(
-            new Row(vector, LinearForm.UNIT_COUNT.times(max).plus(excess, -1)),
-            new Row(vector, excess)),
-        List.of(ThresholdedCount.ofSum(List.of(0, 1), max)),
-        List.of(List.of(ThresholdedCount.ofSum(List.of(1), max))));
+        forms.stream().map(form -> new Row(vector, form)).toList(),
+        List.of(ThresholdedCount.ofSum(MeasureStatistics.listIndexes(0, 5), vector.sensitivity)),
+        List.of(List.of(ThresholdedCount.ofSum(MeasureStatistics.listIndexes(2, 5), wideCap))));
   }
 }

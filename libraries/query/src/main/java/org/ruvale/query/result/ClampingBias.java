@@ -2,79 +2,71 @@ package org.ruvale.query.result;
 
 import static org.ruvale.query.result.Estimates.formatNumbers;
 
-import com.google.common.collect.ImmutableSortedMultiset;
 import org.hipparchus.special.Erf;
-import org.ruvale.query.measure.BoundedValue;
+import org.ruvale.query.measure.Excess;
 import org.ruvale.query.measure.Measure;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Widens a mean's interval by what clamping has removed, or withholds the mean if that is much. */
 final class ClampingBias {
-  /** Noise alone passes this many standard deviations on one side in under 0.4% of cells. */
-  private static final double MIN_SIGNAL_TO_NOISE = 3.5;
-
-  /** The measured excess is capped too, and a long tail has up to this multiple of it. */
-  private static final double TAIL_FACTOR = 2;
-
   /** The largest allowance without a warning, in standard deviations of the values. */
   private static final double MAX_RELATIVE_ALLOWANCE = 0.1;
 
+  /** The largest allowance for the variance of the values, relative to it. */
+  private static final double MAX_RELATIVE_VARIANCE_BIAS = 0.5;
+
+  /** A mean is often withheld once its excess is detected, so a release selects negative noise. */
+  private static final double MARGIN_DEVIATIONS = 3;
+
   private ClampingBias() {}
 
-  /**
-   * {@code cell} has the estimates of the clamped values, and {@code row} the sum of the excess.
-   */
-  static void adjustCell(Measure.Excess excess, Released released, int row, ObjectNode cell) {
-    // The excess is counted in units at the cap, so that a large sum proves many persons.
-    double cap = (double) excess.maxSteps();
-    double biasPerUnit = cap * excess.wide().getStepSize() / cell.get("count").asDouble();
+  /** {@code cell} has the estimates of the clamped values. */
+  static void adjustCell(Measure.Mean measure, Released released, ObjectNode cell) {
+    double count = cell.get("count").asDouble();
     double mean = cell.get("mean").asDouble();
     double deviation = cell.get("standard_deviation").asDouble();
-    double detectionLimit =
-        (double) released.thresholds().getMinCellSize() * released.getDesignEffect()
-            + MIN_SIGNAL_TO_NOISE * Math.sqrt(released.getNoiseVariance(row)) / cap;
-    double threshold =
-        released
-            .thresholds()
-            .getThreshold(ImmutableSortedMultiset.of(released.getNoiseScale(row)), cap);
+    double span = measure.value().range() * measure.value().getStepSize();
     double[] interval =
         cell.get("confidence_interval").valueStream().mapToDouble(JsonNode::asDouble).toArray();
-    for (int sign = -1; sign <= 1; sign += 2) {
-      double bound = getBound(excess.clamped(), sign);
-      if (getBound(excess.wide(), sign) == bound) {
-        continue;
+    for (ExcessBound bound :
+        ExcessBound.readBounds(measure.excesses(), MARGIN_DEVIATIONS, released)) {
+      Excess excess = bound.excess();
+      int sign = excess.sign();
+      double halfWidth = Math.abs(interval[(sign + 1) / 2] - mean);
+      double allowance = bound.sum() / count;
+      if (bound.isDetected() && allowance > MAX_RELATIVE_ALLOWANCE * deviation) {
+        cell.set("clamped_mean", cell.get("mean")).putNull("mean").putNull("confidence_interval");
+        cell.putNull("standard_deviation");
+        cell.put(
+            "warning",
+            "mean is null, because clamped_mean is biased by " + bound.describeCause("values"));
+        return;
       }
-      double origin = getBound(excess.clamped(), -sign);
-      double unitCount = sign * released.values()[row] / cap;
-      boolean isDetected = unitCount >= detectionLimit;
-      // A duration or a count ends at 0 without a tail.
-      double predicted =
-          bound == 0
-              ? 0
-              : predictExcess(sign * (mean - origin), deviation, sign * (bound - origin));
-      // The interval shows the allowance, so a sum below its threshold counts as the threshold.
-      double allowance =
-          TAIL_FACTOR
-              * (isDetected
-                  ? Math.max(unitCount, threshold) * biasPerUnit
-                  : Math.min(detectionLimit * biasPerUnit, predicted));
-      interval[(sign + 1) / 2] += sign * allowance;
-      String cause = sign > 0 ? "values above max; raise max" : "values below min; lower min";
-      if (allowance > MAX_RELATIVE_ALLOWANCE * deviation) {
-        if (isDetected) {
-          cell.set("clamped_mean", cell.get("mean")).putNull("mean").putNull("confidence_interval");
-          cell.put("warning", "mean is null, because clamped_mean is biased by " + cause);
-          return;
+      double distance = sign * (excess.bound() - mean);
+      if (bound.isDetected()
+          && allowance * (2 * distance + excess.cap())
+              > MAX_RELATIVE_VARIANCE_BIAS * deviation * deviation) {
+        cell.putNull("standard_deviation");
+        Estimates.appendNote(
+            cell, "standard_deviation is null: it is biased by " + bound.describeCause("values"));
+      }
+      if (!bound.isSuspected() && allowance > 0) {
+        double predicted =
+            ExcessBound.TAIL_FACTOR
+                * Math.min(
+                    bound.detectionLimit() / count,
+                    predictExcess(span - distance, deviation, span));
+        if (predicted > MAX_RELATIVE_ALLOWANCE * deviation) {
+          cell.put("warning", "the mean may be biased by " + bound.describeCause("values"));
         }
-        cell.put("warning", "the mean may be biased by " + cause);
+        double tailFactor =
+            Math.clamp(excess.maxExcess() / excess.cap(), 1, ExcessBound.TAIL_FACTOR);
+        allowance = predicted + StrictMath.hypot(halfWidth, tailFactor * allowance) - halfWidth;
       }
+      interval[(sign + 1) / 2] += sign * allowance;
     }
     cell.set("confidence_interval", formatNumbers(interval));
-  }
-
-  private static double getBound(BoundedValue value, int sign) {
-    return (value.offset() + (sign > 0 ? value.range() : 0)) * value.getStepSize();
   }
 
   /** Returns the mean excess over {@code bound} of a lognormal variable with these moments. */

@@ -1,34 +1,36 @@
 package org.ruvale.query.result;
 
-import static org.ruvale.query.result.Estimates.computeHalfWidth;
 import static org.ruvale.query.result.Estimates.formatNumber;
-import static org.ruvale.query.result.Estimates.formatNumbers;
 
 import java.util.BitSet;
 import java.util.List;
-import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
-import org.ruvale.query.measure.Study;
 import org.ruvale.query.measure.Study.AttritionStep;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** Writes which units a result leaves out: by attrition, by a null, or by the index's limit. */
+/** Writes which units a result leaves out: by attrition, or by a null. */
 final class CohortTables {
   /** Hides the suppressed groups, whose total is the last count minus the released cells. */
   private static final long GROUPED_COUNT_ROUNDING = 20;
-
-  private static final double MIN_REPORTED_TRUNCATED_SHARE = 0.01;
 
   private CohortTables() {}
 
   /**
    * A count is shown only if its flag has passed: the next step excludes enough persons or, after
    * the last step, enough remain. So two shown counts differ by at least that many.
+   *
+   * @param shownCount the units of the released groups, if some group is suppressed
    */
   static void writeAttrition(
-      List<AttritionStep> steps, boolean hasGroups, Released released, ArrayNode table) {
+      List<AttritionStep> steps,
+      boolean hasGroups,
+      OptionalLong shownCount,
+      Released released,
+      ArrayNode table) {
+    long minimum = (long) released.thresholds().getMinCellSize() * released.getDesignEffect();
     long unit = hasGroups ? GROUPED_COUNT_ROUNDING : 1;
     int end = steps.size() + 1;
     int nextShown = end;
@@ -39,7 +41,12 @@ final class CohortTables {
       if (nextShown == end) {
         // Only the last shown count is rounded: several roundings would narrow the total.
         long total = released.sumValues(row, end);
-        roundingError = roundCount(total, unit) - total;
+        // Suppressed groups count as the minimum, or a rounding edge would bound them tightly.
+        long padding =
+            shownCount.isPresent()
+                ? Math.clamp(shownCount.getAsLong() + minimum - total, 0, minimum)
+                : 0;
+        roundingError = roundCount(total + padding, unit) - total;
       }
       if (row < steps.size()) {
         boolean showsExcluded = isShown && isAdjacent;
@@ -81,7 +88,8 @@ final class CohortTables {
       return;
     }
     cell.putNull("missing");
-    cell.put("note", "missing is null: too few persons, or none, have a null; counts include them");
+    Estimates.appendNote(
+        cell, "missing is null: too few persons, or none, have a null; counts include them");
     for (ObjectNode parent : listCellAndIntervals(cell)) {
       for (String field : List.of("count", "at_risk")) {
         if (parent.hasNonNull(field)) {
@@ -103,45 +111,5 @@ final class CohortTables {
 
   private static long roundCount(long count, long unit) {
     return Math.floorDiv(count + unit / 2, unit) * unit;
-  }
-
-  /** Each unit carries its person's excess records, and a person with any has all their units. */
-  static void writeTruncation(Study.Truncation truncation, Released released, ObjectNode result) {
-    int limit = released.getDesignEffect();
-    double unitCount =
-        (double)
-            Math.max(
-                1,
-                roundCount(
-                    released.sumValues(0, 2) / truncation.maxExcess(),
-                    GROUPED_COUNT_ROUNDING * limit));
-    boolean isKnown = released.passed() && released.flags().getFirst();
-    double excess = isKnown ? (double) released.values()[1] / limit : 0;
-    double error =
-        isKnown
-            ? computeHalfWidth(
-                excess * truncation.maxExcess(), released.getNoiseVariance(1) / limit / limit)
-            : released.getThreshold(1) * truncation.maxExcess() / limit;
-    double lower = Math.max(0, excess - error);
-    double upper = released.passed() ? (excess + error) / (unitCount + excess + error) : 1;
-    double share = isKnown ? excess / (unitCount + excess) : Double.NaN;
-    result.set("truncated_share", formatNumber(share));
-    result.set("truncated_share_interval", formatNumbers(lower / (unitCount + lower), upper));
-    if (upper >= MIN_REPORTED_TRUNCATED_SHARE) {
-      result.put(
-          "warning",
-          String.format(
-              Locale.ROOT,
-              "%s of the index records are past limit: %d and left out, so the result describes"
-                  + " only each person's first %2$d; %s",
-              !released.passed()
-                  ? "an unknown share"
-                  : String.format(
-                      Locale.ROOT,
-                      isKnown ? "%.1f%% or more" : "up to %.1f%%",
-                      100 * (isKnown ? share : upper)),
-              limit,
-              isKnown ? "raise limit" : "a larger cohort or epsilon would measure that share"));
-    }
   }
 }

@@ -67,7 +67,8 @@ final class CountSeparation {
   }
 
   private boolean isNewlyShown(CountedSet set, ObjectNode cell) {
-    return cell.at(set.pointer()).isNumber()
+    return (cell.at(set.pointer()).isNumber()
+            || (set.pointer().equals("/mean") && cell.hasNonNull("clamped_mean")))
         && shownCounts.stream().noneMatch(count -> count.set.members().equals(set.members()));
   }
 

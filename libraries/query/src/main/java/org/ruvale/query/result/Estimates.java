@@ -5,6 +5,7 @@ import java.math.MathContext;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The arithmetic of 95% intervals and the JSON form of estimates. */
 final class Estimates {
@@ -27,6 +28,11 @@ final class Estimates {
     return Math.sqrt(
         NORMAL_QUANTILE * NORMAL_QUANTILE * samplingVariance
             + LAPLACE_QUANTILE * LAPLACE_QUANTILE * noiseVariance);
+  }
+
+  /** Adds {@code text} to the cell's {@code note}. */
+  static void appendNote(ObjectNode cell, String text) {
+    cell.put("note", cell.has("note") ? cell.get("note").asString() + "; " + text : text);
   }
 
   /** Rounds to ten significant digits; a value that is not finite becomes null. */

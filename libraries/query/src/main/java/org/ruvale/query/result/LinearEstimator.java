@@ -33,6 +33,11 @@ final class LinearEstimator {
 
   private static final double MIN_RELATIVE_EIGENVALUE = 1e-10;
 
+  /** A bias of a fifth of the standard error lowers the coverage by under half a point. */
+  private static final double MAX_IGNORED_VARIANCE_RATIO = 1.04;
+
+  private static final double VARIANCE_ROUNDING_RATIO = 1.4;
+
   /** A column of the design or the outcome; its value is {@code unit * (contrast + shift)}. */
   private record Column(Contrast contrast, double radius, BigDecimal unit, BigDecimal shift) {}
 
@@ -45,6 +50,9 @@ final class LinearEstimator {
     ESTIMABLE,
     RELEASABLE
   }
+
+  /** The columns in the fit, and for each column and the outcome whether it may be shown. */
+  private record Selection(List<Integer> fitted, boolean[] isShown, boolean omitsNumber) {}
 
   private final Measure.LinearRegression measure;
   private final RegressionMoments moments;
@@ -85,47 +93,37 @@ final class LinearEstimator {
       scaled.addToEntry(entry.row, entry.column, value.doubleValue() / getScale(entry));
     }
     cell.put("count", released.values()[0]).set("terms", RegressionFit.formatTerms(measure));
-    boolean[] isShown = new boolean[size + 1];
-    var fitted = new ArrayList<>(List.of(0));
-    boolean hasReferences = true;
-    boolean omitsNumber = false;
-    for (int first = 1, end; first <= size; first = end) {
-      int term = columns.get(first).contrast.term();
-      end = first + (terms.get(term).isMultilevel() ? terms.get(term).levels().size() - 1 : 1);
-      Support reference = measureSupport(new Contrast(term, 0), true, released);
-      hasReferences &= reference == Support.RELEASABLE;
-      boolean needsReference = reference == Support.NONE;
-      for (int column = first; column < end; column++) {
-        Support support = measureSupport(columns.get(column).contrast, false, released);
-        isShown[column] = reference == Support.RELEASABLE && support == Support.RELEASABLE;
-        if (support != Support.NONE && !needsReference && column < size) {
-          fitted.add(column);
-        }
-        // Only an indicator's sum bounds how much the fit changes without its column.
-        omitsNumber |= !terms.get(term).isDiscrete() && !fitted.contains(column) && column < size;
-        needsReference &= support == Support.NONE;
-      }
+    Selection selection = selectColumns(Support.ESTIMABLE, released);
+    if (!isStable(scaled, selection.fitted, released)) {
+      // A level that is barely estimable must not cost the other coefficients.
+      selection = selectColumns(Support.RELEASABLE, released);
     }
-    isShown[0] = hasReferences;
-    boolean showsMoments = released.flags().getFirst() && Booleans.countTrue(isShown) == size + 1;
+    boolean[] isShown = selection.isShown;
+    List<Integer> fitted = selection.fitted;
+    boolean showsMoments =
+        released.flags().getFirst()
+            && Booleans.countTrue(isShown) == size + 1
+            && MomentCounts.provesAllMinimums(moments, released);
     cell.putNull("xtx").putNull("xty").putNull("yty");
     if (showsMoments) {
       writeMoments(gram, cell);
     }
     int[] indexes = Ints.toArray(fitted);
-    var decomposition = new EigenDecompositionSymmetric(scaled.getSubMatrix(indexes, indexes));
-    if (!isShown[size] || omitsNumber) {
+    if (!isShown[size] || selection.omitsNumber) {
       RegressionFit.writeNoFit(
           cell,
           null,
           "the cohort is too small for this epsilon: too few values of a term are far from its min or"
               + " from its max; narrow them");
-    } else if (released.values()[0] <= size || !isStable(decomposition, indexes, released)) {
+    } else if (released.values()[0] <= size || !isStable(scaled, fitted, released)) {
       RegressionFit.writeNoFit(cell, null, Estimates.UNSTABLE_FIT);
     } else {
       // A column outside the fit has the coefficient 0, which merges its few units with the rest.
       RealMatrix inverse = createRealMatrix(size, size);
-      RealMatrix partial = decomposition.getSolver().getInverse();
+      RealMatrix partial =
+          new EigenDecompositionSymmetric(scaled.getSubMatrix(indexes, indexes))
+              .getSolver()
+              .getInverse();
       for (int row = 0; row < indexes.length; row++) {
         for (int column = 0; column < indexes.length; column++) {
           inverse.setEntry(indexes[row], indexes[column], partial.getEntry(row, column));
@@ -134,10 +132,44 @@ final class LinearEstimator {
       int[] shownIndexes =
           IntStream.range(0, size).map(i -> isShown[i] && fitted.contains(i) ? i : -1).toArray();
       fitModel(scaled, inverse, fitted.size(), shownIndexes, released).writeFit(cell, null);
+      RegressionClamping.adjustCell(
+          terms.subList(1, terms.size()), describeFit(scaled, inverse), released, cell);
     }
     if (!showsMoments && !cell.has("warning")) {
-      cell.put("warning", "xtx, xty and yty are null: some pair of levels has too few persons");
+      cell.put(
+          "warning",
+          "xtx, xty and yty are null: some pair of levels has too few persons, or too few values"
+              + " within a level are far from a number's min or from its max");
     }
+  }
+
+  /** A level with less than {@code minSupport} is merged with its term's reference. */
+  private Selection selectColumns(Support minSupport, Released released) {
+    boolean[] isShown = new boolean[size + 1];
+    var fitted = new ArrayList<>(List.of(0));
+    boolean hasReferences = true;
+    boolean omitsNumber = false;
+    for (int first = 1, end; first <= size; first = end) {
+      int term = columns.get(first).contrast.term();
+      end = first + (terms.get(term).isMultilevel() ? terms.get(term).levels().size() - 1 : 1);
+      Support required = terms.get(term).isDiscrete() ? minSupport : Support.ESTIMABLE;
+      Support reference = measureSupport(new Contrast(term, 0), true, released);
+      hasReferences &= reference == Support.RELEASABLE;
+      boolean needsReference = reference.compareTo(required) < 0;
+      for (int column = first; column < end; column++) {
+        Support support = measureSupport(columns.get(column).contrast, false, released);
+        boolean isSupported = support.compareTo(required) >= 0;
+        isShown[column] = reference == Support.RELEASABLE && support == Support.RELEASABLE;
+        if (isSupported && !needsReference && column < size) {
+          fitted.add(column);
+        }
+        // Only an indicator's sum bounds how much the fit changes without its column.
+        omitsNumber |= !terms.get(term).isDiscrete() && !fitted.contains(column) && column < size;
+        needsReference &= !isSupported;
+      }
+    }
+    isShown[0] = hasReferences;
+    return new Selection(fitted, isShown, omitsNumber);
   }
 
   /** Judges a level's units, or the distance of a number's values from one of its bounds. */
@@ -202,8 +234,9 @@ final class LinearEstimator {
         .multiply(left.unit.multiply(right.unit));
   }
 
-  private boolean isStable(
-      EigenDecompositionSymmetric decomposition, int[] indexes, Released released) {
+  private boolean isStable(RealMatrix gram, List<Integer> fitted, Released released) {
+    int[] indexes = Ints.toArray(fitted);
+    var decomposition = new EigenDecompositionSymmetric(gram.getSubMatrix(indexes, indexes));
     for (int i = 0; i < indexes.length; i++) {
       double[] direction = new double[size + 1];
       for (int position = 0; position < indexes.length; position++) {
@@ -249,7 +282,79 @@ final class LinearEstimator {
                     * Math.max(0, residualSum)
                     / (released.values()[0] - rank))
             .add(coefficientNoise.multiplyTransposed(coefficientNoise));
-    return restoreUnits(coefficients, covariance, shownIndexes);
+    RegressionFit fit = restoreUnits(coefficients, covariance, shownIndexes);
+    allowForMergedLevels(gram, inverse, coefficients, fit);
+    return fit;
+  }
+
+  /**
+   * Adds to each variance the square of the bias that the merged levels can cause. A level's own
+   * coefficient would absorb the sum of its units' residuals, which the moments give.
+   */
+  private void allowForMergedLevels(
+      RealMatrix gram, RealMatrix inverse, double[] coefficients, RegressionFit fit) {
+    double residualSum = 0;
+    for (int column = 1; column < size; column++) {
+      if (inverse.getEntry(column, column) == 0) {
+        double score = gram.getEntry(column, size);
+        for (int other = 0; other < size; other++) {
+          score -= gram.getEntry(column, other) * coefficients[other];
+        }
+        residualSum += Math.abs(score) / (isIndicator(column) ? 1 : 2);
+      }
+    }
+    RegressionClamping.Fit description = describeFit(gram, inverse);
+    residualSum *= getUnitScale(size);
+    double interceptBias = residualSum / description.totalWeight();
+    for (int index = 1; index < size; index++) {
+      RegressionClamping.Column column = description.columns().get(index - 1);
+      double bias = column.getInfluence() * residualSum;
+      widenVariance(fit.covariance(), index, bias);
+      interceptBias += bias * column.meanMagnitude();
+    }
+    widenVariance(fit.covariance(), 0, interceptBias);
+  }
+
+  /** The widening is rounded up to coarse steps, as the residuals can count a level's few units. */
+  private static void widenVariance(RealMatrix covariance, int index, double bias) {
+    double variance = covariance.getEntry(index, index);
+    double ratio = 1 + bias * bias / variance;
+    if (variance > 0 && ratio > MAX_IGNORED_VARIANCE_RATIO) {
+      double exponent = Math.ceil(StrictMath.log(ratio) / StrictMath.log(VARIANCE_ROUNDING_RATIO));
+      covariance.multiplyEntry(index, index, StrictMath.pow(VARIANCE_ROUNDING_RATIO, exponent));
+    }
+  }
+
+  /** Converts the scaled {@code gram} and {@code inverse} to the variables' own units. */
+  private RegressionClamping.Fit describeFit(RealMatrix gram, RealMatrix inverse) {
+    double count = gram.getEntry(0, 0);
+    var described = new ArrayList<RegressionClamping.Column>();
+    for (int index = 1; index < size; index++) {
+      Column column = columns.get(index);
+      double scale = getUnitScale(index);
+      double low = isIndicator(index) ? 0 : -1;
+      double mean = Math.clamp(gram.getEntry(0, index) / count, low, 1);
+      described.add(
+          new RegressionClamping.Column(
+              inverse.getEntry(index, index) / scale / scale,
+              (1 - low) * scale,
+              Math.max(mean - low, 1 - mean) * scale,
+              Math.abs(mean * scale + column.unit.multiply(column.shift).doubleValue())));
+    }
+    double outcomeMean = gram.getEntry(0, size) / count;
+    double variance = gram.getEntry(size, size) / count - outcomeMean * outcomeMean;
+    return new RegressionClamping.Fit(
+        described, count, Math.sqrt(Math.max(0, variance)) * getUnitScale(size), _ -> 1);
+  }
+
+  /** Whether a column's scaled values are 0 and 1, rather than from -1 to 1. */
+  private boolean isIndicator(int index) {
+    return terms.get(columns.get(index).contrast.term()).isMultilevel();
+  }
+
+  /** Returns the change of a column's value, in its own unit, when its scaled value grows by 1. */
+  private double getUnitScale(int index) {
+    return columns.get(index).unit.doubleValue() * columns.get(index).radius;
   }
 
   private RegressionFit restoreUnits(

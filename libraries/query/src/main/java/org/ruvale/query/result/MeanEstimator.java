@@ -11,7 +11,6 @@ import org.hipparchus.distribution.continuous.TDistribution;
 import org.hipparchus.linear.LUDecomposition;
 import org.hipparchus.linear.MatrixUtils;
 import org.hipparchus.linear.RealMatrix;
-import org.jspecify.annotations.Nullable;
 import org.ruvale.query.measure.BoundedValue;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.privacy.MeasureStatistics;
@@ -19,15 +18,20 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The mean and standard deviation of a clamped value. */
 final class MeanEstimator {
+  /** At this ratio of the variance to its noise, a standard deviation is within 30%. */
+  private static final double MIN_SIGNAL_TO_NOISE = 4;
+
+  private static final double MIN_REMAINING_SHARE = 1e-9;
+
   private final BoundedValue value;
-  private final Measure.@Nullable Excess excess;
+  private final Measure.Mean measure;
   private final double range;
 
   /** Maps the statistics to the sums of 1, x and x^2, for x = steps / range. */
   private final RealMatrix moments;
 
   MeanEstimator(Measure.Mean measure) {
-    this.excess = measure.excess();
+    this.measure = measure;
     this.value = measure.value();
     this.range = (double) value.range();
     List<Long> countedValues = MeasureStatistics.listCountedValues(value);
@@ -80,10 +84,44 @@ final class MeanEstimator {
     cell.set(
         "confidence_interval",
         formatNumbers(
-            min + span * Math.max(0, mean - halfWidth),
-            min + span * Math.min(1, mean + halfWidth)));
-    if (excess != null) {
-      ClampingBias.adjustCell(excess, released, moments.getColumnDimension(), cell);
+            min + span * Math.max(0, correctBound(mean - halfWidth, -1, n, released)),
+            min + span * Math.min(1, correctBound(mean + halfWidth, 1, n, released))));
+    ClampingBias.adjustCell(measure, released, cell);
+    double varianceNoise =
+        released.propagateNoise(
+            moments.preMultiply(new double[] {(mean * mean - variance) / n, -2 * mean / n, 1 / n}));
+    if (cell.hasNonNull("standard_deviation")
+        && variance < MIN_SIGNAL_TO_NOISE * Math.sqrt(varianceNoise)) {
+      cell.putNull("standard_deviation");
+      Estimates.appendNote(
+          cell, "standard_deviation is null: the noise hides it; narrow min and max");
     }
+  }
+
+  /**
+   * Moves an interval's lower (-1) or upper (1) bound outwards for each {@link ThresholdSelection}.
+   * A thresholded count may be lower than it seems, which moves the mean towards the other units.
+   */
+  private double correctBound(double bound, int sign, double count, Released released) {
+    List<Long> values = MeasureStatistics.listCountedValues(value);
+    double shift = 0;
+    for (int index = 0; index < released.release().thresholds().size(); index++) {
+      double factor = released.getSelectionFactor(index);
+      double share = Math.min(1, released.getThresholdedCount(index) / count);
+      // The part of the thresholded units' weight in the mean that may be due to the selection.
+      double loss = 1 - factor / Math.max(MIN_REMAINING_SHARE, factor * share + 1 - share);
+      double direction;
+      if (values.isEmpty()) {
+        // The thresholds are on the distance from max, and on the units above min.
+        direction = (index == 0 ? 1 : 0) - bound;
+      } else if (values.size() <= MeasureStatistics.MOMENT_COUNT) {
+        direction =
+            (bound - values.get(index) / range) * share / Math.max(MIN_REMAINING_SHARE, 1 - share);
+      } else {
+        direction = values.get(index) / range - bound;
+      }
+      shift = Math.max(shift, sign * direction * loss);
+    }
+    return bound + sign * shift;
   }
 }

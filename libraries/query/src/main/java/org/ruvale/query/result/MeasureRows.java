@@ -58,6 +58,9 @@ record MeasureRows(JsonNode result, JsonNode query, JsonNode measure) {
     if (query.has("measures") || query.has("attrition")) {
       columns.add("missing");
     }
+    if (columns.contains("missing") || getType().matches("mean|.*_regression")) {
+      columns.add("note");
+    }
     if (result.has("truncated_share")) {
       columns.add("truncated_share");
     }

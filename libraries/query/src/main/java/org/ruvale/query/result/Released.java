@@ -4,6 +4,8 @@ import com.google.common.collect.ImmutableSortedMultiset;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.ruvale.query.plan.Release;
 import org.ruvale.query.privacy.LaplaceTail;
@@ -25,8 +27,10 @@ record Released(
     long[] values,
     List<Boolean> flags,
     double[] fit) {
-  /** Noise that passes a threshold exceeds it by this many scales in 2.5% of cases: ln(40). */
-  private static final double MAX_OVERSHOOT_SCALES = 3.689;
+  private static final double MIN_NOISE_SCALE = 1e-3;
+
+  /** The steps of one unit in which the margin of a {@link NoisyCount} is computed. */
+  private static final double RESOLUTION = 1024;
 
   /** A count is large enough to fit a parameter if it exceeds the minimum by this much noise. */
   private static final double MIN_SIGNAL_TO_NOISE = 3;
@@ -99,25 +103,77 @@ record Released(
     return distance / (2 * radius) >= thresholds.getThreshold(scales.build(), 2.0 * radius);
   }
 
+  /**
+   * A linear combination of statistics, in units. Each unit adds at most 1 to it.
+   *
+   * @param threshold the value from which it proves enough persons
+   */
+  record NoisyCount(double value, double noiseVariance, double threshold) {
+    boolean provesMinimum() {
+      return value >= threshold;
+    }
+  }
+
+  /** {@code coefficients} maps the index of each statistic to its factor. */
+  NoisyCount combineStatistics(Map<Integer, Double> coefficients) {
+    var scales = ImmutableSortedMultiset.<Double>naturalOrder();
+    double value = 0;
+    double variance = 0;
+    for (var entry : new TreeMap<>(coefficients).entrySet()) {
+      double factor = entry.getValue();
+      value += factor * values[entry.getKey()];
+      variance += factor * factor * getNoiseVariance(entry.getKey());
+      scales.add(RESOLUTION * Math.abs(factor) * getNoiseScale(entry.getKey()) + MIN_NOISE_SCALE);
+    }
+    double threshold = thresholds.getThreshold(scales.build(), RESOLUTION);
+    return new NoisyCount(value, variance, threshold);
+  }
+
   /** Whether a noisy count is distinguishable from zero, which is less than being releasable. */
   boolean isEstimable(double unitCount, double noiseVariance) {
     return unitCount
         >= thresholds.getMinCellSize() + MIN_SIGNAL_TO_NOISE * Math.sqrt(noiseVariance);
   }
 
+  /** Returns the noisy sum that a threshold has tested, in units or, if it counts them, persons. */
+  double getThresholdedCount(int thresholdIndex) {
+    Release.Threshold threshold = release.thresholds().get(thresholdIndex);
+    return (double) threshold.sumStatistics(values, 0) / part.unitWeight();
+  }
+
   /**
-   * Returns a thresholded count, or the minimum cell size if noise alone may have carried the count
-   * past its threshold. The overshoot is then independent of the true count, so it gives no lower
-   * bound.
+   * Returns the factor, from 0 to 1, that corrects the lower bound of a thresholded count for its
+   * {@link ThresholdSelection}.
    */
+  double getSelectionFactor(int thresholdIndex) {
+    Release.Threshold threshold = release.thresholds().get(thresholdIndex);
+    int minCount = thresholds.getMinCellSize();
+    double perPerson = Math.max(1, (threshold.exactThreshold() - 1.0) / Math.max(1, minCount - 1));
+    double variance =
+        threshold.statisticIndexes().stream().mapToDouble(this::getNoiseVariance).sum();
+    return getSelectionFactor(
+        threshold.sumStatistics(values, 0) / perPerson,
+        threshold.noisyThreshold() / perPerson,
+        variance / perPerson / perPerson);
+  }
+
+  /** Returns that factor for a count whose own threshold decides whether an estimate is shown. */
+  double getSelectionFactor(NoisyCount count) {
+    double limit = getDesignEffect();
+    return getSelectionFactor(
+        count.value / limit, count.threshold / limit, count.noiseVariance / limit / limit);
+  }
+
+  /** The arguments are in persons. */
+  private double getSelectionFactor(double count, double threshold, double noiseVariance) {
+    double noiseScale = Math.max(MIN_NOISE_SCALE, Math.sqrt(noiseVariance / 2));
+    return new ThresholdSelection(threshold, noiseScale, thresholds.getMinCellSize())
+        .computeFactor(count);
+  }
+
+  /** Returns the non-events (0) or the events (1), times their {@link #getSelectionFactor}. */
   long getLowestPlausibleCount(int index) {
-    double overshoot = MAX_OVERSHOOT_SCALES * getNoiseScale(index);
-    boolean isMarginal =
-        release.thresholds().stream()
-            .filter(threshold -> threshold.statisticIndexes().equals(List.of(index)))
-            .anyMatch(threshold ->
-                values[index] - threshold.noisyThreshold() + 1 < (long) Math.ceil(overshoot));
-    return isMarginal ? thresholds.getMinCellSize() : values[index];
+    return Math.round(values[index] * getSelectionFactor(index));
   }
 
   /** Returns the noise variance of a function with this gradient in the first statistics. */

@@ -8,9 +8,12 @@ import static org.ruvale.query.result.Estimates.formatNumber;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.fit.PlanFits;
 import org.ruvale.query.measure.Dimension;
@@ -42,12 +45,15 @@ public final class ResultBuilder {
     result.put("query_id", queryId).put("status", "released").put("epoch", epoch);
     writeScope(query, result);
     if (study.truncation() != null) {
-      CohortTables.writeTruncation(study.truncation(), parts.getLast().getFirst(), result);
+      TruncatedShare.writeShare(study.truncation(), parts.getLast().getFirst(), result);
     }
     if (!study.attrition().isEmpty()) {
       CohortTables.writeAttrition(
           study.attrition(),
           !query.dimensions().isEmpty(),
+          query.dimensions().isEmpty()
+              ? OptionalLong.empty()
+              : countShownUnits(parts.subList(0, study.entries().size())),
           parts.get(study.entries().size()).getFirst(),
           result.putArray("attrition"));
     }
@@ -64,11 +70,30 @@ public final class ResultBuilder {
       writeCells(entry, query.dimensions(), parts.get(index), cells);
       for (int group = 0; group < cells.size(); group++) {
         ObjectNode cell = cells.get(group).asObject();
+        if (entry.measure() instanceof Measure.EventRegression model) {
+          RegressionClamping.adjustEventModel(
+              model, query.mechanism(), parts.get(index).get(group), cell);
+        }
         withholdMoments(study, cell);
         separations.get(group).protectCell(entry, released.parts().get(index).get(group), cell);
       }
     }
     return result.toString().getBytes(UTF_8);
+  }
+
+  /** Returns the units of the groups that some measure releases, or nothing if those are all. */
+  private static OptionalLong countShownUnits(List<List<Released>> measures) {
+    int groupCount = measures.getFirst().size();
+    long[] counts =
+        IntStream.range(0, groupCount)
+            .mapToObj(group ->
+                measures.stream().map(x -> x.get(group)).filter(Released::passed).findFirst())
+            .flatMap(Optional::stream)
+            .mapToLong(x -> Math.round(x.countUnits(x.part().groupRows())))
+            .toArray();
+    return counts.length == groupCount
+        ? OptionalLong.empty()
+        : OptionalLong.of(LongStream.of(counts).sum());
   }
 
   /** Returns copies of {@code parts} with {@link ConsistentCounts}. */
@@ -97,8 +122,8 @@ public final class ResultBuilder {
   private static void withholdMoments(Study study, ObjectNode cell) {
     if (cell.hasNonNull("xtx") && (study.entries().size() > 1 || cell.path("missing").isNull())) {
       cell.putNull("xtx").putNull("xty").putNull("yty");
-      String reason = "xtx, xty and yty are null: only a query without other counts shows them";
-      cell.put("note", cell.has("note") ? cell.get("note").asString() + "; " + reason : reason);
+      Estimates.appendNote(
+          cell, "xtx, xty and yty are null: only a query without other counts shows them");
     }
   }
 

@@ -87,6 +87,9 @@ public record ResultTable(List<String> columns, List<ObjectNode> rows) {
       }
     }
     rows.forEach(row -> fieldNames.addAll(row.fields().propertyNames()));
+    if (fieldNames.contains("note")) {
+      fieldNames.addLast("note");
+    }
     fieldNames.addLast("warning");
 
     List<String> columns = new ArrayList<>(hasMeasureColumn ? List.of("measure") : List.of());

@@ -7,6 +7,9 @@ import static org.ruvale.query.result.Estimates.computeHalfWidth;
 import static org.ruvale.query.result.Estimates.formatNumber;
 import static org.ruvale.query.result.Estimates.formatNumbers;
 
+import com.google.common.primitives.Doubles;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import org.ruvale.query.measure.BoundedValue;
 import org.ruvale.query.privacy.MeasureStatistics;
@@ -14,6 +17,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Post-processing of rates, standardized rates and incidence. */
 final class SummaryEstimators {
+  /** A stratum counts fully towards a standardized rate's threshold from this relative weight. */
+  private static final double MIN_RELATIVE_UNIT_WEIGHT = 0.1;
+
   private SummaryEstimators() {}
 
   static void writeRate(Released released, ObjectNode cell) {
@@ -71,6 +77,20 @@ final class SummaryEstimators {
       cell.put("warning", "a stratum has too few persons for this epsilon; use wider strata");
       return;
     }
+    Released.NoisyCount nonEventSupport = countWeightedUnits(weights, 0, released);
+    Released.NoisyCount eventSupport = countWeightedUnits(weights, 1, released);
+    if (!nonEventSupport.provesMinimum() || !eventSupport.provesMinimum()) {
+      cell.putNull("rate").putNull("confidence_interval");
+      cell.put(
+          "warning",
+          "the strata with the most weight for each person have too few events or non-events for"
+              + " this epsilon; use wider strata");
+      return;
+    }
+    double lowerFactor =
+        Math.min(released.getSelectionFactor(1), released.getSelectionFactor(eventSupport));
+    double upperFactor =
+        Math.min(released.getSelectionFactor(0), released.getSelectionFactor(nonEventSupport));
     double halfWidth =
         computeHalfWidth(
             sampling * released.getDesignEffect(), noise * released.getCountVariance(1));
@@ -79,7 +99,25 @@ final class SummaryEstimators {
     cell.set("rate", formatNumber(rate));
     cell.set(
         "confidence_interval",
-        formatNumbers(1 / (1 + inverseOdds * factor), 1 / (1 + inverseOdds / factor)));
+        formatNumbers(
+            1 / (1 + inverseOdds * factor / lowerFactor),
+            1 / (1 + inverseOdds / factor * upperFactor)));
+  }
+
+  /**
+   * Counts the non-events (0) or the events (1) on which a standardized rate rests. If one stratum
+   * had nearly all the weight, the rate would otherwise show that stratum's few events.
+   */
+  private static Released.NoisyCount countWeightedUnits(
+      List<Double> weights, int outcome, Released released) {
+    double[] unitWeights = new double[weights.size()];
+    Arrays.setAll(unitWeights, x -> weights.get(x) / released.sumValues(2 * x, 2 * x + 2));
+    double fullWeight = MIN_RELATIVE_UNIT_WEIGHT * Doubles.max(unitWeights);
+    var coefficients = new HashMap<Integer, Double>();
+    for (int stratum = 0; stratum < unitWeights.length; stratum++) {
+      coefficients.put(2 * stratum + outcome, Math.min(1, unitWeights[stratum] / fullWeight));
+    }
+    return released.combineStatistics(coefficients);
   }
 
   /** A Poisson interval on the logarithmic scale, with the noise of events and time. */

@@ -58,9 +58,9 @@ class ResultTableTest {
 
     assertThat(formatCsv(result, "{'type': 'linear_regression'}"))
         .containsExactly(
-            "suppressed,count,yty,term,coefficient,standard_error,lower_95,upper_95,warning",
-            "false,,,intercept,3,5,1,7,",
-            "false,,,x,4,6,2,8,");
+            "suppressed,count,yty,term,coefficient,standard_error,lower_95,upper_95,note,warning",
+            "false,,,intercept,3,5,1,7,,",
+            "false,,,x,4,6,2,8,,");
   }
 
   @Test
@@ -75,8 +75,8 @@ class ResultTableTest {
     List<String> lines = formatCsv(result, "{'type': 'logistic_regression'}");
 
     assertThat(lines.get(0))
-        .endsWith(",odds_ratio,odds_ratio_lower_95,odds_ratio_upper_95,warning");
-    assertThat(lines.get(1)).endsWith(",1,1.0,1.0,w");
+        .endsWith(",odds_ratio,odds_ratio_lower_95,odds_ratio_upper_95,note,warning");
+    assertThat(lines.get(1)).endsWith(",1,1.0,1.0,,w");
   }
 
   @Test
@@ -100,11 +100,12 @@ class ResultTableTest {
     assertThat(ResultTable.flattenResult(result, query).formatCsv().lines())
         .containsExactly(
             "measure,group_measure,suppressed,count,missing,truncated_share,term,coefficient,standard_error,"
-                + "lower_95,upper_95,hazard_ratio,hazard_ratio_lower_95,hazard_ratio_upper_95,warning",
-            "n,1,true,,,0.1,,,,,,,,,links",
-            "fit,1,false,,,0.1,x,0,,0,,1,1.0,,w; links");
+                + "lower_95,upper_95,hazard_ratio,hazard_ratio_lower_95,hazard_ratio_upper_95,note,warning",
+            "n,1,true,,,0.1,,,,,,,,,,links",
+            "fit,1,false,,,0.1,x,0,,0,,1,1.0,,,w; links");
     assertThat(ResultTable.flattenEachMeasure(result, query).get("n").columns())
-        .containsExactly("measure", "suppressed", "count", "missing", "truncated_share", "warning");
+        .containsExactly(
+            "measure", "suppressed", "count", "missing", "truncated_share", "note", "warning");
     assertThat(ResultWarnings.listWarnings(result))
         .containsExactly(
             "links",

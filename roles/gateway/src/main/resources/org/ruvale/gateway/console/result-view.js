@@ -24,7 +24,7 @@ const SHOWN_FIELDS = [
   "warning",
 ];
 /** The columns that are left out when they are empty. */
-const OPTIONAL_COLUMNS = ["clamped_mean", "missing", "warning"];
+const OPTIONAL_COLUMNS = ["clamped_mean", "missing", "note", "warning"];
 
 /** Shows `result`, which has the `rows` format. `dictionary` lists the network's columns. */
 export function showResult(result, dictionary) {

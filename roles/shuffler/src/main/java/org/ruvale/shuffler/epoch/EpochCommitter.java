@@ -57,9 +57,9 @@ final class EpochCommitter {
     startNanos = System.nanoTime();
     boolean relinked = isNewGeneration || !generation.getModel().equals(before.getModel());
     ControlEpoch.Builder proposal = ControlEpoch.newBuilder();
-    if (generation.getQuality().hasReleased()) {
-      proposal.setLinkage(generation.getQuality().getReleased());
-    }
+    QualityMonitor.findPublishedEstimates(
+            generation.getQuality(), draft.generation().countLiveRecords())
+        .ifPresent(proposal::setLinkage);
     ControlEpoch epoch =
         publishEpoch(
             proposal

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.ruvale.protocol.wire.ControlLinkageEstimates;
@@ -24,8 +25,11 @@ final class QualityMonitor {
   static final String PERSON_COUNT_ERROR = "estimated_person_count_error";
   private static final String IMPLAUSIBLE_CLUSTER_SHARE = "implausible_cluster_share";
 
-  /** Fewer records give no usable estimate, and one person would move it visibly. */
+  /** Fewer records give no usable estimate. */
   private static final int MIN_RECORD_COUNT = 1_000;
+
+  /** One person has up to 276 sampled pairs, a tenth of a rounding step of this many pairs. */
+  private static final int MIN_PUBLISHED_RECORD_COUNT = 300_000;
 
   /** The estimates stay until this share of the records has changed. */
   private static final double MIN_CHANGED_SHARE = 0.05;
@@ -83,6 +87,14 @@ final class QualityMonitor {
         draft.clusters(),
         draft.removedSerials(),
         draft.viewId());
+  }
+
+  /** Returns the estimates for results, unless one person's records could visibly move them. */
+  static Optional<ControlLinkageEstimates> findPublishedEstimates(
+      ShufflerQuality quality, int recordCount) {
+    return quality.hasReleased() && recordCount >= MIN_PUBLISHED_RECORD_COUNT
+        ? Optional.of(quality.getReleased())
+        : Optional.empty();
   }
 
   static boolean hasImplausibleClusters(ShufflerQuality quality) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +35,15 @@ class QualityMonitorTest {
     ShufflerQuality.Builder quality = createQuality(changeCount, recall);
     QualityMonitor.retainReleasedEstimates(quality, createQuality(10_000, 0.6).build(), 10_000);
     assertThat(quality.getReleased().getRecallPermille()).isEqualTo(expectedPermille);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000,false", "299999,false", "300000,true"})
+  void publishesEstimatesOnlyOfManyRecords(int recordCount, boolean isPublished) {
+    ShufflerQuality quality = createQuality(recordCount, 0.97).build();
+
+    assertThat(QualityMonitor.findPublishedEstimates(quality, recordCount))
+        .isEqualTo(Optional.of(quality.getReleased()).filter(_ -> isPublished));
   }
 
   private static ShufflerQuality.Builder createQuality(long changeCount, double recall) {

@@ -42,7 +42,9 @@ record AttritionCheck(JsonNode query, List<Strata> remaining) {
     int termCount = remaining.size();
     double tolerance =
         table.noise().getTolerance(termCount)
-            + (query.has("group_by") ? GROUPED_ROUNDING_ERROR : 0);
+            + (query.has("group_by")
+                ? GROUPED_ROUNDING_ERROR + CellCheck.MIN_CELL_SIZE * table.noise().unitLimit()
+                : 0);
     for (int step = names.size(); step > 0; step--) {
       CellCheck row = table.getElement(step - 1);
       if (!row.node().path("step").asString("").equals(names.get(step - 1))) {

@@ -71,12 +71,17 @@ record MeanMeasure(Term value, String unclampedValue, double min, double max) im
     double meanNoise = relativeNoise * value.magnitude();
     boolean isBiased = cell.node().has("clamped_mean");
     cell.getField(isBiased ? "clamped_mean" : "mean").expectEstimate(mean, meanNoise);
-    cell.getField("standard_deviation")
-        .expectEstimate(
-            Math.sqrt(variance),
-            Math.sqrt(variance)
-                - Math.sqrt(Math.max(0, variance - varianceNoise))
-                + (variance < varianceNoise ? Math.sqrt(varianceNoise) : 0));
+    CellCheck deviation = cell.getField("standard_deviation");
+    boolean mayBeNull =
+        cell.node().has("note")
+            && (variance <= 2 * varianceNoise || strata.getSum(6) >= CellCheck.MIN_CELL_SIZE);
+    if (!deviation.node().isNull() || !(isBiased || mayBeNull)) {
+      deviation.expectEstimate(
+          Math.sqrt(variance),
+          Math.sqrt(variance)
+              - Math.sqrt(Math.max(0, variance - varianceNoise))
+              + (variance < varianceNoise ? Math.sqrt(varianceNoise) : 0));
+    }
     if (isBiased) {
       checkNullMean(cell, (long) strata.getSum(6));
       return;

@@ -64,15 +64,19 @@ record StandardizedRateMeasure(String event, String stratum, List<Double> weight
     double totalWeight = weights.stream().mapToDouble(Double::doubleValue).sum();
     double rate = 0;
     long smallest = Long.MAX_VALUE;
+    double maxUnitWeight = 0;
     for (int index = 0; index < weights.size(); index++) {
       long size = strata.selectKey(1, index).countUnits();
       rate += weights.get(index) / totalWeight * events.selectKey(1, index).countUnits() / size;
       smallest = Math.min(smallest, size);
+      maxUnitWeight = Math.max(maxUnitWeight, weights.get(index) / totalWeight / size);
     }
     double tolerance = 2 * cell.noise().getTolerance(2) / smallest;
     boolean isRequired =
         (double) smallest >= cell.noise().getCertainCount(2)
-            && Math.min(rate, 1 - rate) > tolerance;
+            && Math.min(rate, 1 - rate) > tolerance
+            && Math.min(rate, 1 - rate) / maxUnitWeight
+                > cell.noise().getCertainCount(weights.size());
     if (isRequired || !cell.node().path("rate").isNull()) {
       cell.getField("rate").expectEstimate(rate, tolerance);
       cell.expectIntervalAround("rate");

@@ -1,0 +1,16 @@
+# `truncated_share` was too low
+
+**Found by** the independent test of the statistics, and the review of the known issues.
+
+**Symptom.** With `cohort: admission_year = 2025` the share was at most 0.13, where half of that year's admissions were past the limit. Persons with over 5K records counted as 5K.
+
+**Cause.** Each unit carried its person's excess, and `cohort` removed the units of the very persons who had one. The excess was capped.
+
+**Fix.** With `select: all`, the tabulation's filter keeps only the conditions that are equal for all units of a person; the measures apply the others. The
+share counts the records that meet the cohort's conditions on the index record, since the share of all records can be far lower. Persons with over 4K records
+add to rows of their own, with a cap of 256K, and the interval is open if many may be past that. The share has two digits, as more gave the number of units.
+
+**Test.** `TruncatedShareTest`.
+
+**Cost.** No epsilon. The share's interval is wider, so small cohorts get the warning "up to" more often. A query with `select: all` has twice the histogram
+cells if its cohort depends on the index record, and such a condition no longer compacts the cohort.

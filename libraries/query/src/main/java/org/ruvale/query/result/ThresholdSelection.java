@@ -1,0 +1,65 @@
+package org.ruvale.query.result;
+
+import java.util.function.DoubleUnaryOperator;
+import org.hipparchus.special.Gamma;
+
+/**
+ * Conditional inference for a count that is released only if it passes a threshold. Near the
+ * threshold, the released counts are those that sampling or noise has raised, so the usual lower
+ * bound is too high. The count is modelled as Poisson, plus Laplace noise.
+ *
+ * @param noiseScale of the Laplace distribution that has the variance of the count's noise
+ */
+record ThresholdSelection(double threshold, double noiseScale, int minCount) {
+  private static final double TAIL_PROBABILITY = 0.025;
+
+  /** A count this many standard deviations above the threshold is not selected by it. */
+  private static final double MAX_DEVIATIONS = 10;
+
+  private static final int BISECTION_COUNT = 20;
+  private static final int MAX_SUMMAND_COUNT = 200;
+
+  /** Returns the lower 95% bound of the expected count given its release, over the usual bound. */
+  double computeFactor(double count) {
+    if (count - threshold > MAX_DEVIATIONS * Math.sqrt(count + 2 * noiseScale * noiseScale)) {
+      return 1;
+    }
+    double usual = findLowerBound(count, mean -> computeTail(count, mean));
+    double conditional =
+        findLowerBound(count, mean -> computeTail(count, mean) / computeTail(threshold, mean));
+    return usual > 0 ? Math.min(1, conditional / usual) : 0;
+  }
+
+  private static double findLowerBound(double count, DoubleUnaryOperator tail) {
+    double low = 0;
+    double high = count;
+    for (int step = 0; step < BISECTION_COUNT; step++) {
+      double middle = (low + high) / 2;
+      if (tail.applyAsDouble(middle) < TAIL_PROBABILITY) {
+        low = middle;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /**
+   * Returns the probability that the count is releasable, and with noise at least {@code value}.
+   */
+  private double computeTail(double value, double mean) {
+    double spread = MAX_DEVIATIONS * Math.sqrt(mean) + 3 * minCount;
+    long first = (long) Math.max(minCount, mean - spread);
+    long last = (long) (mean + 2 * spread);
+    long stride = Math.ceilDiv(last - first + 1, MAX_SUMMAND_COUNT);
+    double logMean = StrictMath.log(mean);
+    double tail = 0;
+    for (long count = first; count <= last; count += stride) {
+      double mass = StrictMath.exp(count * logMean - mean - Gamma.logGamma(count + 1.0));
+      double distance = (value - 0.5 - count) / noiseScale;
+      double noiseTail = StrictMath.exp(-Math.abs(distance)) / 2;
+      tail += stride * mass * (distance > 0 ? noiseTail : 1 - noiseTail);
+    }
+    return tail;
+  }
+}

@@ -1,0 +1,121 @@
+package org.ruvale.query.result;
+
+import static org.ruvale.query.result.Estimates.computeHalfWidth;
+
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.Locale;
+import org.ruvale.query.measure.Study;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** Writes the share of the cohort's index records that {@code limit} leaves out. */
+final class TruncatedShare {
+  private static final double MIN_REPORTED_SHARE = 0.01;
+
+  /** Noise alone passes this many standard deviations on one side in under 0.4% of results. */
+  private static final double MIN_SIGNAL_TO_NOISE = 3.5;
+
+  /** More digits would give the number of units, and with it that of a suppressed group. */
+  private static final int DIGIT_COUNT = 2;
+
+  /** A number of records past the limit; {@code value} is NaN if only the bounds are known. */
+  private record Estimate(double value, double lower, double upper) {}
+
+  private TruncatedShare() {}
+
+  static void writeShare(Study.Truncation truncation, Released released, ObjectNode result) {
+    int limit = truncation.limit();
+    double unitWeight = (double) Study.Truncation.WIDE_RATIO * limit;
+    double unitCount = Math.max(1, released.values()[1] / unitWeight);
+    double unitError = computeHalfWidth(0, released.getNoiseVariance(1)) / unitWeight;
+    Estimate excess =
+        released.passed()
+            ? estimateExcess(truncation, released)
+            : new Estimate(Double.NaN, 0, Double.POSITIVE_INFINITY);
+    double share = excess.value / (unitCount + excess.value);
+    double lower = excess.lower / (unitCount + unitError + excess.lower);
+    double upper = 1 / (1 + Math.max(0, unitCount - unitError) / excess.upper);
+    result.set("truncated_share", formatShare(share, RoundingMode.HALF_UP));
+    result
+        .putArray("truncated_share_interval")
+        .add(formatShare(lower, RoundingMode.FLOOR))
+        .add(formatShare(upper, RoundingMode.CEILING));
+    if (upper < MIN_REPORTED_SHARE) {
+      return;
+    }
+    String amount = "an unknown share";
+    if (lower > 0) {
+      amount =
+          Double.isNaN(share)
+              ? formatPercent(result.at("/truncated_share_interval/0")) + " or more"
+              : "about " + formatPercent(result.get("truncated_share"));
+    } else if (released.passed()) {
+      amount = "up to " + formatPercent(result.at("/truncated_share_interval/1"));
+    }
+    result.put(
+        "warning",
+        String.format(
+            Locale.ROOT,
+            "%s of the index records are past limit: %d and left out, so the result describes"
+                + " only each person's first %2$d; %s",
+            amount,
+            limit,
+            lower > 0 ? "raise limit" : "a larger cohort or epsilon would measure that share"));
+  }
+
+  private static Estimate estimateExcess(Study.Truncation truncation, Released released) {
+    double limit = truncation.limit();
+    double narrowCap = (double) truncation.getNarrowCap();
+    double wideCap = (double) truncation.getWideCap();
+    // The noise variance of one row, in records, if the row is not scaled by the wide ratio.
+    double wideNoise = released.getNoiseVariance(2) / limit / limit;
+    double narrowNoise = wideNoise * narrowCap * narrowCap / wideCap / wideCap;
+    double narrow = released.values()[2] / limit / Study.Truncation.WIDE_RATIO;
+    double frequentCount = released.sumValues(3, 5) / limit / wideCap;
+    double countNoise = Math.sqrt(2 * wideNoise) / wideCap;
+    double detectionLimit =
+        released.thresholds().getMinCellSize() + MIN_SIGNAL_TO_NOISE * countNoise;
+    if (!released.flags().getFirst()) {
+      double threshold = released.getThreshold(3) * released.part().unitWeight() / wideCap;
+      return new Estimate(
+          Double.NaN,
+          0,
+          frequentCount < detectionLimit
+              ? threshold * narrowCap / limit
+              : Double.POSITIVE_INFINITY);
+    }
+    double capped = narrow + frequentCount * narrowCap;
+    double cappedError = computeHalfWidth(Math.max(0, capped) * narrowCap, 3 * narrowNoise);
+    if (frequentCount < detectionLimit) {
+      // Too few persons to measure may have many records.
+      double allowance = ExcessBound.TAIL_FACTOR * detectionLimit * narrowCap;
+      return new Estimate(
+          capped, Math.max(0, capped - cappedError), capped + cappedError + allowance);
+    }
+    double wide = Math.max(0, released.values()[3] / limit);
+    double floor = narrow + frequentCount * (narrowCap - limit);
+    double total = Math.max(floor, narrow + wide);
+    double error =
+        computeHalfWidth(
+            Math.max(0, narrow) * narrowCap + wide * wide / frequentCount, narrowNoise + wideNoise);
+    double lower = Math.max(0, Math.max(floor - cappedError, total - error));
+    if (wide - error > frequentCount * wideCap / 4) {
+      // With such a mean, many of these persons may be past the wide cap too.
+      return new Estimate(Double.NaN, lower, Double.POSITIVE_INFINITY);
+    }
+    return new Estimate(error <= total / 2 ? total : Double.NaN, lower, total + error);
+  }
+
+  private static JsonNode formatShare(double share, RoundingMode mode) {
+    return Double.isNaN(share)
+        ? Estimates.JSON.nullNode()
+        : Estimates.formatExact(
+            BigDecimal.valueOf(share).round(new MathContext(DIGIT_COUNT, mode)));
+  }
+
+  private static String formatPercent(JsonNode share) {
+    return share.decimalValue().movePointRight(2).toPlainString() + "%";
+  }
+}
