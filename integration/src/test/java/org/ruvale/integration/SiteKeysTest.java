@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.integration.CommandResult.runSuccessfully;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.crypto.tink.InsecureSecretKeyAccess;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -15,6 +17,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.List;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -118,6 +121,23 @@ class SiteKeysTest extends SiteFixture {
     assertThatExceptionOfType(RefusalException.class)
         .isThrownBy(formerClient::fetchPolicy)
         .satisfies(refusal -> assertThat(refusal.getHttpStatus()).isEqualTo(401));
+
+    // A replica with the default settings and an empty disk is in the state of a new one.
+    NodeProcess newReplica =
+        cluster.local.getNode(
+            cluster.local.getNetwork().getNodes(Role.SITE, OTHER_SITE).getFirst().name());
+    replaceText(newReplica.getDirectory().getConfigFile(), "  ingest_token_version: 2\n", "");
+    newReplica.kill();
+    MoreFiles.deleteDirectoryContents(
+        newReplica.getDirectory().getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+    cluster.startNodes(newReplica.getDescriptor().name());
+    Profile profile = cluster.local.getProfile();
+    for (URI replica : profile.getSiteReplicas(OTHER_SITE)) {
+      var client = new SiteClient(http, List.of(replica), profile.readSiteToken(OTHER_SITE));
+      assertThatExceptionOfType(RefusalException.class)
+          .isThrownBy(client::fetchPolicy)
+          .satisfies(refusal -> assertThat(refusal.getHttpStatus()).isEqualTo(401));
+    }
 
     Path keyFile = cluster.local.getOrganizationKeyFile(OTHER_SITE);
     String token =

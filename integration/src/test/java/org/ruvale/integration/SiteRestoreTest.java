@@ -1,10 +1,12 @@
 package org.ruvale.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.integration.CommandResult.runProgram;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,7 +14,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.ruvale.client.HttpsClients;
 import org.ruvale.client.IngestOptions;
+import org.ruvale.client.Profile;
 import org.ruvale.client.SiteClient;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.NodeState;
@@ -55,19 +59,44 @@ class SiteRestoreTest {
       TestCluster.waitUntil(
           "the replica has three batches, their entries and the policy",
           TIMEOUT,
-          () -> MoreFiles.listFiles(segments).size() == 7);
-      cluster.local.stop(replicas);
-      cluster.local.stop(members);
-      Path siteBackup = Files.move(segments, cluster.directory.resolve("segment-backup"));
+          () ->
+              MoreFiles.listFiles(segments).stream()
+                      .filter(file -> !file.toString().endsWith(".tmp"))
+                      .count()
+                  == 7);
+      Path siteBackup = cluster.directory.resolve("segment-backup");
+      copyDirectory(segments, siteBackup);
 
-      for (NodeProcess node : replicas) {
-        deleteDirectory(getDataDirectory(node));
-      }
+      // A replica with an empty disk accepts control's backup, but its peer stores no new batch.
+      NodeProcess emptyReplica = replicas.getLast();
+      emptyReplica.kill();
+      cluster.local.stop(members);
+      deleteDirectory(getDataDirectory(emptyReplica));
       for (NodeProcess node : members) {
         deleteDirectory(getDataDirectory(node).resolve("raft"));
         copyDirectory(controlBackup, getDataDirectory(node).resolve("raft"));
       }
       cluster.local.start(members, TIMEOUT, _ -> {});
+      cluster.startNodes(emptyReplica.getDescriptor().name());
+      Profile profile = cluster.local.getProfile();
+      var emptyReplicaClient =
+          new SiteClient(
+              HttpsClients.create(profile),
+              List.of(profile.getSiteReplicas(SITE).getLast()),
+              profile.readSiteToken(SITE));
+      assertThatThrownBy(() ->
+              emptyReplicaClient.ingestBatch(
+                  BodyPublishers.ofString("record_id\nr4\n"),
+                  new IngestOptions(null, false, false, Duration.ofSeconds(12), List.of())))
+          .isInstanceOf(IOException.class);
+      assertThat(NodeState.fetch(emptyReplica).isReady()).isTrue();
+      assertThat(String.valueOf(NodeState.fetch(emptyReplica).details()))
+          .contains("\"batch_count\":1");
+
+      cluster.local.stop(replicas);
+      for (NodeProcess node : replicas) {
+        deleteDirectory(getDataDirectory(node));
+      }
       assertThat(cluster.runCommand("restore begin").exitStatus()).isZero();
 
       // A backup of release 0.2.0 has only the batches' files.

@@ -24,9 +24,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -171,6 +174,31 @@ class SiteTest extends SiteFixture {
                 .asString())
         .isEqualTo("idempotency_key_reused");
     assertThat(countBatches()).isEqualTo(batchCount + 1);
+  }
+
+  @Test
+  void sameBytesCorrectTheirRowsOnceTheSiteKnowsADefaultBirthDate() throws Exception {
+    Random random = new Random(1);
+    Supplier<String> createName =
+        () -> random.ints(8, 'a', 'y').mapToObj(Character::toString).collect(joining());
+    List<String> rows =
+        IntStream.range(0, 60)
+            .mapToObj(row ->
+                "default%d,%s,%s,1957-07-17,2025-01-02\n"
+                    .formatted(row, createName.get(), createName.get()))
+            .toList();
+    String header = "record_id,given_name,family_name,birth_date,start_date\n";
+    String firstFile = header + rows.getFirst();
+    postBatch(0, firstFile);
+    postBatch(0, header + String.join("", rows.subList(1, rows.size())));
+
+    JsonNode correction = parseBody(postBatch(0, firstFile));
+    assertThat(correction.get("replayed").asBoolean()).isFalse();
+    assertThat(correction.get("corrected").asInt()).isOne();
+    JsonNode retry = parseBody(postBatch(1, firstFile));
+    assertThat(retry.get("replayed").asBoolean()).isTrue();
+    assertThat(retry.get("batch_id")).isEqualTo(correction.get("batch_id"));
+    cluster.admin.waitUntilPublished(TIMEOUT);
   }
 
   @Test

@@ -4,7 +4,6 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
-import java.time.LocalDate;
 
 /**
  * How many people at one site have each name, birth date and locality, in a sample of its rows. A
@@ -90,13 +89,6 @@ public final class NameCounts {
   /** Returns an upper bound of the share of a network's people that have a row at this site. */
   double estimateCoverage(long expectedPeople) {
     return Math.min(1, 2.0 * horizon / expectedPeople);
-  }
-
-  /** Returns whether the site enters {@code birthDate} for patients whose age it does not know. */
-  public boolean isDefaultDate(LocalDate birthDate) {
-    var date =
-        new BirthDate(birthDate.getYear(), birthDate.getMonthValue(), birthDate.getDayOfMonth());
-    return hasTrait(SiteTrait.DATE_WITHOUT_AGE, date.toNumber());
   }
 
   boolean hasTrait(SiteTrait trait, long value) {

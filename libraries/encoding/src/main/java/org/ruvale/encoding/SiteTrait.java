@@ -21,9 +21,7 @@ enum SiteTrait {
   /**
    * Many of the site's persons were born before {@link BirthDate#MIN_LIVING_YEAR}. Has no value.
    */
-  HISTORICAL_COHORT,
-  /** A {@link #DEFAULT_DATE} of a minority, so not the real date of a cohort born on one day. */
-  DATE_WITHOUT_AGE;
+  HISTORICAL_COHORT;
 
   /** Returns a set key that is distinct from the keys of other traits. */
   long toKey(long value) {

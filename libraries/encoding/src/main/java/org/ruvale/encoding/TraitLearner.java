@@ -1,7 +1,6 @@
 package org.ruvale.encoding;
 
 import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -24,7 +23,7 @@ final class TraitLearner {
   /** A default date has this many persons more than five times those of its year's next date. */
   private static final int MIN_DEFAULT_DATE_EXCESS = 10;
 
-  private static final int MIN_DEFAULT_MONTH_DAY_YEARS = 5;
+  static final int MIN_DEFAULT_MONTH_DAY_YEARS = 5;
   private static final int NEWBORN_YEARS = 5;
   private static final int MIN_TEMPORARY_NAME_PERSONS = 12;
   private static final int MIN_ALIAS_ROWS = 8;
@@ -131,6 +130,19 @@ final class TraitLearner {
             .addTo(person.date.getMonthDay(), 1);
       }
     }
+    findFrequentDates(countsByYear)
+        .forEach((monthDay, dates) -> {
+          if (dates.size() >= MIN_DEFAULT_MONTH_DAY_YEARS) {
+            addTrait(SiteTrait.DEFAULT_MONTH_DAY, monthDay);
+          } else {
+            dates.forEach(date -> addTrait(SiteTrait.DEFAULT_DATE, date.toNumber()));
+          }
+        });
+  }
+
+  /** Returns, by month and day, the dates with far more persons than the others of their year. */
+  static Map<Integer, List<BirthDate>> findFrequentDates(
+      Map<Integer, Int2IntOpenHashMap> countsByYear) {
     Map<Integer, List<BirthDate>> datesByMonthDay = new HashMap<>();
     countsByYear.forEach((year, counts) -> {
       int[] sorted = counts.values().intStream().sorted().toArray();
@@ -147,19 +159,7 @@ final class TraitLearner {
             }
           });
     });
-    datesByMonthDay.forEach((monthDay, dates) -> {
-      if (dates.size() >= MIN_DEFAULT_MONTH_DAY_YEARS) {
-        addTrait(SiteTrait.DEFAULT_MONTH_DAY, monthDay);
-      } else {
-        for (BirthDate date : dates) {
-          addTrait(SiteTrait.DEFAULT_DATE, date.toNumber());
-          if (2 * requireNonNull(countsByYear.get(date.year())).get((int) monthDay)
-              <= persons.size()) {
-            addTrait(SiteTrait.DATE_WITHOUT_AGE, date.toNumber());
-          }
-        }
-      }
-    });
+    return datesByMonthDay;
   }
 
   /** Counts only complete dates, since a default date is often 1 January of an early year. */

@@ -1,5 +1,7 @@
 package org.ruvale.site;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
@@ -33,6 +35,7 @@ final class RegisterCopy {
   private final ToLongFunction<ByteString> readUpdateTime;
   private volatile boolean isSynchronized;
   private long backupUpdateTime;
+  private ByteString configuredValue = ByteString.EMPTY;
 
   /**
    * {@code readUpdateTime} returns the time of a value's last change; 0 for an empty or damaged
@@ -53,10 +56,27 @@ final class RegisterCopy {
     this.readUpdateTime = readUpdateTime;
   }
 
-  /** Returns the copies of the policy, and of the idempotency keys of uploads without a batch. */
+  /**
+   * Returns the copies of the token's version, the policy, and the idempotency keys of uploads
+   * without a batch.
+   */
   static List<RegisterCopy> createCopies(
-      ControlClient control, String site, Path dataDirectory, BackupFiles backupFiles) {
+      ControlClient control,
+      String site,
+      Path dataDirectory,
+      BackupFiles backupFiles,
+      int tokenVersion) {
+    var tokenCopy =
+        new RegisterCopy(
+            control,
+            IngestTokens.getRegisterKey(site),
+            dataDirectory,
+            "token-version",
+            backupFiles,
+            IngestTokens::parseVersion);
+    tokenCopy.configuredValue = IngestTokens.formatVersion(tokenVersion);
     return List.of(
+        tokenCopy,
         new RegisterCopy(
             control,
             SitePolicies.getRegisterKey(site),
@@ -88,6 +108,7 @@ final class RegisterCopy {
         Files.exists(file) ? ByteString.copyFrom(Files.readAllBytes(file)) : ByteString.EMPTY;
     ByteString current = getValue(control.getState());
     if (!isSynchronized) {
+      restoreValue(configuredValue, current);
       restoreValue(backupFiles.readLatestValue(backupPrefix), current);
     }
     restoreValue(stored, current);
@@ -109,6 +130,11 @@ final class RegisterCopy {
       if (isNewer(stored, register.getValue())) {
         control.writeRegister(key, register.getVersion(), stored);
       }
+      // Requests are checked against the cached state.
+      checkState(
+          control.awaitState(state -> !isNewer(stored, getValue(state)), POLL_INTERVAL).isPresent(),
+          "The cached state still has an older value of %s",
+          key);
     }
   }
 

@@ -43,6 +43,7 @@ import org.ruvale.site.audit.AuditLog;
 import org.ruvale.site.audit.ShareAuthorizer;
 import org.ruvale.site.http.SiteApi;
 import org.ruvale.site.ingest.BatchCommitter;
+import org.ruvale.site.ingest.BirthDateIndex;
 import org.ruvale.site.ingest.Ingester;
 import org.ruvale.site.ingest.RecordSchema;
 import org.ruvale.site.input.InputFormat;
@@ -120,11 +121,11 @@ public final class SiteNode implements RoleServer {
     standby =
         new StandbyPublisher(
             context, parseSettings(settings::toStandbySettings), control, follower);
-    String token = context.keys().getIngestToken(settings.ingestTokenVersion());
+    var tokens = new IngestTokens(site, settings.ingestTokenVersion(), context.keys(), control);
     var api =
         new SiteApi(
             site,
-            token,
+            tokens::getToken,
             format,
             this::isReady,
             createIngester(),
@@ -134,7 +135,9 @@ public final class SiteNode implements RoleServer {
             context.clock());
     auditLog = new AuditLog(context.dataDirectory(), context.self().name(), context.clock());
     authorizer = new ShareAuthorizer(context, control, auditLog);
-    registerCopies = RegisterCopy.createCopies(control, site, context.dataDirectory(), backupFiles);
+    registerCopies =
+        RegisterCopy.createCopies(
+            control, site, context.dataDirectory(), backupFiles, settings.ingestTokenVersion());
     var auditApi = new AuditApi(auditLog, new ProjectClient(control), context.clock());
     httpsServer =
         context.createHttpsServer(config -> {
@@ -233,7 +236,7 @@ public final class SiteNode implements RoleServer {
             context, settings.toStandbySettings(), log, follower, standbyShares, auditLog),
         new AccessPolicy().allow(StandbyChunkServiceGrpc.getReadChunkMethod(), Role.AGGREGATOR));
     server.register(
-        store.createService(),
+        store.createService(_ -> follower.checkControlHasBatches()),
         new AccessPolicy()
             .allowPeers(StorageServiceGrpc.getReadFileMethod(), context.principal())
             .allowPeers(StorageServiceGrpc.getCopyFileMethod(), context.principal()));
@@ -282,7 +285,7 @@ public final class SiteNode implements RoleServer {
                     context.network().dictionary(),
                     context.network().linkage().extraIdentifiers(),
                     standby.getActiveLayout()),
-            encodings::getLatestNameCounts,
+            new BirthDateIndex(log, settings.threadCount()),
             secrets,
             store.getLocalStore(),
             directory.getSegmentDirectory(),

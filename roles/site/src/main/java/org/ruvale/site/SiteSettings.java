@@ -17,7 +17,8 @@ import org.ruvale.site.standby.StandbySettings;
  *     receives no queries and an outage adds no timeout. Off by default, as the aggregators then
  *     send more for every query. Turn it on if the site's link is slow or mostly down; see
  *     journal/standby-shares.md.
- * @param ingestTokenVersion selects the only bearer token that the replica accepts
+ * @param ingestTokenVersion selects the only bearer token that the site accepts; the highest
+ *     version that any replica has had counts
  * @param threadCount the parallelism of one upload, and of one pull of encodings
  */
 public record SiteSettings(

@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,12 @@ public record OrganizationDirectory(Path path) {
       ConfigFiles.write(
           directory.resolve(REQUEST_FILE),
           new NodeDirectory(directory)
-              .initialize(node, path.resolve(Profiles.NETWORK_FILE), getKeyFile(), null, null));
+              .initialize(
+                  node,
+                  path.resolve(Profiles.NETWORK_FILE),
+                  getKeyFile(),
+                  null,
+                  findSiteSettings(node)));
     }
     if (admin != null) {
       ConfigFiles.write(
@@ -61,6 +67,16 @@ public record OrganizationDirectory(Path path) {
             .map(directory ->
                 ConfigFiles.read(directory.resolve(REQUEST_FILE), MembershipRequest.class))
             .toList());
+  }
+
+  /** Returns the settings of an existing replica, which all replicas of a site must share. */
+  private @Nullable JsonNode findSiteSettings(NodeDescriptor node) throws IOException {
+    return listPreparedNodes().stream()
+        .filter(other -> node.role() == Role.SITE && other.role() == Role.SITE)
+        .map(other -> new NodeDirectory(path.resolve(other.name())).readConfig().settings())
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   /**

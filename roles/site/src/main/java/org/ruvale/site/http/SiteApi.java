@@ -55,7 +55,7 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public record SiteApi(
     String site,
-    String token,
+    Supplier<String> token,
     InputFormat defaultFormat,
     BooleanSupplier isReady,
     Ingester ingester,
@@ -96,14 +96,15 @@ public record SiteApi(
   }
 
   private void authenticateRequest(Context request) {
-    String authorization = requireNonNullElse(request.header("Authorization"), "");
-    if (!MessageDigest.isEqual(
-        ("Bearer " + token).getBytes(UTF_8), authorization.getBytes(UTF_8))) {
-      request.header("WWW-Authenticate", "Bearer");
-      throw new RefusedException(UNAUTHENTICATED, "Expected the bearer token of site " + site);
-    }
+    // Only a ready replica knows the version of the token.
     if (!isReady.getAsBoolean()) {
       throw new RefusedException(UNAVAILABLE, "This replica is still catching up");
+    }
+    String authorization = requireNonNullElse(request.header("Authorization"), "");
+    if (!MessageDigest.isEqual(
+        ("Bearer " + token.get()).getBytes(UTF_8), authorization.getBytes(UTF_8))) {
+      request.header("WWW-Authenticate", "Bearer");
+      throw new RefusedException(UNAUTHENTICATED, "Expected the bearer token of site " + site);
     }
   }
 

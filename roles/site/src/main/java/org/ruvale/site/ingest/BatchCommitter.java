@@ -19,10 +19,12 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.control.Restores;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.error.RefusedException;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.wire.ControlBatch;
+import org.ruvale.protocol.wire.ControlRestore;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.SiteUnchangedUpload;
 import org.ruvale.site.SiteDirectory;
@@ -101,19 +103,25 @@ public final class BatchCommitter {
    */
   Outcome commitBatch(ParsedBatch batch, ByteString uploadDigest, @Nullable String idempotencyKey)
       throws IOException, InterruptedException {
-    String batchId =
-        secrets.computeBatchId(
-            idempotencyKey == null
-                ? "upload " + HexFormat.of().formatHex(uploadDigest.toByteArray())
-                : "key " + idempotencyKey);
+    String identity =
+        idempotencyKey == null
+            ? "upload " + HexFormat.of().formatHex(uploadDigest.toByteArray())
+            : "key " + idempotencyKey;
     while (true) {
+      String batchId = secrets.computeBatchId(identity);
       long endRow = catchUpWithLog();
       Optional<Upload> earlier =
           idempotencyKey == null ? findRetriedUpload(batch, uploadDigest) : findUpload(batchId);
-      if (earlier.isPresent()) {
+      if (earlier.isPresent()
+          && idempotencyKey == null
+          && findChanges(batch, earlier.get().endRow()).getRowCount() > 0) {
+        // The site now reads these bytes differently, as after an upgrade or a new default date.
+        batchId = secrets.computeBatchId(identity + " after " + earlier.get().batchId());
+      } else if (earlier.isPresent()) {
         requireSameUpload(earlier.get().batchId(), earlier.get().digest(), uploadDigest);
         return findOutcome(earlier.get().batchId(), true).orElseThrow();
       }
+      checkRestoreIsCollected();
       ChangeSet changes = findChanges(batch, endRow);
       if (changes.getRowCount() == 0) {
         unchangedUploads.addUpload(batchId, uploadDigest, endRow, changes.countChanges());
@@ -141,6 +149,13 @@ public final class BatchCommitter {
         requireRows(entry.get().getFirstRow() + entry.get().getRowCount());
         return new Outcome(batchId, entry.get(), false, changes.summarizeBatch());
       }
+    }
+  }
+
+  /** While a restore collects the lost batches, this replica's log may lack some of them. */
+  private void checkRestoreIsCollected() {
+    if (Restores.getRestore(control.getState()).getPhase() == ControlRestore.Phase.COLLECTING) {
+      throw new RefusedException(UNAVAILABLE, "Control is being restored; nothing was committed");
     }
   }
 

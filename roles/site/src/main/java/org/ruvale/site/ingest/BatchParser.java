@@ -8,7 +8,6 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.encoding.NameCounts;
 import org.ruvale.site.input.Header;
 import org.ruvale.site.input.InputError;
 import org.ruvale.site.input.InputFormat;
@@ -40,7 +39,7 @@ final class BatchParser {
    */
   ParsedBatch parseBatch(
       RecordSchema schema,
-      NameCounts siteCounts,
+      BirthDateIndex birthDates,
       InputFormat format,
       ToLongFunction<String> computeKey,
       int threadCount)
@@ -66,7 +65,7 @@ final class BatchParser {
     }
     QualitySummary quality = statistics.summarizeBatch(header.ignoredColumns(), source.getNotes());
     sortedRows.sortRows();
-    var defaultBirthDates = new DefaultBirthDates(sortedRows, schema, siteCounts);
+    var defaultBirthDates = new DefaultBirthDates(sortedRows, schema, birthDates);
     return new ParsedBatch(
         schema,
         header.getFileColumn(Header.RECORD_ID),

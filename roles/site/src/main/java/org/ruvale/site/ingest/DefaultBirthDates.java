@@ -1,37 +1,36 @@
 package org.ruvale.site.ingest;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.time.LocalDate;
-import java.time.format.DateTimeParseException;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import java.util.stream.IntStream;
-import org.ruvale.encoding.NameCounts;
+import org.ruvale.site.ingest.RecordSchema.StoredColumn;
 import org.ruvale.site.linkage.Identities;
 
 /**
  * The rows of a batch whose birth date is a default of the site, and which therefore get no age. No
- * list has such a date: the counts of the file, or of the site's stored records, show it.
+ * list has such a date: {@link BirthDateIndex} finds it.
  */
 final class DefaultBirthDates {
-  private static final int MAX_SAMPLED_ROWS = 100_000;
-
   private final BitSet rowIndexes;
   private final List<String> notes;
 
-  DefaultBirthDates(SortedRows rows, RecordSchema schema, NameCounts siteCounts) {
-    List<String> identifiers = schema.listIdentifiers();
-    int birthDateIndex = identifiers.indexOf(Identities.BIRTH_DATE);
-    List<NameCounts> counts = List.of(siteCounts, countNames(rows, identifiers.size()));
-    Map<String, Boolean> results = new ConcurrentHashMap<>();
+  DefaultBirthDates(SortedRows rows, RecordSchema schema, BirthDateIndex birthDates) {
+    int birthDateIndex = schema.listIdentifiers().indexOf(Identities.BIRTH_DATE);
+    List<StoredColumn> columns = schema.listStoredColumns();
+    Set<String> dates =
+        birthDates.findDefaultDates(rows).stream().map(LocalDate::toString).collect(toSet());
     rowIndexes =
-        IntStream.range(0, rows.getRowCount())
+        IntStream.range(0, dates.isEmpty() ? 0 : rows.getRowCount())
             .parallel()
-            .filter(index ->
-                results.computeIfAbsent(
-                    rows.getRow(index).getIdentifier(birthDateIndex),
-                    text -> isDefaultDate(text, counts)))
+            .filter(index -> {
+              EncodedRow row = rows.getRow(index);
+              // In a site's first days, and in those of a year, few dates have all its infants.
+              return dates.contains(row.getIdentifier(birthDateIndex)) && row.getAge(columns) != 0;
+            })
             .collect(BitSet::new, BitSet::set, BitSet::or);
     notes =
         rowIndexes.stream().mapToLong(index -> rows.getRow(index).getLine()).min().stream()
@@ -49,27 +48,5 @@ final class DefaultBirthDates {
 
   List<String> getNotes() {
     return notes;
-  }
-
-  /** The rows are in a keyed order, so the first ones are a random sample. */
-  private static NameCounts countNames(SortedRows rows, int identifierCount) {
-    int sampleSize = Math.min(rows.getRowCount(), MAX_SAMPLED_ROWS);
-    NameCounts.Builder builder = NameCounts.builder(sampleSize);
-    IntStream.range(0, sampleSize)
-        .mapToObj(rows::getRow)
-        .filter(row -> !row.isWithdrawal())
-        .map(row ->
-            Identities.createIdentity(row.getRecordId(), row.getIdentifiers(identifierCount)))
-        .forEach(builder::add);
-    return builder.build();
-  }
-
-  private static boolean isDefaultDate(String text, List<NameCounts> counts) {
-    try {
-      LocalDate date = LocalDate.parse(text);
-      return counts.stream().anyMatch(count -> count.isDefaultDate(date));
-    } catch (DateTimeParseException _) {
-      return false;
-    }
   }
 }

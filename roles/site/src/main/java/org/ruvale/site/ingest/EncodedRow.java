@@ -5,6 +5,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.ruvale.encoding.Identity;
+import org.ruvale.site.ingest.RecordSchema.StoredColumn;
+import org.ruvale.site.linkage.Identities;
 import org.ruvale.site.segment.CellBuffer;
 
 /**
@@ -13,11 +16,16 @@ import org.ruvale.site.segment.CellBuffer;
  */
 record EncodedRow(byte[] bytes) {
   long getLine() {
-    try {
-      return CodedInputStream.decodeZigZag64(CodedInputStream.newInstance(bytes).readUInt64() - 1);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    return readValue(0);
+  }
+
+  /** Returns the last of the row's {@code columns}. */
+  long getAge(List<StoredColumn> columns) {
+    int offset = getRecordIdOffset();
+    for (StoredColumn column : columns.subList(0, columns.size() - 1)) {
+      offset = CellBuffer.skipCell(bytes, offset, column.isText());
     }
+    return readValue(offset);
   }
 
   String getRecordId() {
@@ -31,6 +39,12 @@ record EncodedRow(byte[] bytes) {
         .limit(count)
         .mapToObj(this::readText)
         .toList();
+  }
+
+  /** Returns the standard identifiers. */
+  Identity getIdentity() {
+    return Identities.createIdentity(
+        getRecordId(), getIdentifiers(Identities.STANDARD_IDENTIFIERS.size()));
   }
 
   String getIdentifier(int index) {
@@ -56,6 +70,15 @@ record EncodedRow(byte[] bytes) {
 
   int getIdentifiersOffset() {
     return CellBuffer.skipCell(bytes, getContentOffset(), false);
+  }
+
+  private long readValue(int offset) {
+    try {
+      return CodedInputStream.decodeZigZag64(
+          CodedInputStream.newInstance(bytes, offset, bytes.length - offset).readUInt64() - 1);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private String readText(int offset) {

@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.encoding.NameCounts;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.EpochSchedule;
@@ -33,7 +32,6 @@ public final class Ingester {
   /**
    * What an upload needs of its replica.
    *
-   * @param nameCounts those of the site's stored records
    * @param spoolDirectory for temporary files, which the next start deletes
    */
   public record Environment(
@@ -41,7 +39,7 @@ public final class Ingester {
       Supplier<NetworkConfig> network,
       Clock clock,
       Supplier<RecordSchema> schema,
-      Supplier<NameCounts> nameCounts,
+      BirthDateIndex birthDates,
       SiteSecrets secrets,
       FileStore segments,
       Path spoolDirectory,

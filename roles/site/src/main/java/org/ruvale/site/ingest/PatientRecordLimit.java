@@ -22,7 +22,6 @@ import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.RecordIndex;
 import org.ruvale.site.log.RecordIndex.IndexedRowGroup;
 import org.ruvale.site.log.RowGroupReference;
-import org.ruvale.site.segment.RowGroup;
 
 /**
  * Rejects a batch after which one patient would have more live records than a linked person can.
@@ -31,7 +30,6 @@ import org.ruvale.site.segment.RowGroup;
  */
 final class PatientRecordLimit {
   private static final int BUCKET_COUNT = 1 << 16;
-  private static final List<String> IDENTIFIERS = Identities.listIdentifiers(List.of());
 
   /** Below this share of one name and birth date, a {@code patient_id} is a default value. */
   private static final double MIN_IDENTITY_SHARE = 0.1;
@@ -119,7 +117,7 @@ final class PatientRecordLimit {
     Map<PatientKey, PatientCount> patients = new LinkedHashMap<>();
     for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
       EncodedRow row = rows.getRow(rowIndex);
-      Identity identity = readIdentity(row);
+      Identity identity = row.getIdentity();
       streamKeys(identity)
           .filter(key -> isBucketSelected.test(key.getBucket()) && !isAnonymous(key, identity))
           .map(key -> patients.computeIfAbsent(key, _ -> new PatientCount()))
@@ -197,22 +195,10 @@ final class PatientRecordLimit {
   }
 
   private static Stream<Identity> streamIdentities(SortedRows rows) {
-    return IntStream.range(0, rows.getRowCount()).mapToObj(row -> readIdentity(rows.getRow(row)));
-  }
-
-  private static Identity readIdentity(EncodedRow row) {
-    return Identities.createIdentity("", row.getIdentifiers(IDENTIFIERS.size()));
+    return IntStream.range(0, rows.getRowCount()).mapToObj(row -> rows.getRow(row).getIdentity());
   }
 
   private List<Identity> readIdentities(RowGroupReference reference) {
-    RowGroup rowGroup = log.readRowGroup(reference);
-    List<String[]> columns =
-        IDENTIFIERS.stream()
-            .map(name -> rowGroup.readTexts(RowGroup.getIdentifierColumn(name)))
-            .toList();
-    return IntStream.range(0, rowGroup.getRowCount())
-        .mapToObj(row ->
-            Identities.createIdentity("", columns.stream().map(column -> column[row]).toList()))
-        .toList();
+    return Identities.readIdentities(log.readRowGroup(reference));
   }
 }

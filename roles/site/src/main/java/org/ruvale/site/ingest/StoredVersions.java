@@ -131,15 +131,13 @@ final class StoredVersions {
     return pairs;
   }
 
-  /**
-   * Equal dates give different ages only if one upload knew the birth date as a default. A record
-   * then loses its age, and does not regain it from a file that is too small to show the default.
-   */
+  /** Equal dates give different ages if only one upload took the birth date for a default. */
   private void compareAges(long[] storedAges, List<Pair> pairs) {
     for (Pair pair : pairs) {
       if (pair.version == Version.EQUAL
-          && storedAges[pair.storedRow] != RowGroup.NULL
-          && (pair.row.bytes()[pair.offset] == 0 || defaultBirthDates.containsRow(pair.index))) {
+          && (storedAges[pair.storedRow] == RowGroup.NULL)
+              != (pair.row.bytes()[pair.offset] == 0
+                  || defaultBirthDates.containsRow(pair.index))) {
         pair.version = Version.DIFFERENT;
       }
     }

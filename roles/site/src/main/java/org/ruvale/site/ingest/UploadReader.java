@@ -78,7 +78,7 @@ final class UploadReader {
           new BatchParser(source, rows)
               .parseBatch(
                   environment.schema().get(),
-                  environment.nameCounts().get(),
+                  environment.birthDates(),
                   format,
                   environment.secrets()::computeRecordKey,
                   environment.threadCount());

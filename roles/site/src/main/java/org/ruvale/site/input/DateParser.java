@@ -154,8 +154,8 @@ public final class DateParser {
     // The suffix is in the text whether the pattern has a zone or a literal for it.
     ZoneOffset offset =
         UTC_SUFFIX.matcher(text).find() ? ZoneOffset.UTC : fields.query(TemporalQueries.offset());
-    if (fields.query(TemporalQueries.zoneId()) instanceof ZoneId zone
-        && zone.normalized() instanceof ZoneOffset fixedOffset) {
+    ZoneId zone = fields.query(TemporalQueries.zoneId());
+    if (zone != null && zone.normalized() instanceof ZoneOffset fixedOffset) {
       offset = fixedOffset;
     }
     return Optional.ofNullable(offset).map(known -> LocalTime.parse(text, format).atOffset(known));

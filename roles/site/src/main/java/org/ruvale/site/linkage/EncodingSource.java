@@ -124,12 +124,6 @@ public final class EncodingSource {
                 }));
   }
 
-  /** Returns the counts with which the log's last batch is encoded. */
-  public NameCounts getLatestNameCounts() {
-    long rowCount = log.getRowCount();
-    return rowCount == 0 ? NameCounts.EMPTY : getNameCounts(rowCount);
-  }
-
   /** Counts the collisions of the rows before {@code end_row}, which the log must hold. */
   public SiteCollisionCounts countCollisions(SiteCollisionRequest request) {
     long endRow = request.getEndRow();

@@ -3,6 +3,7 @@ package org.ruvale.site.linkage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ruvale.encoding.Identity;
 import org.ruvale.site.input.Header;
@@ -12,7 +13,7 @@ import org.ruvale.site.segment.RowGroup;
 public final class Identities {
   public static final String BIRTH_DATE = "birth_date";
   public static final List<String> NAMES = List.of("given_name", "family_name");
-  private static final List<String> STANDARD_IDENTIFIERS =
+  public static final List<String> STANDARD_IDENTIFIERS =
       List.of(
           "patient_id",
           "given_name",
@@ -44,6 +45,12 @@ public final class Identities {
   /** Reads no identifier, so the result has no {@link #getIdentity}. */
   static Identities readRecordIds(RowGroup rowGroup) {
     return new Identities(rowGroup, Stream.empty(), _ -> true);
+  }
+
+  /** Returns the standard identifiers of each row. Those of a withdrawal are empty. */
+  public static List<Identity> readIdentities(RowGroup rowGroup) {
+    var identities = new Identities(rowGroup, List.of(), _ -> true);
+    return IntStream.range(0, rowGroup.getRowCount()).mapToObj(identities::getIdentity).toList();
   }
 
   public static List<String> listIdentifiers(List<String> extraIdentifiers) {

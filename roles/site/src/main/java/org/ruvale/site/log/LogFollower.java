@@ -1,5 +1,7 @@
 package org.ruvale.site.log;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import com.google.common.util.concurrent.Monitor;
 import java.io.IOException;
 import java.time.Duration;
@@ -27,6 +29,7 @@ public final class LogFollower {
   private final BatchLog log;
   private final BatchRecovery recovery;
   private final Monitor progress = new Monitor();
+  private volatile boolean hasRecovered;
   private @Nullable ColumnStore store;
   private volatile ColumnStore.@Nullable Snapshot columns;
 
@@ -51,6 +54,7 @@ public final class LogFollower {
   public void applyNextBatches() throws IOException {
     if (!isReady()) {
       recovery.commitLostBatches();
+      hasRecovered = true;
     }
     if (!isReady() || awaitNewBatch()) {
       for (ControlBatch entry : control.listBatches(site, log.getBatchCount())) {
@@ -59,6 +63,17 @@ public final class LogFollower {
       }
     }
     updateColumns();
+  }
+
+  /**
+   * Throws unless control has all of this replica's batches. A peer with an empty disk accepts an
+   * old backup of control, and must not get the second copy of a batch that replaces a lost one.
+   */
+  public void checkControlHasBatches() {
+    long batchCount = log.getBatchCount();
+    checkState(
+        hasRecovered && control.readState().getHead(site).getBatchCount() >= batchCount,
+        "Control may lack batches of this replica");
   }
 
   /** Waits until the log has {@code rowCount} rows; false on timeout. */

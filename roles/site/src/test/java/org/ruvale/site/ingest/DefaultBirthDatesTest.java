@@ -7,14 +7,15 @@ import static org.ruvale.site.segment.RowGroup.NULL;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.encoding.Identity;
-import org.ruvale.encoding.NameCounts;
 import org.ruvale.site.segment.BatchSummary;
 
 /** A default birth date that only the counts show gives no age. */
@@ -49,11 +50,57 @@ class DefaultBirthDatesTest {
     ingestPersons(PERSONS.subList(0, 1));
     assertThat(site.readValues("age")).containsExactly(70L);
 
-    NameCounts.Builder counts = NameCounts.builder(PERSON_COUNT);
-    PERSONS.forEach(counts::add);
-    site.nameCounts = counts.build();
+    ingestPersons(PERSONS.subList(DEFAULT_COUNT, PERSON_COUNT));
+    ingestPersons(PERSONS.subList(2, DEFAULT_COUNT));
+    assertThat(site.readValues("age")).filteredOn(age -> age == NULL).hasSize(DEFAULT_COUNT - 2);
     assertThat(ingestPersons(PERSONS.subList(0, 2)).changes().corrected()).isOne();
-    assertThat(site.readValues("age")).containsExactly(70L, NULL, NULL);
+    assertThat(site.readValues("age")).startsWith(70L, NULL, NULL);
+  }
+
+  @ExpectedToFail("Rows stored before the counts showed the default keep their age until resent")
+  @Test
+  void agesDoNotDependOnTheDivisionIntoFiles() throws Exception {
+    ingestPersons(PERSONS.subList(DEFAULT_COUNT - 8, PERSON_COUNT));
+    ingestPersons(PERSONS.subList(0, DEFAULT_COUNT - 8));
+    assertThat(site.readValues("age")).filteredOn(age -> age == NULL).hasSize(DEFAULT_COUNT);
+  }
+
+  @Test
+  void keepsTheAgesOfEachDaysNewborns() throws Exception {
+    for (int day = 0; day < 3; day++) {
+      int first = DEFAULT_COUNT + 100 * day;
+      ingestPersons(replaceBirthDates(PERSONS.subList(first, first + 100), "2025-05-1" + day));
+    }
+    assertThat(site.readValues("age")).doesNotContain(NULL).filteredOn(age -> age == 0).hasSize(45);
+  }
+
+  @Test
+  void resentRowsRegainTheirAgeOnceTheirDateIsNotUnusual() throws Exception {
+    List<Identity> firstFile = replaceBirthDates(PERSONS.subList(100, 200), "2019-05-10");
+    ingestPersons(firstFile);
+    ingestPersons(replaceBirthDates(PERSONS.subList(200, 300), "2019-05-11"));
+    assertThat(ingestPersons(firstFile).changes().corrected()).isEqualTo(15);
+    assertThat(site.readValues("age")).filteredOn(age -> age == 6).hasSize(30);
+  }
+
+  /** Gives the first 15 persons {@code birthDate}. */
+  private static List<Identity> replaceBirthDates(List<Identity> persons, String birthDate) {
+    List<Identity> replaced = new ArrayList<>(persons);
+    replaced
+        .subList(0, 15)
+        .replaceAll(person ->
+            new Identity(
+                person.recordId(),
+                "",
+                person.givenName(),
+                person.familyName(),
+                birthDate,
+                "",
+                "",
+                "",
+                "",
+                List.of()));
+    return replaced;
   }
 
   @Test

@@ -13,7 +13,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.ruvale.encoding.NameCounts;
 import org.ruvale.protocol.security.SecretKeys;
 import org.ruvale.protocol.sharing.StandbyLayout;
 import org.ruvale.protocol.wire.ControlBatch;
@@ -43,7 +42,6 @@ public final class TestSite {
   final Path segmentDirectory;
   final BatchLog log;
   final RecordIndex index;
-  NameCounts nameCounts = NameCounts.EMPTY;
   boolean recordsLiveRowDigests = true;
   private final SiteSecrets secrets;
   private final FileStore store;
@@ -74,7 +72,7 @@ public final class TestSite {
                 () -> null,
                 Clock.systemUTC(),
                 () -> SCHEMA,
-                () -> nameCounts,
+                new BirthDateIndex(log, 3),
                 secrets,
                 store,
                 segmentDirectory,
