@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.ruvale.integration.CommandResult.runProgram;
 import static org.ruvale.integration.CommandResult.runSuccessfully;
 
+import com.google.common.collect.Sets;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
@@ -25,6 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -368,6 +370,42 @@ class SiteTest extends SiteFixture {
     MoreFiles.deleteDirectoryContents(
         replica.getDirectory().getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
     restartReplica(replica, expected);
+  }
+
+  @Test
+  void uploadRecreatesABatchThatBothReplicasHaveLost() throws Exception {
+    Set<String> earlierNames = listSegments(getReplica(0)).keySet();
+    String table = formatTwelvePersons("LB");
+    ingestText(table);
+    ingestText("record_id,deleted\nLB1,true\n");
+    List<NodeProcess> replicas = List.of(getReplica(0), getReplica(1));
+    for (NodeProcess replica : replicas) {
+      replica.kill();
+      for (String name : Sets.difference(listSegments(replica).keySet(), earlierNames)) {
+        Files.delete(getSegmentDirectory(replica).resolve(name));
+      }
+    }
+    for (NodeProcess replica : replicas) {
+      replica.start();
+    }
+    SiteClient client = cluster.createSiteClient(SITE);
+    for (NodeProcess replica : replicas) {
+      TestCluster.waitUntil(
+          "the replica names the missing file",
+          TIMEOUT,
+          () -> String.valueOf(NodeState.fetch(replica).details()).contains("No peer supplied"));
+    }
+    TestCluster.waitUntil(
+        "the replica refuses another file",
+        TIMEOUT,
+        () -> postBatch(0, "record_id\nother\n").body().contains("does not recreate it"));
+
+    for (String csv : List.of(table, "record_id,deleted\nLB1,true\n")) {
+      JsonNode receipt = client.ingestFile(writeFile("lost.csv", csv, UTF_8));
+      assertThat(receipt.get("replayed").asBoolean()).isTrue();
+    }
+    cluster.local.waitUntilReady(replicas, TIMEOUT, _ -> {});
+    assertThat(countPersons("has_code(procedures, 'LB')")).isEqualTo(11);
   }
 
   @Test

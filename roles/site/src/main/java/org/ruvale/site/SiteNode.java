@@ -127,6 +127,7 @@ public final class SiteNode implements RoleServer {
             site,
             tokens::getToken,
             format,
+            this::areRegistersSynchronized,
             this::isReady,
             createIngester(),
             keys,
@@ -184,7 +185,11 @@ public final class SiteNode implements RoleServer {
     return follower.isReady()
         && warmUp.hasChecked()
         && standby.hasStarted()
-        && registerCopies.stream().allMatch(RegisterCopy::isSynchronized);
+        && areRegistersSynchronized();
+  }
+
+  private boolean areRegistersSynchronized() {
+    return registerCopies.stream().allMatch(RegisterCopy::isSynchronized);
   }
 
   @Override

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Maps;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
+import io.javalin.http.HandlerType;
 import java.io.IOException;
 import java.io.InputStream;
 import java.security.MessageDigest;
@@ -57,6 +58,7 @@ public record SiteApi(
     String site,
     Supplier<String> token,
     InputFormat defaultFormat,
+    BooleanSupplier isTokenCurrent,
     BooleanSupplier isReady,
     Ingester ingester,
     LinkageKeys keys,
@@ -96,15 +98,20 @@ public record SiteApi(
   }
 
   private void authenticateRequest(Context request) {
-    // Only a ready replica knows the version of the token.
-    if (!isReady.getAsBoolean()) {
-      throw new RefusedException(UNAVAILABLE, "This replica is still catching up");
-    }
+    checkAvailable(isTokenCurrent.getAsBoolean());
     String authorization = requireNonNullElse(request.header("Authorization"), "");
     if (!MessageDigest.isEqual(
         ("Bearer " + token.get()).getBytes(UTF_8), authorization.getBytes(UTF_8))) {
       request.header("WWW-Authenticate", "Bearer");
       throw new RefusedException(UNAUTHENTICATED, "Expected the bearer token of site " + site);
+    }
+    boolean isUpload = request.method() == HandlerType.POST && request.path().equals("/v1/batches");
+    checkAvailable(isReady.getAsBoolean() || (isUpload && ingester.hasMissingBatch()));
+  }
+
+  private static void checkAvailable(boolean isAvailable) {
+    if (!isAvailable) {
+      throw new RefusedException(UNAVAILABLE, "This replica is still catching up");
     }
   }
 
@@ -116,6 +123,11 @@ public record SiteApi(
     checkRequest(dryRun.matches("true|false"), "dry_run must be true or false");
     String idempotencyKey = parseIdempotencyKey(request);
     InputStream body = request.bodyInputStream();
+    if (!isReady.getAsBoolean()) {
+      checkAvailable(dryRun.equals("false"));
+      sendReceipt(request, ingester.recreateBatch(body, format));
+      return;
+    }
     sendReceipt(
         request,
         dryRun.equals("true")

@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -150,6 +151,42 @@ public final class BatchCommitter {
         return new Outcome(batchId, entry.get(), false, changes.summarizeBatch());
       }
     }
+  }
+
+  boolean hasMissingBatch() {
+    return follower.findMissingBatch().isPresent();
+  }
+
+  /**
+   * Recreates the segment that this replica cannot obtain from the upload that caused it. The same
+   * file and earlier rows give the same bytes, which the batch's digest confirms.
+   */
+  Outcome recreateBatch(ParsedBatch batch, ByteString uploadDigest) throws IOException {
+    ControlBatch entry =
+        follower
+            .findMissingBatch()
+            .orElseThrow(
+                () -> new RefusedException(UNAVAILABLE, "This replica is still catching up"));
+    var refusal =
+        new RefusedException(
+            UNAVAILABLE,
+            "This replica lacks batch %s, committed at %s, and this upload does not recreate it"
+                .formatted(
+                    entry.getIdempotencyKey(), Instant.ofEpochMilli(entry.getCommittedAtMillis())));
+    if (!entry.getMetadata().equals(uploadDigest)) {
+      throw refusal;
+    }
+    ChangeSet changes = findChanges(batch, entry.getFirstRow());
+    try (FileOutput segment = store.getLocalStore().create(Segment.FORMAT)) {
+      changes.writeSegment(segment, threadCount);
+      segment.commit(digest -> {
+        if (!secrets.computeBatchDigest(digest).equals(entry.getDigest())) {
+          throw refusal;
+        }
+        return SiteDirectory.getSegmentName(entry.getDigest());
+      });
+    }
+    return new Outcome(entry.getIdempotencyKey(), entry, true, changes.summarizeBatch());
   }
 
   /** While a restore collects the lost batches, this replica's log may lack some of them. */

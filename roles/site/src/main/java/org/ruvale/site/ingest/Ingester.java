@@ -80,6 +80,20 @@ public final class Ingester {
     return awaitOutcome(outcome, timeout, false);
   }
 
+  /** Returns whether a committed batch's segment is neither on this replica nor on a live peer. */
+  public boolean hasMissingBatch() {
+    return committer.hasMissingBatch();
+  }
+
+  /** Answers the retry of the upload whose segment is missing, and stores that segment again. */
+  public BatchReceipt recreateBatch(InputStream upload, InputFormat format)
+      throws IOException, InterruptedException {
+    try (UploadReader.Upload parsed = reader.readUpload(upload, format)) {
+      return awaitOutcome(
+          committer.recreateBatch(parsed.batch(), parsed.digest()), Duration.ZERO, false);
+    }
+  }
+
   /**
    * Returns the state of a committed batch, after waiting up to {@code timeout} for its
    * acknowledgement.

@@ -30,6 +30,7 @@ public final class LogFollower {
   private final BatchRecovery recovery;
   private final Monitor progress = new Monitor();
   private volatile boolean hasRecovered;
+  private volatile @Nullable ControlBatch missingBatch;
   private @Nullable ColumnStore store;
   private volatile ColumnStore.@Nullable Snapshot columns;
 
@@ -50,6 +51,12 @@ public final class LogFollower {
     return columns != null;
   }
 
+  /** Returns the next batch of the log if this replica has failed to obtain its segment. */
+  public Optional<ControlBatch> findMissingBatch() {
+    return Optional.ofNullable(missingBatch)
+        .filter(entry -> entry.getSequence() == log.getBatchCount());
+  }
+
   /** Waits briefly for new batches and applies them. One thread calls this in a loop. */
   public void applyNextBatches() throws IOException {
     if (!isReady()) {
@@ -58,7 +65,12 @@ public final class LogFollower {
     }
     if (!isReady() || awaitNewBatch()) {
       for (ControlBatch entry : control.listBatches(site, log.getBatchCount())) {
-        log.appendBatch(entry);
+        try {
+          log.appendBatch(entry);
+        } catch (IOException e) {
+          missingBatch = entry;
+          throw e;
+        }
         signalProgress();
       }
     }
