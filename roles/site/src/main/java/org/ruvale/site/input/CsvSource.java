@@ -42,17 +42,14 @@ public final class CsvSource implements RowSource {
   private final Iterator<CsvRecord> records;
   private final CharMatcher separator;
   private final int titleLineCount;
-  private final InputFormat format;
   private final Row header;
   private long lastLine;
   private long repeatedHeaderCount;
 
-  private CsvSource(Reader reader, char separator, int titleLineCount, InputFormat format)
-      throws IOException {
+  private CsvSource(Reader reader, char separator, int titleLineCount) throws IOException {
     this.records = createReader(reader, separator).iterator();
     this.separator = CharMatcher.is(separator);
     this.titleLineCount = titleLineCount;
-    this.format = format;
     lastLine = titleLineCount;
     Row firstRow = readRecord();
     if (firstRow == null) {
@@ -75,7 +72,7 @@ public final class CsvSource implements RowSource {
           for (int skippedCount = 0; skippedCount < index; skippedCount++) {
             reader.readLine();
           }
-          return new CsvSource(reader, separator, index, format);
+          return new CsvSource(reader, separator, index);
         }
       }
     }
