@@ -30,7 +30,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.client.HttpsClients;
+import org.ruvale.cluster.NodeProcess;
 import org.ruvale.gateway.GatewayNode;
+import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.Credentials;
@@ -241,6 +243,45 @@ class GatewayApiTest {
     EXECUTORS[1].afterDebit = () -> {};
     assertThat(submitQuery(1, createQuery(1, "1"), "", 20).getCode()).isEqualTo("200 released");
     assertBudget("1", "0");
+  }
+
+  @Test
+  void refusalThatADebitCanFollowDoesNotLookFree() throws Exception {
+    EXECUTORS[0].beforeDebit =
+        () -> {
+          EXECUTORS[0].beforeDebit = () -> {};
+          throw new RefusedException(ErrorCode.CONTROL_UNAVAILABLE, "scripted");
+        };
+
+    JsonNode refusal = submitQuery(0, createQuery(1, "1"), "", 20).json();
+
+    assertThat(refusal.path("code").asString()).isEqualTo("control_unavailable");
+    assertThat(refusal.path("debited").asBoolean()).isTrue();
+    assertThat(refusal.path("outcome_unknown").asBoolean()).isTrue();
+    QueryId queryId = new QueryId(refusal.required("query_id").asString());
+    TestCluster.waitUntil(
+        "a gateway adopts and releases the query",
+        TIMEOUT,
+        () -> cluster.admin.getControl().getQuery(queryId).getState() == CONTROL_QUERY_RELEASED);
+    assertBudget("1", "0");
+  }
+
+  @Test
+  void gatewayIsNotReadyWhileControlDoesNotAnswer() throws Exception {
+    List<NodeProcess> members = cluster.local.getNodes(Role.CONTROL);
+    try {
+      for (NodeProcess member : members) {
+        member.pause();
+      }
+      TestCluster.waitUntil(
+          "the gateway is not ready", TIMEOUT.multipliedBy(3), () -> !NODES[0].isReady());
+    } finally {
+      for (NodeProcess member : members) {
+        member.resume();
+      }
+    }
+    TestCluster.waitUntil(
+        "both gateways are ready", TIMEOUT, () -> NODES[0].isReady() && NODES[1].isReady());
   }
 
   @Test

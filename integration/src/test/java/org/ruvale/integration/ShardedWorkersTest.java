@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -29,6 +30,8 @@ import org.ruvale.cluster.provision.Profiles;
 import org.ruvale.protocol.config.ConfigFiles;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
+import org.ruvale.query.schema.DataDictionary;
+import org.ruvale.query.schema.DataDictionary.Column;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -52,8 +55,11 @@ class ShardedWorkersTest {
 
   @BeforeAll
   static void startCluster() throws Exception {
+    List<Column> columns = new ArrayList<>(DataDictionary.DEFAULT.columns());
+    columns.add(Column.ofCategory("smoking", List.of("never", "former", "current")));
     ClusterOptions options =
         TestCluster.createOptions()
+            .setDictionary(new DataDictionary(columns, DataDictionary.DEFAULT.codeLists()))
             .setSites(List.of(SITE))
             .setNodeCount(Role.CONTROL, 3)
             .setNodeCount(Role.GATEWAY, 1)
@@ -155,6 +161,49 @@ class ShardedWorkersTest {
     } finally {
       smallWorker.kill();
     }
+  }
+
+  /** The levels' order determines how a site encodes them, and how a gateway labels the groups. */
+  @ParameterizedTest
+  @ValueSource(strings = {"gateway-.*", "gateway-.*|aggregator-.*"})
+  void releasesNothingWhileNodesDefineAColumnDifferently(String nodePattern) throws Exception {
+    List<NodeProcess> nodes =
+        cluster.local.getNodes().stream()
+            .filter(node -> node.getDescriptor().name().matches(nodePattern))
+            .toList();
+    String original = Files.readString(getDescriptionFile(nodes.getFirst()));
+    ObjectNode edited = ConfigFiles.parseTree(original).asObject();
+    ArrayNode levels =
+        edited
+            .requiredAt("/dictionary/columns")
+            .valueStream()
+            .toList()
+            .getLast()
+            .withArray("levels");
+    levels.add(levels.remove(0));
+    String query =
+        """
+        variables: {level: {aggregate: first, value: smoking}}
+        group_by: {smoking: level}
+        measure: {type: count}
+        epsilon: 1
+        """;
+    try {
+      restartNodes(nodes, ConfigFiles.formatYaml(edited));
+      QueryOptions options = QueryOptions.DEFAULT.withTimeout(Duration.ofSeconds(5));
+      assertThatThrownBy(() -> client.runQuery(query, options, _ -> {}))
+          .hasMessageContaining("defines smoking otherwise");
+    } finally {
+      restartNodes(nodes, original);
+    }
+  }
+
+  private static void restartNodes(List<NodeProcess> nodes, String description) throws Exception {
+    for (NodeProcess node : nodes) {
+      node.kill();
+      Files.writeString(getDescriptionFile(node), description);
+    }
+    cluster.local.start();
   }
 
   private static void assertCounts() throws Exception {

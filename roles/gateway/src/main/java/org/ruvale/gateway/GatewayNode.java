@@ -54,7 +54,7 @@ public final class GatewayNode implements RoleServer {
 
   @Override
   public boolean isReady() {
-    return control.findState().isPresent();
+    return control.findState().isPresent() && adopter.hasReadLedger();
   }
 
   @Override

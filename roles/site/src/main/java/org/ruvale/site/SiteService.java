@@ -6,6 +6,7 @@ import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.ruvale.protocol.node.Failpoints;
@@ -118,6 +119,11 @@ final class SiteService extends SiteServiceGrpc.SiteServiceImplBase {
       SiteShareRequest request, Principal caller, Consumer<SiteShareResponse> sink) {
     int operatorIndex = context.network().aggregatorOperators().indexOf(caller.organization());
     checkRequest(operatorIndex >= 0, "the caller is not an aggregator operator");
+    Optional<String> differentColumn =
+        context.network().dictionary().findDifferentColumn(request.getDictionaryDigestsList());
+    checkRequest(
+        differentColumn.isEmpty(),
+        "its dictionary defines " + differentColumn.orElse("") + " otherwise than the gateway's");
     long watermark = request.getWatermark();
     ColumnStore.Snapshot snapshot =
         follower

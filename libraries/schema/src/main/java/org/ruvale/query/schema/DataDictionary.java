@@ -1,11 +1,15 @@
 package org.ruvale.query.schema;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.ImmutableSortedMap;
+import com.google.common.hash.Hashing;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +60,22 @@ public record DataDictionary(List<Column> columns, Map<String, List<String>> cod
     CATEGORY,
     CODES,
     NUMBER
+  }
+
+  /** Returns a digest of each column's definition, which determines how its values are encoded. */
+  public List<Integer> listColumnDigests() {
+    return columns.stream()
+        .map(column -> Hashing.sha256().hashString(column.toString(), UTF_8).asInt())
+        .toList();
+  }
+
+  /** Finds a column that another node's dictionary defines otherwise; either can have more. */
+  public Optional<String> findDifferentColumn(List<Integer> otherColumnDigests) {
+    List<Integer> digests = listColumnDigests();
+    return IntStream.range(0, Math.min(digests.size(), otherColumnDigests.size()))
+        .filter(index -> !digests.get(index).equals(otherColumnDigests.get(index)))
+        .mapToObj(index -> columns.get(index).name())
+        .findFirst();
   }
 
   /**

@@ -50,6 +50,7 @@ final class ShareCall implements ClientResponseObserver<SiteShareRequest, SiteSh
             .setProject(query.getProject())
             .setQueryId(query.getQueryId())
             .setTicket(AdmissionTickets.selectSite(query.getTicket(), watermark.getSite()))
+            .addAllDictionaryDigests(query.getAdmittedPlan().getDictionaryDigestsList())
             .setWatermark(watermark.getRowCount());
     for (ColumnRange range : ranges) {
       request.addColumns(

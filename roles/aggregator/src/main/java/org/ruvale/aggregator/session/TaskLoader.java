@@ -2,6 +2,7 @@ package org.ruvale.aggregator.session;
 
 import com.google.common.base.Throwables;
 import java.nio.file.NoSuchFileException;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import org.ruvale.aggregator.layout.LayoutCache;
 import org.ruvale.aggregator.layout.Shard;
@@ -26,6 +27,15 @@ import org.ruvale.query.InvalidQueryException;
 public record TaskLoader(NodeContext context, ControlClient control, LayoutCache layouts) {
   Task loadTask(AggregatorEvaluateRequest request, Shard shard, SessionLinks links) {
     NetworkConfig network = context.network();
+    Optional<String> differentColumn =
+        network
+            .dictionary()
+            .findDifferentColumn(request.getAdmittedPlan().getDictionaryDigestsList());
+    if (differentColumn.isPresent()) {
+      throw SessionFailure.forWorker(
+          context.self().name(),
+          "its dictionary defines " + differentColumn.get() + " otherwise than the gateway's");
+    }
     CompiledQuery query = compileQuery(request, network);
     // Cached shares can answer without the site, so its policy must be applied here too.
     for (String site : query.plan().sites()) {

@@ -29,6 +29,9 @@ public final class QueryAdopter implements AutoCloseable {
   private static final Backoff BACKOFF =
       new Backoff(Duration.ofSeconds(1), Duration.ofSeconds(4096));
 
+  /** Longer than an election. After it, other gateways take this one's queries. */
+  private static final Duration MAX_LEDGER_OUTAGE = Duration.ofSeconds(15);
+
   private final NodeContext context;
   private final LedgerClient ledger;
   private final QueryRunner runner;
@@ -38,6 +41,7 @@ public final class QueryAdopter implements AutoCloseable {
           2, Thread.ofPlatform().daemon().name("query-adoption").factory());
   private final Stopwatch sinceScan;
   private List<String> scannedGateways = List.of();
+  private volatile long ledgerReadNanos;
 
   public QueryAdopter(NodeContext context, LedgerClient ledger, QueryRunner runner) {
     this.context = context;
@@ -45,6 +49,12 @@ public final class QueryAdopter implements AutoCloseable {
     this.runner = runner;
     monitor = new GatewayMonitor(context);
     sinceScan = Stopwatch.createStarted(context.ticker());
+    ledgerReadNanos = context.ticker().read();
+  }
+
+  /** Returns whether control has answered this gateway recently. */
+  public boolean hasReadLedger() {
+    return context.ticker().read() - ledgerReadNanos < MAX_LEDGER_OUTAGE.toNanos();
   }
 
   public void start() {
@@ -76,6 +86,7 @@ public final class QueryAdopter implements AutoCloseable {
     sinceScan.reset().start();
     Set<ControlAttempt> running = runner.listRunningAttempts();
     List<ControlQuery> openQueries = ledger.listOpenQueries();
+    ledgerReadNanos = context.ticker().read();
     Set<ControlAttempt> open = openQueries.stream().map(LedgerClient::toAttempt).collect(toSet());
     running.stream().filter(attempt -> !open.contains(attempt)).forEach(runner::stopRun);
     for (ControlQuery query : openQueries) {

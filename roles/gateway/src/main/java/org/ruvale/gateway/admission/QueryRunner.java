@@ -69,6 +69,11 @@ public final class QueryRunner {
     context.metrics().gaugeMapSize("ruvale.gateway.running.queries", List.of(), runs);
   }
 
+  /** Returns whether {@code refusal} says nothing about the state of a query in the ledger. */
+  public static boolean isInterruption(RefusedException refusal) {
+    return INTERRUPTION_CODES.contains(ErrorCode.fromError(refusal.getError()));
+  }
+
   QueryExecutor.Reservation reserveCapacity(
       String project, CompiledQuery compiled, Duration timeout) {
     return executor.reserveCapacity(project, getWeight(compiled), timeout);
@@ -137,6 +142,9 @@ public final class QueryRunner {
               runs.remove(attempt);
               if (failure == null) {
                 run.complete(response);
+              } else if (failure.getCause() instanceof RefusedException e && isInterruption(e)) {
+                run.completeExceptionally(
+                    new UnknownOutcomeException(e.getError(), QueryId.fromQuery(query)));
               } else {
                 run.completeExceptionally(failure);
               }
@@ -216,7 +224,9 @@ public final class QueryRunner {
         query.getProject(),
         QueryId.fromQuery(query),
         compiled.canonicalText(),
-        AdmittedPlans.fromQuery(query),
+        AdmittedPlans.fromQuery(query).toBuilder()
+            .addAllDictionaryDigests(context.network().dictionary().listColumnDigests())
+            .build(),
         EpochNumber.fromQuery(query),
         getWeight(compiled),
         context.clock().instant().plus(timeout),

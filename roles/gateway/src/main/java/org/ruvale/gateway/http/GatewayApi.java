@@ -15,8 +15,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import org.ruvale.gateway.admission.LedgerClient;
+import org.ruvale.gateway.admission.QueryRunner;
 import org.ruvale.gateway.admission.QueryService;
 import org.ruvale.gateway.admission.Submission;
+import org.ruvale.gateway.admission.UnknownOutcomeException;
 import org.ruvale.protocol.admission.AdmittedPlans;
 import org.ruvale.protocol.control.AuditEntries;
 import org.ruvale.protocol.control.ControlClient;
@@ -24,6 +26,7 @@ import org.ruvale.protocol.control.EpochNumber;
 import org.ruvale.protocol.control.ProjectClient;
 import org.ruvale.protocol.control.QueryId;
 import org.ruvale.protocol.control.QueryStates;
+import org.ruvale.protocol.error.RefusedException;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.node.RequestBodies;
 import org.ruvale.protocol.wire.ControlCredential;
@@ -68,8 +71,8 @@ public final class GatewayApi {
         "/v1/*",
         http ->
             http.header("Cache-Control", "no-store").header("X-Content-Type-Options", "nosniff"));
-    config.routes.post(PROJECT_PATH + "/queries", this::submitQuery);
-    config.routes.get(PROJECT_PATH + "/queries/{id}", this::getQuery);
+    config.routes.post(PROJECT_PATH + "/queries", serveQuery(this::submitQuery));
+    config.routes.get(PROJECT_PATH + "/queries/{id}", serveQuery(this::getQuery));
     config.routes.delete(PROJECT_PATH + "/queries/{id}", serveDocument(this::cancelQuery));
     config.routes.get(PROJECT_PATH + "/queries", serveDocument((http, _) -> getHistory(http)));
     config.routes.get(
@@ -97,6 +100,30 @@ public final class GatewayApi {
   private static void sendProblem(Exception exception, Context http) {
     RequestBodies.discardBody(http);
     GatewayProblems.describeException(exception).sendResponse(http);
+  }
+
+  /**
+   * Wraps a handler of a query that can cost budget. If it fails to reach the ledger, this request
+   * or the client's earlier one may have been admitted.
+   */
+  private Handler serveQuery(Handler handler) {
+    return http -> {
+      try {
+        handler.handle(http);
+      } catch (RefusedException e) {
+        if (!QueryRunner.isInterruption(e)) {
+          throw e;
+        }
+        context
+            .metrics()
+            .timer("ruvale.gateway.queries", "outcome", e.getError().getCode())
+            .record(Duration.ZERO);
+        if (Requests.readFlag(http, "dry_run") || Requests.readFlag(http, "dummy_data")) {
+          throw e;
+        }
+        throw new UnknownOutcomeException(e.getError(), null);
+      }
+    };
   }
 
   private void submitQuery(Context http) throws IOException {

@@ -2,6 +2,7 @@ package org.ruvale.gateway.http;
 
 import io.javalin.http.HttpResponseException;
 import org.ruvale.gateway.admission.UnfinishedQueryException;
+import org.ruvale.gateway.admission.UnknownOutcomeException;
 import org.ruvale.gateway.execution.OverloadedException;
 import org.ruvale.protocol.control.QueryId;
 import org.ruvale.protocol.control.QueryStates;
@@ -39,6 +40,7 @@ final class GatewayProblems {
     return switch (exception) {
       case RefusedException e -> Problem.fromError(e.getError());
       case UnfinishedQueryException e -> describeQueryError(e.getError(), e.getQueryId(), true);
+      case UnknownOutcomeException e -> describeUnknownOutcome(e);
       case OverloadedException e ->
           Problem.fromCode(ErrorCode.OVERLOADED, detail)
               .withField("retry_after", e.getRetryDelay().toSeconds());
@@ -51,6 +53,22 @@ final class GatewayProblems {
             ErrorCode.INTERNAL_ERROR, "The gateway failed; its log has the cause");
       }
     };
+  }
+
+  /** Has {@code debited}, because a client may take any refusal without it as free. */
+  private static Problem describeUnknownOutcome(UnknownOutcomeException exception) {
+    String detail =
+        exception.getMessage()
+            + ". The query may have been debited, or may still be; sending it again never adds a"
+            + " second debit";
+    Problem problem =
+        Problem.fromError(exception.getError().toBuilder().setMessage(detail).build())
+            .withField("debited", true)
+            .withField("outcome_unknown", true);
+    return exception
+        .findQueryId()
+        .map(id -> problem.withField("query_id", id.text()))
+        .orElse(problem);
   }
 
   private static Problem describeQueryError(ControlError error, QueryId queryId, boolean debited) {
