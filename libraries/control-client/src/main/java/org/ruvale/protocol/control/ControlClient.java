@@ -55,6 +55,7 @@ public final class ControlClient implements AutoCloseable {
   private static final ControlEmpty EMPTY = ControlEmpty.getDefaultInstance();
 
   private final PositionStore positions;
+ private final long startIndex;
   private final LeaderConnection connection;
   private final StateWatcher watcher;
   private final Cache<EpochNumber, ControlEpoch> epochs =
@@ -76,6 +77,7 @@ public final class ControlClient implements AutoCloseable {
       Function<String, ? extends Channel> channels,
       @Nullable Path positionFile) {
     positions = new PositionStore(positionFile);
+ startIndex = positions.getPosition().getIndex();
     connection = new LeaderConnection(members, channels, positions);
     watcher = new StateWatcher(connection, positions);
     if (positionFile != null) {
@@ -113,6 +115,11 @@ public final class ControlClient implements AutoCloseable {
   /** Returns the highest position of the log that this client has seen. */
   public ControlPosition getPosition() {
     return positions.getPosition();
+  }
+
+  /** Returns the index that the position file had before any contact with control, or 0. */
+  long getStartIndex() {
+    return startIndex;
   }
 
   /** Returns the watched state without blocking: possibly stale, and empty until first contact. */

@@ -64,6 +64,9 @@ public final class LedgerJournal implements AutoCloseable {
   private final Supplier<Map<String, String>> workers;
   private Map<String, String> journaledWorkers = Map.of();
   private long journaledEpoch;
+  private final JournalMarker marker;
+  private volatile long lastDebitIndex;
+  private boolean hasState;
   private final ScheduledExecutorService syncer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("ledger-sync").factory());
@@ -78,7 +81,9 @@ public final class LedgerJournal implements AutoCloseable {
       Path dataDirectory,
       Supplier<ControlPosition> position,
       Supplier<Map<String, String>> workers,
+      JournalMarker marker,
       InstantSource clock) {
+    this.marker = marker;
     this.workers = workers;
     Path directory = dataDirectory.resolve(DIRECTORY_NAME);
     this.position = position;
@@ -99,8 +104,18 @@ public final class LedgerJournal implements AutoCloseable {
             () ->
                 context.network().getNodes(Role.AGGREGATOR).stream()
                     .collect(Collectors.toMap(NodeDescriptor::name, NodeDescriptor::organization)),
+            new JournalMarker(
+                context.self().organization(),
+                context.self().name(),
+                control.getStartIndex()),
             context.clock());
-    control.addListener(journal::appendChanges);
+    AtomicBoolean needsWriter = new AtomicBoolean(context.self().role() == Role.AGGREGATOR);
+    control.addListener(state -> {
+      journal.appendChanges(state);
+      if (needsWriter.getAndSet(false)) {
+        journal.marker.startWriting(control, () -> journal.lastDebitIndex);
+      }
+    });
     var _ = journal.syncer.scheduleWithFixedDelay(journal::touchOrigin, 1, 1, TimeUnit.MINUTES);
     Restores.addRecovery(
         context.self().name(), control, () -> Optional.of(journal.sendLostEntries(control)));
@@ -111,10 +126,15 @@ public final class LedgerJournal implements AutoCloseable {
   public void appendQuery(ControlQuery query, ByteString result) {
     appendWorkers();
     appendEntry(LedgerJournalEntry.newBuilder().setQuery(query).setResult(result));
+    lastDebitIndex = position.get().getIndex();
   }
 
   /** Appends the projects and the epoch number that have changed, and at first all of them. */
   synchronized void appendChanges(NetworkState state) {
+    if (!hasState && marker.isRolledBack(state)) {
+      deleteOrigin(new IOException("The data directory is an older copy"));
+    }
+    hasState = true;
     recordOrigin();
     appendWorkers();
     for (ControlRegister register : state.listRegisters(Restores.PROJECT_PREFIX)) {
@@ -246,6 +266,7 @@ public final class LedgerJournal implements AutoCloseable {
 
   @Override
   public void close() {
+    marker.close();
     syncer.close();
     try {
       entries.close();

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.ruvale.protocol.wire.ControlPosition;
 import org.ruvale.protocol.wire.ControlQuery;
+import org.ruvale.protocol.wire.ControlUpdate;
 
 class LedgerJournalTest {
   private static final long BACKUP_INDEX = 20;
@@ -32,7 +33,7 @@ class LedgerJournalTest {
 
   @BeforeEach
   void openJournal() {
-    journal = new LedgerJournal(directory, () -> position, () -> workers, InstantSource.system());
+    journal = createJournal(0);
     journal.appendChanges(NetworkState.EMPTY);
   }
 
@@ -81,6 +82,24 @@ class LedgerJournalTest {
         .containsOnlyKeys("removed-after", "temporary", "current");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 1", "29, 50", "30, 1"})
+  void journalStartsAgainIfItsDiskIsOlderThanItsLastDebit(long startIndex, long expectedOrigin)
+      throws IOException {
+    journal.close();
+    journal = createJournal(startIndex);
+    position = createPosition(1, 50);
+    var update = ControlUpdate.newBuilder();
+    update
+        .addRegistersBuilder()
+        .setKey("aggregator/operator/journal/worker")
+        .setValue(createPosition(0, 30).toByteString());
+
+    journal.appendChanges(NetworkState.EMPTY.applyUpdate(update.build()));
+
+    assertThat(LedgerJournal.readOrigin(directory)).contains(createPosition(1, expectedOrigin));
+  }
+
   @Test
   void originIsNoOlderThanTheLastEntry() throws IOException {
     Path origin = listFiles().getFirst();
@@ -90,6 +109,15 @@ class LedgerJournalTest {
 
     assertThat(Files.getLastModifiedTime(origin).toMillis()).isPositive();
     assertThat(LedgerJournal.readOrigin(directory)).contains(createPosition(1, 1));
+  }
+
+  private LedgerJournal createJournal(long startIndex) {
+    return new LedgerJournal(
+        directory,
+        () -> position,
+        () -> workers,
+        new JournalMarker("operator", "worker", startIndex),
+        InstantSource.system());
   }
 
   private List<Path> listFiles() throws IOException {
