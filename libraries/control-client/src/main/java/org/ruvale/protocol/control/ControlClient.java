@@ -55,7 +55,7 @@ public final class ControlClient implements AutoCloseable {
   private static final ControlEmpty EMPTY = ControlEmpty.getDefaultInstance();
 
   private final PositionStore positions;
- private final long startIndex;
+  private final long startIndex;
   private final LeaderConnection connection;
   private final StateWatcher watcher;
   private final Cache<EpochNumber, ControlEpoch> epochs =
@@ -77,7 +77,7 @@ public final class ControlClient implements AutoCloseable {
       Function<String, ? extends Channel> channels,
       @Nullable Path positionFile) {
     positions = new PositionStore(positionFile);
- startIndex = positions.getPosition().getIndex();
+    startIndex = positions.getPosition().getIndex();
     connection = new LeaderConnection(members, channels, positions);
     watcher = new StateWatcher(connection, positions);
     if (positionFile != null) {

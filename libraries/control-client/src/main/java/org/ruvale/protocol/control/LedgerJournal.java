@@ -105,9 +105,7 @@ public final class LedgerJournal implements AutoCloseable {
                 context.network().getNodes(Role.AGGREGATOR).stream()
                     .collect(Collectors.toMap(NodeDescriptor::name, NodeDescriptor::organization)),
             new JournalMarker(
-                context.self().organization(),
-                context.self().name(),
-                control.getStartIndex()),
+                context.self().organization(), context.self().name(), control.getStartIndex()),
             context.clock());
     AtomicBoolean needsWriter = new AtomicBoolean(context.self().role() == Role.AGGREGATOR);
     control.addListener(state -> {

@@ -116,6 +116,7 @@ final class RaftMessageFilter {
       @Override
       public LogAppender newLogAppender(
           RaftServer.Division division, LeaderState leader, FollowerInfo follower) {
+        var flushMonitor = new FlushMonitor();
         LogAppender appender =
             new GrpcLogAppender(division, leader, follower) {
               @Override
@@ -130,8 +131,12 @@ final class RaftMessageFilter {
               }
 
               @Override
-              public AppendEntriesRequestProto newAppendEntriesRequest(
+              public @Nullable AppendEntriesRequestProto newAppendEntriesRequest(
                   long callId, boolean heartbeat) throws RaftLogIOException {
+                if (flushMonitor.isStalled(division.getRaftLog())) {
+                  // This leader cannot commit. Without its heartbeats, the others elect a new one.
+                  return null;
+                }
                 try {
                   return super.newAppendEntriesRequest(callId, heartbeat);
                 } catch (RaftLogIOException e) {
@@ -152,9 +157,10 @@ final class RaftMessageFilter {
 
               @Override
               public long getWaitTimeMs() {
-                // Without a wait, Ratis would poll a follower that downloads a snapshot in a busy
-                // loop.
+                // Without a wait, Ratis would poll a follower that downloads a snapshot, or a
+                // stalled log, in a busy loop.
                 return follower.getNextIndex() < division.getRaftLog().getStartIndex()
+                        || flushMonitor.isStalled(division.getRaftLog())
                     ? DOWNLOAD_POLL_MILLIS
                     : Math.min(super.getWaitTimeMs(), MAX_APPENDER_WAIT_MILLIS);
               }

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.server.raftlog.segmented.LogWorkerBlocker;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -354,6 +355,27 @@ class RecoveryTest {
 
     assertThat((long) group.getMember("a").getStatusDetails().get("term"))
         .isGreaterThan(candidateTerm);
+  }
+
+  @Test
+  void leaderWhoseDiskHangsIsReplacedAndRejoins() {
+    // Ratis's injection is global, so no other test may use these names.
+    String[] names = {"hanging-1", "hanging-2", "hanging-3"};
+    group.peers.clear();
+    group.addPeers(names);
+    var blocker = new LogWorkerBlocker();
+    group.startMembers(names);
+    group.commitKey("first");
+    group.waitUntilReady();
+    String leader = group.findLeader().orElseThrow();
+    blocker.blockWrites(leader);
+    try {
+      group.commitKey("second");
+    } finally {
+      blocker.releaseWrites();
+    }
+
+    assertThat(group.readKeysAfter("later", leader)).containsExactly("first", "later", "second");
   }
 
   @Test
