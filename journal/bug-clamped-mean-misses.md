@@ -15,4 +15,4 @@ the tail factor still missed in up to 30% of runs.
 **Test.** `RandomDesignTest.clampedMeansCover` has lognormal, Pareto and two-sided tails. `CoverageTest` counted misses against all runs, and accepted 24 of 200.
 It now counts them among the released intervals, against the 99.9% quantile of a coverage of 95%.
 
-**Cost.** No epsilon. Small cohorts get wider intervals: those of the accuracy table's blood pressure now cover in 97 to 99% of runs.
+**Cost.** No epsilon. At 1,000 persons an interval is about 1.4 times as wide, and at 5,000 1.1 to 1.4 times. Those of the accuracy table's blood pressure now cover in 97 to 99% of runs.

@@ -18,6 +18,7 @@ doubles every interval at any size. A margin of 3 standard deviations of the noi
 **Test.** `CoverageTest.clampedFitCoversTheUnclampedOneOrHasAReason` draws bounds at random for all four models, and compares with R without bounds.
 The fits of 10 covariates and of correlated ones, whose reference in R is clamped, now say in their queries that they winsorize.
 
-**Cost.** 10% of epsilon for a linear outcome and 4% for the covariates, unless the type or the cohort proves the bounds. The accuracy table's linear model has 5.5, 2.05 and 1.33
-times R's width at 5,000, 50,000 and 1,000,000 persons, for 4.30, 1.65 and 1.04. Where values are really clamped, intervals are several to tens of times
+**Cost.** 10% of epsilon for a linear outcome and 4% for the covariates, unless the type or the cohort proves the bounds. The accuracy table's linear model has 5.57, 2.02 and 1.34
+times R's width at 5,000, 50,000 and 1,000,000 persons, for 4.30, 1.65 and 1.04. The example's odds ratio for the length of stay, with 3% of stays
+clamped, is released in 118 of 120 simulated runs, with 1.7 to 4.4 times the width. Where values are really clamped, intervals are several to tens of times
 R's, and cover in nearly all runs. Outliers too few to pass the noise remain undetected; no private statistic can show them.
