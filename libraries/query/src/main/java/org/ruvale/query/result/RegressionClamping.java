@@ -115,7 +115,7 @@ final class RegressionClamping {
             .mapToDouble(PlanFits::estimateScoreDeviation)
             .min()
             .orElse(0);
-    double count = cell.get("count").asDouble();
+    double count = Math.max(2, cell.get("count").asDouble());
     double eventShare =
         Math.clamp(
             released.getThresholdedCount(released.release().thresholds().size() - 1) / count,

@@ -1,5 +1,9 @@
 package org.ruvale.query.result;
 
+import com.google.common.cache.LoadingCache;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.CacheBuilder;
+import java.util.Map;
 import java.util.function.DoubleUnaryOperator;
 import org.hipparchus.special.Gamma;
 
@@ -14,16 +18,26 @@ record ThresholdSelection(double threshold, double noiseScale, int minCount) {
   private static final double TAIL_PROBABILITY = 0.025;
 
   /** A count this many standard deviations above the threshold is not selected by it. */
-  private static final double MAX_DEVIATIONS = 10;
+  private static final double MAX_DEVIATIONS = 6;
 
-  private static final int BISECTION_COUNT = 20;
+  private static final int BISECTION_COUNT = 14;
   private static final int MAX_SUMMAND_COUNT = 200;
+
+  /** A factor takes about a millisecond, and a result can have thousands of cells. */
+  private static final LoadingCache<Map.Entry<ThresholdSelection, Long>, Double> FACTORS =
+      CacheBuilder.newBuilder()
+          .maximumSize(10_000)
+          .build(CacheLoader.from(key -> key.getKey().compareBounds((double) key.getValue())));
 
   /** Returns the lower 95% bound of the expected count given its release, over the usual bound. */
   double computeFactor(double count) {
     if (count - threshold > MAX_DEVIATIONS * Math.sqrt(count + 2 * noiseScale * noiseScale)) {
       return 1;
     }
+    return FACTORS.getUnchecked(Map.entry(this, Math.round(count)));
+  }
+
+  private double compareBounds(double count) {
     double usual = findLowerBound(count, mean -> computeTail(count, mean));
     double conditional =
         findLowerBound(count, mean -> computeTail(count, mean) / computeTail(threshold, mean));
