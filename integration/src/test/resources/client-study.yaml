@@ -17,7 +17,7 @@ measures:
     time: age
     event: admitted
     bins: [0, 50, 90]
-    covariates: {male: male, visits: {value: visits, min: 1, max: 4}}
+    covariates: {male: male, visits: {value: 'GREATEST(LEAST(visits, 4), 1)', min: 1, max: 4}}
   odds:
     type: logistic_regression
     outcome: admitted

@@ -171,7 +171,7 @@ class AggregatorTest {
             time: age
             event: admitted
             max: 90
-            covariates: {male: male, visits: {value: visits, min: 1, max: 4}}
+            covariates: {male: male, visits: {value: 'GREATEST(LEAST(visits, 4), 1)', min: 1, max: 4}}
           table:
             type: logistic_regression
             outcome: admitted

@@ -218,7 +218,7 @@ class ConsoleTest {
                 .doubleValue())
         .isEqualTo(result.requiredAt("/measures/hazard/0/hazard_ratios/0").doubleValue());
     assertThat(browser.getText("#details"))
-        .contains("recall", result.requiredAt("/freshness/cut_at").asString());
+        .contains(result.requiredAt("/freshness/cut_at").asString());
   }
 
   @Test

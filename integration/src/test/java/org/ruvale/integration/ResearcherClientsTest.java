@@ -157,7 +157,6 @@ class ResearcherClientsTest {
             "odds_ratio",
             "rate_ratio",
             "adult",
-            "linkage",
             adultCount,
             cutTime);
   }

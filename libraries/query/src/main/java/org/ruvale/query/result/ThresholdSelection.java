@@ -1,8 +1,8 @@
 package org.ruvale.query.result;
 
-import com.google.common.cache.LoadingCache;
-import com.google.common.cache.CacheLoader;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import java.util.Map;
 import java.util.function.DoubleUnaryOperator;
 import org.hipparchus.special.Gamma;
