@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.linkage.ComponentLinker;
 import org.ruvale.linkage.LinkageModel;
 import org.ruvale.linkage.LinkageStatistics;
@@ -232,6 +233,17 @@ class LinkageScenarioTest {
     linker.accumulate(
         encodeLines(LARGE_NETWORK, "Ada|||F|||", "Piotr|||M|||", "Lucia|||F|||"), counts);
     return QualityEstimate.estimateQuality(new LinkageStatistics(counts), model);
+  }
+
+  @ExpectedToFail(value = "Their names differ like a typo", withExceptions = AssertionError.class)
+  @Test
+  void keepsTwinsWithSimilarNamesApart() {
+    assertThat(
+            clusterLines(
+                LARGE_NETWORK,
+                BASE.replace("William", "Jayden"),
+                BASE.replace("William", "Kayden")))
+        .containsExactly(0, 1);
   }
 
   @Test

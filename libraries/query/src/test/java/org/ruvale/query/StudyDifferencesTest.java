@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.query.simulation.PlaintextRelease;
 import tools.jackson.databind.JsonNode;
 
@@ -103,6 +104,23 @@ class StudyDifferencesTest {
         .startsWith(
             "events, rate, confidence_interval: null, because the difference from a count of 'a'");
     assertThat(releaseExactly(study.formatted(1011)).at("/b/0/events").asInt()).isIn(1011, 2989);
+  }
+
+  @ExpectedToFail(
+      value = "Only pairs of counts are compared",
+      withExceptions = AssertionError.class)
+  @Test
+  void threeRatesDoNotGiveASmallCount() {
+    JsonNode measures =
+        releaseExactly(
+            "measures: {a: {type: rate, event: id < 500}, b: {type: rate, event: id BETWEEN 500 AND"
+                + " 1199}, all: {type: rate, event: id < 1203}}");
+
+    assertThat(
+            measures.at("/all/0/events").asInt(0)
+                - measures.at("/a/0/events").asInt(0)
+                - measures.at("/b/0/events").asInt(0))
+        .isNotEqualTo(3);
   }
 
   @Test

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.encoding.EncodingSettings;
 import org.ruvale.encoding.Identity;
 import org.ruvale.encoding.NameTable;
@@ -66,6 +67,24 @@ class LinkageQualityTest {
                 all.stream()
                     .filter(record -> Collections.disjoint(record.truth().errors(), conventions)));
     assertThat(measureLinkage(records).personCountError()).isCloseTo(0, within(0.01));
+  }
+
+  @ExpectedToFail(
+      value = "Some records of one person have too little in common",
+      withExceptions = AssertionError.class)
+  @Test
+  void countsPersonsWithinOnePercentWithoutPatientNumbers() {
+    assertThat(measureLinkage(generateRecords(10_000, false)).personCountError())
+        .isCloseTo(0, within(0.01));
+  }
+
+  @ExpectedToFail(
+      value = "The default expected_people is far above its size",
+      withExceptions = AssertionError.class)
+  @Test
+  void linksAMidSizeNetworkWithFewFieldsUnderTheDefaultExpectedPeople() {
+    LabelledRecords records = selectRecords(70_000, all -> all.stream().limit(24));
+    assertThat(measureLinkage(keepFewFields(records, 0.1)).recall()).isGreaterThan(0.88);
   }
 
   @Test
