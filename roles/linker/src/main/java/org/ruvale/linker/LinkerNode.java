@@ -1,5 +1,9 @@
 package org.ruvale.linker;
 
+import org.ruvale.protocol.config.NodeDescriptor;
+import org.ruvale.protocol.wire.LinkerEmpty;
+import io.grpc.StatusRuntimeException;
+import java.time.Duration;
 import com.google.crypto.tink.util.SecretBytes;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServiceDescriptor;
@@ -38,9 +42,12 @@ public final class LinkerNode implements RoleServer {
     }
   }
 
-  private final NodeContext context;
+  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(10);
+
+ private final NodeContext context;
   private final ShardStore store;
   private volatile boolean ready;
+ private volatile boolean needsCopies;
 
   public LinkerNode(NodeContext context) {
     this.context = context;
@@ -71,7 +78,27 @@ public final class LinkerNode implements RoleServer {
             new LinkerPeerService(store, service::getStagedMix),
             allowRole(LinkerPeerServiceGrpc.getServiceDescriptor(), Role.LINKER));
     context.metrics().gauge("ruvale.linker.shards", store, ShardStore::countShards);
+    needsCopies = store.countShards() == 0;
+    // Shufflers must go on using the node, since they start its copies.
+    context.addNonBlockingCheck("shards_missing", () -> needsCopies && !service.hasReceivedCopies());
+    if (needsCopies) {
+      Thread.startVirtualThread(() -> needsCopies = context.network().getNodes(Role.LINKER).stream().anyMatch(this::hasShards));
+    }
     ready = true;
+  }
+
+  /** Returns false for a linker that does not answer, as at a network's first start. */
+  private boolean hasShards(NodeDescriptor linker) {
+    try {
+      return !linker.equals(context.self())
+          && LinkerPeerServiceGrpc.newBlockingStub(context.channels().getChannel(linker))
+                  .withDeadlineAfter(PEER_TIMEOUT)
+                  .countShards(LinkerEmpty.getDefaultInstance())
+                  .getShardCount()
+              > 0;
+    } catch (StatusRuntimeException e) {
+      return false;
+    }
   }
 
   @Override

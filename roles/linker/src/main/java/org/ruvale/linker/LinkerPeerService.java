@@ -1,5 +1,7 @@
 package org.ruvale.linker;
 
+import org.ruvale.protocol.wire.LinkerShardCount;
+import org.ruvale.protocol.wire.LinkerEmpty;
 import static org.ruvale.linker.UnaryCalls.sendResponse;
 
 import com.google.protobuf.UnsafeByteOperations;
@@ -65,6 +67,11 @@ final class LinkerPeerService extends LinkerPeerServiceGrpc.LinkerPeerServiceImp
           }
           return response.build();
         });
+  }
+
+  @Override
+  public void countShards(LinkerEmpty request, StreamObserver<LinkerShardCount> observer) {
+    sendResponse(observer, () -> LinkerShardCount.newBuilder().setShardCount(store.countShards()).build());
   }
 
   @Override

@@ -48,6 +48,7 @@ final class LinkerService extends LinkerServiceGrpc.LinkerServiceImplBase {
   private final Function<LinkerMix, SecretBytes> unwrapTransportKey;
   private final LinkWorker worker;
   private final AtomicLong highestLeaseToken = new AtomicLong();
+ private volatile boolean hasReceivedCopies;
   private final Cache<Long, StagedMix> stagedMixes =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
@@ -171,8 +172,14 @@ final class LinkerService extends LinkerServiceGrpc.LinkerServiceImplBase {
         observer,
         () -> {
           store.retainShards(request.getShardMasksMap());
+ if (!request.getAwaitsCopies()) { hasReceivedCopies = true; }
           return EMPTY;
         });
+  }
+
+  /** Returns whether a lease holder has found, since the start, that no shard remains to copy. */
+  boolean hasReceivedCopies() {
+    return hasReceivedCopies;
   }
 
   StagedMix getStagedMix(long mixId) {

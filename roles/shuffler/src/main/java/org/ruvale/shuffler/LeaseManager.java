@@ -20,6 +20,7 @@ final class LeaseManager {
   private final ShufflerContext context;
   private volatile @Nullable Thread publisherThread;
   private long publisherToken;
+ private volatile boolean reachesControl;
 
   LeaseManager(ShufflerContext context) {
     this.context = context;
@@ -29,6 +30,11 @@ final class LeaseManager {
     return publisherThread != null;
   }
 
+  /** Returns whether control answered the last request for the lease. */
+  boolean reachesControl() {
+    return reachesControl;
+  }
+
   /** Runs until the thread is interrupted. */
   void maintainLease() throws InterruptedException {
     try {
@@ -36,7 +42,8 @@ final class LeaseManager {
         Duration duration = Duration.ofSeconds(context.getSettings().leaseSeconds());
         try {
           renewLease(duration);
-        } catch (ControlException e) {
+ reachesControl = true; } catch (ControlException e) {
+ reachesControl = false;
           LOGGER.warn("Renewing the lease failed: {}", e.getMessage());
         }
         Thread.sleep(duration.dividedBy(RENEWALS_PER_LEASE));

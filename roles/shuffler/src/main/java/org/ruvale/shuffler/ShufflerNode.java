@@ -1,5 +1,7 @@
 package org.ruvale.shuffler;
 
+import org.ruvale.protocol.wire.ShufflerReportRequest;
+import org.ruvale.protocol.wire.ShufflerReport;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
@@ -90,6 +92,20 @@ public final class ShufflerNode implements RoleServer {
     SegmentTasks.registerHandlers(files);
     fileReconciler = new FileReconciler(context, new CiphertextTasks(files, sites));
     leaseManager = new LeaseManager(context);
+    pool.registerHandler(ShufflerTaskServiceGrpc.getGetReportMethod(), this::createReport);
+  }
+
+  private ShufflerReport createReport(ShufflerReportRequest request) {
+    ShufflerReport.Builder report = ShufflerReport.newBuilder();
+    request.getDigestsList().stream()
+        .filter(digest -> !fileReconciler.hasFile(digest))
+        .forEach(report::addMissingDigests);
+    if (leaseManager.reachesControl()) {
+      report
+          .addAllLiveNodes(context.health().filterLiveNodes(context.listNodes(Role.LINKER)))
+          .addAllLiveNodes(context.health().filterLiveNodes(context.listNodes(Role.SITE)));
+    }
+    return report.build();
   }
 
   @Override

@@ -144,6 +144,11 @@ public final class NodeContext {
     health.addCheck(code, NodeHealth.Severity.BLOCKING_ERROR, isFailing);
   }
 
+  /** Makes {@code /health} fail with {@code code} while {@code isFailing}; peers still use the node. */
+  public void addNonBlockingCheck(String code, BooleanSupplier isFailing) {
+    health.addCheck(code, NodeHealth.Severity.ERROR, isFailing);
+  }
+
   /** Ends the node's process, because it would compute wrong results with its configuration. */
   public void reportFatalError(ConfigException error) {
     fatalError.complete(error);

@@ -72,7 +72,7 @@ final class Acknowledger implements AutoCloseable {
           status.setAcknowledgedAtMillis(backlog.nowMillis());
           backlog.schedule().findStoredPostponement().ifPresent(status::setPostponement);
         }
-        status.setAcknowledgedBatchCount(storedCount);
+        status.setAcknowledgedBatchCount(storedCount).setKeyVersion(generation.getKeyVersion());
       } else if (usualCount > 0) {
         startTransfer(backlog, generation, site, batches.subList(0, usualCount));
       } else if (!batches.isEmpty()
@@ -98,7 +98,8 @@ final class Acknowledger implements AutoCloseable {
                     .findStoredPostponement()
                     .map(ShufflerPostponement::getSinceMillis)
                     .orElse(backlog.nowMillis()))
-            .setAttemptedAtMillis(backlog.nowMillis())
+            // The attempt's end: if the next were due at once, no batch would be acknowledged.
+            .setAttemptedAtMillis(context.node().clock().millis())
             .build();
     LOGGER.warn("Postponing the epoch: {} of {}", decision.cause(), decision.sites());
     writeStatuses(

@@ -39,8 +39,13 @@ final class BackgroundLinkage implements AutoCloseable {
   private final EpochBuilder urgentBuilder;
   private final EpochBuilder builder;
   private final SiteClient sites;
-  private final TaskGroup tasks = new TaskGroup();
+  private TaskGroup tasks = new TaskGroup();
   private @Nullable Future<Draft> task;
+
+  /** Whether the published generation could be continued when the task started. */
+  private boolean wasUsable;
+
+  private boolean publishedKeyRefused;
   private Set<Long> unpublishedGenerations = Set.of();
 
   /** The rows of the current relink; empty for a refit. */
@@ -60,31 +65,53 @@ final class BackgroundLinkage implements AutoCloseable {
     return unpublishedGenerations;
   }
 
+  boolean hasTask() {
+    return task != null;
+  }
+
+  /**
+   * Returns whether a relink has shown that all sites have a new encoder, while acknowledged
+   * batches wait. No batch can join those under the published key, so a relink must take them.
+   */
+  boolean isPublishedKeyRefused() {
+    return publishedKeyRefused;
+  }
+
   /**
    * Returns the result of a finished relink or refit once it can be the next epoch, which must have
    * all acknowledged batches. Throws what the task threw.
    */
   Optional<Result> takeResult(EpochPlanner planner, boolean usable)
       throws IOException, InterruptedException {
+    if (task != null && usable != wasUsable) {
+      LOGGER.info("Cancelling the relink or refit: the linkage state is {}", usable ? "back" : "lost");
+      endTask();
+    }
     Future<Draft> finishedTask = task;
     if (finishedTask == null || !finishedTask.isDone()) {
       return Optional.empty();
     }
     if (finishedTask.state() != Future.State.SUCCESS) {
       endTask();
-      nextStartNanos = System.nanoTime() + RETRY_INTERVAL.toNanos();
+ publishedKeyRefused = false;
+ nextStartNanos = System.nanoTime() + RETRY_INTERVAL.toNanos();
     }
     Draft draft = TaskGroup.awaitResult(finishedTask);
     Backlog backlog = planner.backlog();
-    boolean hasNewBatches = backlog.hasNewBatches(relinkedWatermarks);
+    boolean hasNewBatches = backlog.addsBatches(relinkedWatermarks);
     List<ControlWatermark> watermarks =
         hasNewBatches ? relinkedWatermarks : backlog.listWatermarks(backlog::getPublished);
     boolean isNext = backlog.hasAllAcknowledged(watermarks);
-    if (usable ? hasNewBatches : !isNext) {
-      // The linkage state was recovered, or lost, after the task's start.
+    if (!isNext) {
+      publishedKeyRefused =
+          draft.generation().state().getKeyVersion() == sites.getNewestKeyVersion()
+              && !sites.hasNewestEncoder(planner.base().state().getKeyVersion());
+      if (!usable) {
+        endTask();
+      }
+    } else if (canCatchUp(draft, planner, watermarks)) {
       endTask();
-    } else if (isNext && canCatchUp(draft, planner, watermarks)) {
-      endTask();
+      publishedKeyRefused = false;
       return Optional.of(new Result(draft, watermarks));
     }
     return Optional.empty();
@@ -98,7 +125,9 @@ final class BackgroundLinkage implements AutoCloseable {
   }
 
   private void endTask() {
-    task = null;
+ tasks.close();
+ tasks = new TaskGroup();
+ task = null;
     relinkedWatermarks = List.of();
     unpublishedGenerations = Set.of();
     context.status().setValue("relinking", 0);
@@ -110,10 +139,10 @@ final class BackgroundLinkage implements AutoCloseable {
     if (task != null || System.nanoTime() - nextStartNanos < 0) {
       return;
     }
-    Generation generation = published.generation();
-    int modelRevision = context.getSettings().modelRevision();
+    wasUsable = usable;
+ Generation generation = published.generation(); int modelRevision = context.getSettings().modelRevision();
     Optional<String> reason =
-        usable ? findRelinkReason(generation) : Optional.of("the linkage state is lost");
+        usable ? findRelinkReason(generation) : Optional.of(explainUnusableState(backlog));
     if (reason.isPresent()) {
       startRelink(published, backlog, usable, reason.get());
     }
@@ -121,6 +150,13 @@ final class BackgroundLinkage implements AutoCloseable {
       LOGGER.info("Refitting the model for model_revision {}", modelRevision);
       startLinkage(builder.prepareRefit(generation, modelRevision));
     }
+  }
+
+  private String explainUnusableState(Backlog backlog) {
+    if (backlog.isBelowRestoreFloor()) {
+      return "a restore has recovered batches";
+    }
+    return publishedKeyRefused ? "the sites have a new encoder" : "the linkage state is lost";
   }
 
   private Optional<String> findRelinkReason(Generation generation) {
@@ -138,22 +174,20 @@ final class BackgroundLinkage implements AutoCloseable {
   }
 
   /**
-   * Starts a relink of the published rows, if all their sites are live. After a loss it also has
-   * the acknowledged ones, which no other epoch can take. For those, or a new key, it gets a new
+   * Starts a relink of the published rows, if all their sites are live. After a loss it also has the acknowledged and restored ones, which no other epoch can take. For those, or a new key, it gets a new
    * salt.
    */
   private void startRelink(PublishedState published, Backlog backlog, boolean usable, String reason)
       throws IOException, InterruptedException {
     List<ControlWatermark> watermarks =
-        backlog.listWatermarks(
-            usable ? backlog::getPublished : site -> backlog.takeDeferredBatches(site, List.of()));
+        backlog.listWatermarks(usable ? backlog::getPublished : backlog::getRequired);
     Generation old = published.generation();
-    boolean hasNewBatches = backlog.hasNewBatches(watermarks);
+    boolean hasNewBatches = backlog.addsBatches(watermarks);
     int keyVersion = sites.getNewestKeyVersion();
     boolean isRotation = keyVersion > old.state().getKeyVersion();
 
-    if (!watermarks.stream()
-        .allMatch(end -> end.getRowCount() == 0 || sites.isLive(end.getSite()))) {
+    if (builder.linkers().listLiveLinkers().isEmpty()
+        || !watermarks.stream().allMatch(end -> canSupply(backlog, end))) {
       return;
     }
     LOGGER.info("Relinking all records from the sites, because {}", reason);
@@ -170,6 +204,14 @@ final class BackgroundLinkage implements AutoCloseable {
           hasNewBatches ? EpochBuilder.selectBlocks(new RowRange(empty, watermarks), sites) : empty;
       return (usable ? builder : urgentBuilder).relinkRows(new RowRange(base, watermarks));
     });
+  }
+
+  /** Batches that a restore has recovered wait for their standby shares, as new ones do. */
+  private boolean canSupply(Backlog backlog, ControlWatermark end) {
+    String site = end.getSite();
+    return end.getRowCount() == 0
+        || (sites.isLive(site)
+            && backlog.getHead(site).getBatchCount() >= backlog.getRestoreFloor(site).getBatchCount());
   }
 
   private void startLinkage(Callable<Draft> linkage) {

@@ -114,6 +114,28 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
         : end.toBuilder().clearDeferred().addAllDeferred(remaining).build();
   }
 
+  /** Returns the site's watermark when the latest restore had recovered all batches. */
+  ControlWatermark getRestoreFloor(String site) {
+    return findWatermark(LinkageRegisters.parseRestoreFloor(getState()).getWatermarksList(), site);
+  }
+
+  /** Returns whether the latest epoch lacks a batch that a restore has recovered. */
+  boolean isBelowRestoreFloor() {
+    return addsBatches(listWatermarks(this::getRestoreFloor));
+  }
+
+  /** Returns the watermark with the acknowledged batches, and those that a restore has recovered. */
+  ControlWatermark getRequired(String site) {
+    ControlWatermark floor = getRestoreFloor(site);
+    return floor.getBatchCount() > getAcknowledged(site).getBatchCount()
+        ? floor
+        : takeDeferredBatches(
+            site,
+            listDeferredBatches(site).stream()
+                .filter(batch -> batch.getSequence() < floor.getBatchCount())
+                .toList());
+  }
+
   /** Returns the rows of each batch that {@code end} adds to the epoch, which can be none. */
   List<ControlBatch> listNewParts(ControlWatermark end) {
     ControlWatermark published = getPublished(end.getSite());
@@ -175,7 +197,16 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
     return createPolicy().addMix(committed, mix);
   }
 
-  /** Returns whether {@code watermarks} have a batch that is in no epoch. */
+  /** Returns whether {@code watermarks} have a batch that the latest epoch lacks or has deferred. */
+  boolean addsBatches(List<ControlWatermark> watermarks) {
+    return hasNewBatches(watermarks)
+        || watermarks.stream()
+            .anyMatch(end ->
+                getPublished(end.getSite()).getDeferredList().stream()
+                    .anyMatch(rows -> NetworkState.containsBatch(end, rows.getSequence())));
+  }
+
+  /** Returns whether {@code watermarks} have a batch beyond those of the latest epoch. */
   boolean hasNewBatches(List<ControlWatermark> watermarks) {
     return watermarks.stream()
         .anyMatch(end -> end.getBatchCount() > getPublished(end.getSite()).getBatchCount());

@@ -1,5 +1,8 @@
 package org.ruvale.shuffler.epoch;
 
+import org.ruvale.protocol.wire.ControlRegister;
+import org.ruvale.protocol.config.NodeDescriptor;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -35,6 +38,7 @@ public final class EpochPublisher {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration TRANSFER_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration REPAIR_INTERVAL = Duration.ofSeconds(1);
+ private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(5);
 
   /** After failing for so many leases the holder resigns: its own links or disk may be at fault. */
   private static final long MAX_FAILING_LEASE_COUNT = 5;
@@ -48,10 +52,13 @@ public final class EpochPublisher {
   private final EpochCommitter committer;
   private final ShardRepairer repairer;
   private final BackgroundLinkage background;
+ private final PeerReports peers;
 
   private @Nullable PublishedState published;
   private long previousPlanMillis;
-  private boolean clustersInconsistent;
+  private long loadedAtNanos;
+ private boolean resigning;
+ private boolean clustersInconsistent;
   private boolean shardsAvailable = true;
   private long shardsSeenNanos = System.nanoTime();
   private long lastRepairNanos = System.nanoTime() - REPAIR_INTERVAL.toNanos();
@@ -76,17 +83,16 @@ public final class EpochPublisher {
     repairer =
         new ShardRepairer(linkers, Duration.ofSeconds(context.getSettings().linkerGraceSeconds()));
     background = new BackgroundLinkage(context, builder);
+ peers = new PeerReports(context);
   }
 
-  /** Runs until the thread is interrupted, the lease is lost, or failures persist. */
+  /** Runs until the thread is interrupted, the lease is lost, or another shuffler may do better. */
   public void publishEpochs() throws InterruptedException {
     try (repairer;
         background;
         acknowledger) {
       Long failingSinceNanos = null;
-      while (true) {
-        try {
-          runStep();
+      while (!resigning) { try { runStep();
           failingSinceNanos = null;
         } catch (SiteUnavailableException e) {
           LOGGER.warn("Continuing without a site: {}", e.getMessage());
@@ -107,27 +113,36 @@ public final class EpochPublisher {
   }
 
   private void runStep() throws IOException, InterruptedException {
-    PublishedState current = published;
-    if (current == null
-        || control.getState().latestEpoch().getNumber() > current.epoch().getNumber()) {
-      published = null;
-      current = PublishedState.loadLatest(context);
-      setPublished(current);
-    }
-    if (background.getUnpublishedGenerations().isEmpty()) {
+    PublishedState current = refreshPublished();
+if (background.getUnpublishedGenerations().isEmpty()) {
       current
           .editor()
           .listUnpublishedDigests()
           .ifPresent(context.unpublishedFiles()::releaseFilesExcept);
     }
     repairShards(current.generation());
+    NetworkState state = control.getState();
+    Optional<ControlRegister> floorWrite = LinkageRegisters.createRestoreFloorWrite(state);
+    if (floorWrite.isPresent()) {
+      control.writeRegisters(leaseToken, List.of(floorWrite.get()));
+      // The next step must see this write in the watched state.
+      control.readState();
+      return;
+    }
+    Backlog backlog = context.createBacklog(state);
     boolean usable =
         current.hasLedger()
             && !clustersInconsistent
+            && !backlog.isBelowRestoreFloor()
+            && !background.isPublishedKeyRefused()
             && (shardsAvailable || !context.isLost(Role.LINKER, shardsSeenNanos));
-    NetworkState state = control.getState();
-    Backlog backlog = context.createBacklog(state);
-    Generation base = current.generation().withInitialKey(sites.getNewestKeyVersion());
+    context.status().setValue("relink_required", usable ? 0 : 1);
+    resigning = peers.isHandoverDue(listAwaitedNodes(current, backlog, usable));
+    if (resigning) {
+      LOGGER.warn("Resigning: another shuffler reaches a site or a linker that this one needs");
+      return;
+    }
+    Generation base = current.generation().withInitialKey(context.selectInitialKey(backlog.schedule()));
     EpochPlanner planner = new EpochPlanner(context, backlog, base);
     context.status().reportSchedule(backlog.schedule(), context.node().clock().instant());
 
@@ -148,10 +163,11 @@ public final class EpochPublisher {
           acknowledger.recordPostponement(backlog, postponement);
       case EpochPlanner.Wait _ -> {
         // Without linkers, an unfinished epoch is still the next one, and takes no more batches.
+        // So is a running relink of lost state, but not one that waits for a site.
         if (backlog.isScheduled()
-            && usable
+            && (usable || !background.hasTask())
             && base.state().getKeyVersion() > 0
-            && (shardsAvailable || !planner.hasUnfinishedPlan())) {
+            && ((usable && shardsAvailable) || !planner.hasUnfinishedPlan())) {
           acknowledger.acknowledgeBatches(backlog, base.state());
         }
         control.awaitState(
@@ -162,6 +178,45 @@ public final class EpochPublisher {
         }
       }
     }
+  }
+
+  /** Loads the latest epoch if it is new, or if its files have been lost or have returned. */
+  private PublishedState refreshPublished() throws IOException, InterruptedException {
+    PublishedState current = published;
+    long missingSinceNanos = System.nanoTime();
+    if (current != null
+        && control.getState().latestEpoch().getNumber() <= current.epoch().getNumber()) {
+      peers.pollReports(current);
+      boolean isOutdated = current.hasLedger() ? peers.areFilesLost() : peers.hasAllFiles();
+      if (!isOutdated || System.nanoTime() - loadedAtNanos < RELOAD_INTERVAL.toNanos()) {
+        return current;
+      }
+      missingSinceNanos = peers.getFilesMissingSinceNanos();
+    }
+    published = null;
+    current = PublishedState.loadLatest(context, missingSinceNanos);
+    loadedAtNanos = System.nanoTime();
+    setPublished(current);
+    return current;
+  }
+
+  /** Returns the linkers and site replicas that are down for this node, and hold up its work. */
+  private List<String> listAwaitedNodes(PublishedState current, Backlog backlog, boolean usable) {
+    boolean needsAllSites =
+        !usable || sites.getNewestKeyVersion() > current.generation().state().getKeyVersion();
+    Stream<String> replicas =
+        backlog.listSites().stream()
+            .filter(site ->
+                !sites.isLive(site)
+                    && (needsAllSites
+                        || backlog.getState().countUnpublishedBatches(site)
+                            > backlog.schedule().countWaitingBatches(site)))
+            .flatMap(site -> context.node().network().getNodes(Role.SITE, site).stream())
+            .map(NodeDescriptor::name);
+    Stream<String> linkers =
+        context.listNodes(Role.LINKER).stream()
+            .filter(linker -> !shardsAvailable && !context.health().isLive(linker));
+    return Stream.concat(replicas, linkers).toList();
   }
 
   /** Runs the steps after the plan: mix, link, layout and publish. */

@@ -1,5 +1,7 @@
 package org.ruvale.shuffler.epoch;
 
+import io.grpc.StatusRuntimeException;
+import java.util.HashSet;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -40,6 +42,9 @@ public final class FileReconciler {
   private volatile int missingFileCount = -1;
   private volatile long checkedEpoch;
 
+/** The owned files that were missing or corrupt in the last pass, and that no peer supplied. */
+  private volatile Set<ByteString> missingDigests = Set.of();
+
   public FileReconciler(ShufflerContext context, CiphertextTasks ciphertextTasks) {
     this.context = context;
     this.ciphertextTasks = ciphertextTasks;
@@ -63,13 +68,18 @@ public final class FileReconciler {
     return checkedEpoch;
   }
 
+  /** Returns whether this node has a copy of a file that it has not found corrupt. */
+  public boolean hasFile(ByteString digest) {
+    return context.files().containsFile(digest) && !missingDigests.contains(digest);
+  }
+
   /** Runs until the thread is interrupted. */
   public void runReconciliation() throws InterruptedException {
     while (true) {
       try {
         runPass();
-      } catch (IOException | ControlException e) {
-        LOGGER.warn("Checking the files failed: {}", e.getMessage());
+      } catch (IOException | ControlException | StatusRuntimeException e) { LOGGER.warn("Checking the files failed: {}", e.getMessage());
+ } catch (RuntimeException e) { LOGGER.error("Checking the files failed", e);
       }
       Thread.sleep(missingFileCount < 0 ? PASS_INTERVAL.dividedBy(10) : PASS_INTERVAL);
     }
@@ -105,7 +115,7 @@ public final class FileReconciler {
     Backlog backlog = context.createBacklog(state);
     StoredCiphertexts ciphertexts =
         context.openCiphertexts(
-            published.withInitialKey(context.sites().getNewestKeyVersion()).state(),
+            published.withInitialKey(context.selectInitialKey(backlog.schedule())).state(),
             site -> backlog.listNewParts(backlog.getAcknowledged(site)));
     missingFileCount =
         reconcileFiles(digests) + ciphertexts.fetchMissingFiles(ciphertextTasks, this::isOwned);
@@ -128,22 +138,21 @@ public final class FileReconciler {
     if (scrubbing) {
       nextScrubNanos = System.nanoTime() + SCRUB_INTERVAL.toNanos();
     }
-    int missingCount = 0;
+    Set<ByteString> missing = new HashSet<>();
     for (ByteString digest : digests) {
       String name = ShufflerFiles.getFileName(digest);
       if (!isOwned(name)) {
         if (context.files().containsFile(digest)) {
           context.files().deleteSurplusCopy(name, listOwners(name));
         }
-      } else if (scrubbing || !context.files().containsFile(digest)) {
+      } else if (scrubbing || !hasFile(digest)) {
         try {
           context.files().mapFile(digest).close();
         } catch (IOException e) {
           LOGGER.debug("A file is missing: {}", e.getMessage());
-          missingCount++;
-        }
-      }
-    }
+          missing.add(digest); } } }
+ missingDigests = missing;
+ int missingCount = missing.size();
     if (missingCount > Math.max(0, missingFileCount)) {
       LOGGER.warn("{} files are missing or corrupt, and no live peer has them", missingCount);
     }

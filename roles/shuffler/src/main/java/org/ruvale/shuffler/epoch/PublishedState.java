@@ -32,8 +32,12 @@ record PublishedState(
   private static final Logger LOGGER = LoggerFactory.getLogger(PublishedState.class);
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(250), Duration.ofSeconds(1));
 
-  /** Loads the latest epoch from this node's files or a peer's, or finds that they are lost. */
-  static PublishedState loadLatest(ShufflerContext context)
+  /**
+   * Loads the latest epoch from this node's files or a peer's, or finds that they are lost.
+   *
+   * @param missingSinceNanos the start of the wait for files that no live shuffler has
+   */
+  static PublishedState loadLatest(ShufflerContext context, long missingSinceNanos)
       throws IOException, InterruptedException {
     NetworkState network = context.control().readState();
     ShufflerState state = LinkageRegisters.parseState(network);
@@ -62,7 +66,7 @@ record PublishedState(
       } catch (IOException e) {
         LOGGER.warn("Loading epoch {} failed: {}", epoch.getNumber(), e.getMessage());
       }
-      if (context.isLost(Role.SHUFFLER, startNanos)) {
+      if (context.isLost(Role.SHUFFLER, missingSinceNanos)) {
         return new PublishedState(
             epoch,
             new Generation(state.getGeneration(), new RecordLedger()),

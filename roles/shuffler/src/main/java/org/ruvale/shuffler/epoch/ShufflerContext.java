@@ -66,10 +66,23 @@ public record ShufflerContext(
         node.network().sites().stream().map(listBatches).toList());
   }
 
+  /**
+   * Returns the key version of a generation without mixes: that of the acknowledged ciphertexts,
+   * which then need no site, or else the newest.
+   */
+  int selectInitialKey(EpochSchedule schedule) {
+    return schedule.listWaitingSites().stream()
+        .mapToInt(site -> schedule.getStatus(site).getKeyVersion())
+        .filter(sites::hasNewestEncoder)
+        .max()
+        .orElseGet(sites::getNewestKeyVersion);
+  }
+
   /** Returns whether state that the nodes of a role have lacked for so long counts as lost. */
   boolean isLost(Role role, long missingSinceNanos) {
     Duration timeout =
-        listNodes(role).stream().allMatch(health::isLive)
+        listNodes(role).stream()
+                .allMatch(name -> health.getUptime(name).compareTo(SHORT_RECOVERY_TIMEOUT) > 0)
             ? SHORT_RECOVERY_TIMEOUT
             : Duration.ofSeconds(getSettings().recoveryTimeoutSeconds());
     return System.nanoTime() - missingSinceNanos > timeout.toNanos();

@@ -1,5 +1,8 @@
 package org.ruvale.shuffler.linkers;
 
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.Set;
 import com.google.common.primitives.Longs;
 import io.grpc.StatusRuntimeException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -44,6 +47,12 @@ public final class LinkJob {
   private long[] statistics = new long[0];
   private int lowestPendingSeed;
   private @Nullable StatusRuntimeException failure;
+  private String failedLinker = "";
+
+  /** The linkers that were left out of an earlier round. */
+  private final Set<String> suspectedLinkers = new HashSet<>();
+
+  
 
   private LinkJob(LinkerClient linkers, View view, int samplingInterval) {
     this.linkers = linkers;
@@ -78,8 +87,13 @@ public final class LinkJob {
     }
     int failureCount = 0;
     do {
+      int pendingCount = pendingSeeds.cardinality();
       runWorkers();
       if (failure != null) {
+        if (pendingCount - pendingSeeds.cardinality() > MAX_CHUNK_SEEDS) {
+          // A long job outlasts any number of failures, as long as it advances between them.
+          failureCount = 0;
+        }
         if (++failureCount == MAX_FAILURE_COUNT) {
           throw new IOException("Linkage failed " + failureCount + " times: " + failure, failure);
         }
@@ -90,9 +104,34 @@ public final class LinkJob {
     } while (!pendingSeeds.isEmpty());
   }
 
+  /**
+   * After a failure, leaves out one linker if the others have all shards: a linker that has lost
+   * its links to the others still answers. Its peers' chunks fail too, so each is tried in turn.
+   */
+  private void excludeSuspectedLinker(Map<String, LinkerShards> responses) {
+    if (failedLinker.isEmpty()) {
+      return;
+    }
+    if (suspectedLinkers.containsAll(responses.keySet())) {
+      suspectedLinkers.clear();
+    }
+    List<String> candidates = new ArrayList<>(responses.keySet());
+    candidates.sort(Comparator.comparing(linker -> !linker.equals(failedLinker)));
+    for (String linker : candidates) {
+      Map<String, Long> otherMasks = LinkerClient.getShardMasks(responses);
+      otherMasks.remove(linker);
+      if (suspectedLinkers.add(linker) && Shards.countShardsBelow(1, otherMasks.values()) == 0) {
+        LOGGER.warn("Linking without {}", linker);
+        responses.remove(linker);
+        return;
+      }
+    }
+  }
+
   private void runWorkers() throws IOException, InterruptedException {
     Map<String, LinkerShards> responses =
         linkers.callLiveLinkers(stub -> view.openOnLinker(stub, linkers.leaseToken()));
+    excludeSuspectedLinker(responses);
     Map<String, Long> shardMasks = LinkerClient.getShardMasks(responses);
     Shards.requireAllShards(shardMasks.values());
     LinkerLinkRequest template =
@@ -132,7 +171,7 @@ public final class LinkJob {
             linkers.callLinker(
                 linker, template.getShardMasksMap().keySet(), stub -> stub.link(request)));
       } catch (StatusRuntimeException e) {
-        returnSeeds(seeds, e);
+        returnSeeds(seeds, linker, e);
       }
     }
   }
@@ -153,10 +192,11 @@ public final class LinkJob {
     return seeds;
   }
 
-  private synchronized void returnSeeds(IntArrayList seeds, StatusRuntimeException cause) {
+  private synchronized void returnSeeds(IntArrayList seeds, String linker, StatusRuntimeException cause) {
     seeds.forEach(this::addSeed);
     if (failure == null) {
       failure = cause;
+ failedLinker = linker;
     }
   }
 

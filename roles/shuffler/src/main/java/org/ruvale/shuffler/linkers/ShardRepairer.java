@@ -61,7 +61,12 @@ public final class ShardRepairer implements AutoCloseable {
       }
     }
     for (String linker : currentMasks.keySet()) {
-      var request = LinkerRetainRequest.newBuilder().setLeaseToken(linkers.leaseToken());
+      long missingMask =
+          assignedMasks.getOrDefault(linker, 0L) & ~currentMasks.getOrDefault(linker, 0L);
+      var request =
+          LinkerRetainRequest.newBuilder()
+              .setLeaseToken(linkers.leaseToken())
+              .setAwaitsCopies(currentMasks.values().stream().anyMatch(mask -> (mask & missingMask) != 0));
       otherGenerations.forEach(generation -> request.putShardMasks(generation, -1));
       request.putShardMasks(
           position.getGeneration(), assignedMasks.getOrDefault(linker, 0L) | incompleteMask);

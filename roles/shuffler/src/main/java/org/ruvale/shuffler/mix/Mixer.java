@@ -35,12 +35,12 @@ public record Mixer(
     ShufflerPool pool,
     int maxMixRows,
     Runnable beforeFirstMix) {
-  /** With ciphertexts of up to 1,000 bytes, a mix fits in one message. */
-  public static final int DEFAULT_MAX_MIX_ROWS = 64_000;
+  /** A mix fits in one message, also with a small network's blocks and all extra identifiers. */
+  public static final int DEFAULT_MAX_MIX_ROWS = 56_000;
 
   private static final int PREFETCHED_MIXES_PER_SHUFFLER = 3;
 
-  /** Of the maximum. At the default, that is 16 standard deviations of a bucket's size below it. */
+  /** Of the maximum. At the default, that is 15 standard deviations of a bucket's size below it. */
   private static final double MEAN_BUCKET_FRACTION = 15.0 / 16;
 
   /** The rows of a sequence of mixes. */

@@ -1,5 +1,6 @@
 package org.ruvale.shuffler.mix;
 
+import org.ruvale.protocol.wire.SiteKeyVersion;
 import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
@@ -69,6 +70,14 @@ public final class SiteClient implements EncodingSource {
   /** Returns the newest key version, or 0 if no site has made a key yet. */
   public int getNewestKeyVersion() {
     return readKeyRing().getVersionsCount();
+  }
+
+  /** Returns whether sites that accept the newest key version also accept {@code keyVersion}. */
+  public boolean hasNewestEncoder(int keyVersion) {
+    List<SiteKeyVersion> versions = readKeyRing().getVersionsList();
+    return keyVersion > 0
+        && keyVersion <= versions.size()
+        && versions.get(keyVersion - 1).getEncoderId().equals(versions.getLast().getEncoderId());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.ruvale.shuffler.runtime;
 
+import org.ruvale.protocol.config.ConfigException;
 import com.google.common.base.Ticker;
 import io.grpc.Channel;
 import io.grpc.Context;
@@ -60,6 +61,11 @@ public final class HealthMonitor implements AutoCloseable {
     return historiesByNode.computeIfAbsent(node, this::startPings).getDowntime();
   }
 
+  /** Returns for how long a node has been live; zero if it is down. */
+  public Duration getUptime(String node) {
+    return historiesByNode.computeIfAbsent(node, this::startPings).getUptime();
+  }
+
   /** Runs the RPCs of {@code call}, which fail as soon as one of {@code nodes} is down. */
   public <T> T callWhileLive(Set<String> nodes, Supplier<T> call) {
     Context.CancellableContext context = Context.current().withCancellation();
@@ -115,6 +121,9 @@ public final class HealthMonitor implements AutoCloseable {
       return true;
     } catch (StatusRuntimeException e) {
       return history.recordError(e.getStatus().getCode());
+    } catch (ConfigException e) {
+      // The description has lost the node, and can get one of that name again.
+      return history.recordError(Status.Code.UNAVAILABLE);
     }
   }
 

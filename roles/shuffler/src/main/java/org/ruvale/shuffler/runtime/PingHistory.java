@@ -15,7 +15,7 @@ final class PingHistory {
 
   private final Ticker ticker;
   private final FailureDetector detector;
-  private long downSinceNanos;
+  private long changedAtNanos;
   private boolean live;
   private boolean timingOut;
   private boolean ignoredLastError;
@@ -23,7 +23,7 @@ final class PingHistory {
   PingHistory(Ticker ticker) {
     this.ticker = ticker;
     detector = new FailureDetector(MIN_TIMEOUT, MAX_TIMEOUT, ticker);
-    downSinceNanos = ticker.read();
+    changedAtNanos = ticker.read();
   }
 
   /** Returns the timeout of the ping that starts now. */
@@ -57,12 +57,17 @@ final class PingHistory {
 
   /** Returns zero if the node is live, and a positive duration otherwise. */
   synchronized Duration getDowntime() {
-    return live ? Duration.ZERO : Duration.ofNanos(ticker.read() - downSinceNanos + 1);
+    return live ? Duration.ZERO : Duration.ofNanos(ticker.read() - changedAtNanos + 1);
+  }
+
+  /** Returns for how long the node has been live; zero if it is down. */
+  synchronized Duration getUptime() {
+    return live ? Duration.ofNanos(ticker.read() - changedAtNanos) : Duration.ZERO;
   }
 
   private void setLive(boolean isLive) {
-    if (live && !isLive) {
-      downSinceNanos = ticker.read();
+    if (live != isLive) {
+      changedAtNanos = ticker.read();
     }
     live = isLive;
   }
