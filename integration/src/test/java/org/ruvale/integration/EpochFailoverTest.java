@@ -1,5 +1,10 @@
 package org.ruvale.integration;
 
+import org.ruvale.protocol.config.ConfigFiles;
+import tools.jackson.databind.node.ObjectNode;
+import java.util.concurrent.TimeUnit;
+import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.integration.PublishedPersons.readPersons;
 import static org.ruvale.integration.TestCluster.SITES;
@@ -258,6 +263,141 @@ class EpochFailoverTest {
       }
     }
     assertThat(upload.get().path("status").asString()).isEqualTo("published");
+  }
+
+  @Test
+  void pauseOfTwoLinkersStartsNoRelink() throws Exception {
+    waitUntilRepaired();
+    long modelVersion = readState().latestEpoch().getModelVersion();
+    List<NodeProcess> linkers = List.of(getNode("linker-1"), getNode("linker-2"));
+    for (NodeProcess linker : linkers) {
+      linker.pause();
+    }
+    Thread.sleep(Duration.ofSeconds(15));
+    for (NodeProcess linker : linkers) {
+      linker.resume();
+    }
+    assertNoRelinkSince(modelVersion);
+  }
+
+  @Test
+  void linkersThatAreReplacedOnceReadyLoseNoShard() throws Exception {
+    waitUntilRepaired();
+    long modelVersion = readState().latestEpoch().getModelVersion();
+    for (String linker : List.of("linker-1", "linker-2", "linker-3")) {
+      wipeNodes(linker);
+      assertThat(getDetail(linker, "shard_count")).isGreaterThanOrEqualTo(42);
+    }
+    assertNoRelinkSince(modelVersion);
+  }
+
+  @Test
+  void leaseHolderNoticesLostFilesAndLoadsThemWhenTheyReturn() throws Exception {
+    waitUntilRepaired();
+    long modelVersion = readState().latestEpoch().getModelVersion();
+    String holder = readState().lease().getHolder();
+    // Without this site, no relink can replace the files.
+    List<String> replicas = List.of(SITES.getLast() + "-1", SITES.getLast() + "-2");
+    for (String replica : replicas) {
+      getNode(replica).kill();
+    }
+    try {
+      Map<Path, byte[]> contents = new HashMap<>();
+      for (NodeProcess shuffler : cluster.local.getNodes(Role.SHUFFLER)) {
+        try (Stream<Path> paths = Files.walk(shuffler.getDirectory().getDataDirectory())) {
+          for (Path path : paths.filter(p -> p.getFileName().toString().length() == 64).toList()) {
+            contents.put(path, Files.readAllBytes(path));
+          }
+        }
+      }
+      waitUntil(
+          "the loss",
+          TIMEOUT,
+          () -> {
+            for (Path path : contents.keySet()) {
+              Files.deleteIfExists(path);
+            }
+            return getDetail(holder, "relink_required") == 1;
+          });
+      for (Map.Entry<Path, byte[]> file : contents.entrySet()) {
+        Files.move(
+            Files.write(cluster.directory.resolve("returned"), file.getValue()),
+            file.getKey(),
+            StandardCopyOption.ATOMIC_MOVE);
+      }
+      assertThat(startUpload(SITES.getFirst(), 500).get(2, TimeUnit.MINUTES).path("status").asString())
+          .isEqualTo("published");
+    } finally {
+      cluster.startNodes(replicas.toArray(String[]::new));
+    }
+    assertNoRelinkSince(modelVersion);
+  }
+
+  @Test
+  void leaseHolderThatCannotReachASiteHandsOver() throws Exception {
+    // The first shuffler's own description has the ports of the site's replicas swapped, so each
+    // presents the other's certificate.
+    ObjectNode network = readYaml(cluster.local.getDirectory().resolve("network.yaml"));
+    List<JsonNode> replicas =
+        network.path("nodes").valueStream()
+            .filter(node -> node.path("organization").asString().equals(SITES.getFirst()))
+            .toList();
+    JsonNode port = replicas.getFirst().required("port");
+    replicas.getFirst().asObject().set("port", replicas.getLast().required("port"));
+    replicas.getLast().asObject().set("port", port);
+    Path networkFile = cluster.local.getDirectory().resolve("partitioned.yaml");
+    ConfigFiles.write(networkFile, network);
+    Path configFile = getNode("shuffler-1").getDirectory().getConfigFile();
+    ObjectNode config = readYaml(configFile);
+    getNode("shuffler-1").kill();
+    getNode("shuffler-2").kill();
+    ConfigFiles.write(configFile, config.deepCopy().put("network", networkFile.toString()));
+    try {
+      cluster.startNodes("shuffler-1");
+      waitUntil("the lease", TIMEOUT, () -> getDetail("shuffler-1", "relink_required") == 0);
+      cluster.startNodes("shuffler-2");
+      assertThat(startUpload(SITES.getFirst(), 500).get(2, TimeUnit.MINUTES).path("status").asString())
+          .isEqualTo("published");
+    } finally {
+      getNode("shuffler-1").kill();
+      ConfigFiles.write(configFile, config);
+      cluster.startNodes("shuffler-1", "shuffler-2");
+    }
+    waitUntilRepaired();
+  }
+
+  @Test
+  void misspelledSettingIsRefusedByTheCheckAndByRunningNodes() throws Exception {
+    Path file = cluster.local.getDirectory().resolve("network.yaml");
+    ObjectNode valid = readYaml(file);
+    ObjectNode invalid = valid.deepCopy().put("version", valid.path("version").asLong() + 1);
+    invalid.withObject("/settings/shuffler").put("model_revison", 1);
+    ConfigFiles.write(file, invalid);
+    try {
+      CommandResult check = CommandResult.runCommand("network", "check", file);
+      assertThat(check.exitStatus()).isOne();
+      assertThat(check.errorOutput()).contains("settings.shuffler", "model_revison");
+      for (NodeProcess shuffler : cluster.local.getNodes(Role.SHUFFLER)) {
+        waitUntil(
+            "the refusal",
+            TIMEOUT,
+            () -> Files.readString(shuffler.getLogFile()).contains("description: settings.shuffler"));
+      }
+    } finally {
+      ConfigFiles.write(file, valid);
+    }
+    ingestDailyBatch();
+  }
+
+  private static ObjectNode readYaml(Path file) throws Exception {
+    return ConfigFiles.parseTree(Files.readString(file)).asObject();
+  }
+
+  private static void assertNoRelinkSince(long modelVersion) throws Exception {
+    ingestDailyBatch();
+    waitUntilRepaired();
+    assertThat(getDetail(readState().lease().getHolder(), "relinking")).isNotEqualTo(1);
+    assertThat(readState().latestEpoch().getModelVersion()).isEqualTo(modelVersion);
   }
 
   @Test

@@ -1,5 +1,9 @@
 package org.ruvale.integration;
 
+import com.google.common.io.MoreFiles;
+import org.ruvale.protocol.config.NetworkConfig;
+import org.ruvale.cluster.NetworkStatus;
+import tools.jackson.databind.json.JsonMapper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.integration.TestCluster.waitUntil;
 
@@ -75,7 +79,14 @@ class EpochScheduleTest {
     commitBatch("registry", 3000);
     cluster.startNodes("shuffler-1", "shuffler-2");
     waitForPostponement("first_loads_missing");
+
+    // A key rotation before the first epoch does not make an acknowledged batch need its site.
+    waitUntil("three acknowledged loads", TIMEOUT, () -> cluster.admin.getControl().readState().listRegisters("linkage/site/").size() == 3);
+    killNodes("registry-1", "registry-2");
+    cluster.createSiteClient("hospital").rotateLinkageKey();
     cluster.admin.waitUntilPublished(TIMEOUT);
+    cluster.startNodes("registry-1", "registry-2");
+    waitUntil("the rotation", TIMEOUT, () -> readLatestEpoch().getKeyVersion() == 2);
   }
 
   @AfterAll
@@ -198,9 +209,45 @@ class EpochScheduleTest {
     assertThat(waitForEpoch("registry", batch)).isEqualTo(waitForEpoch("hospital", otherBatch));
   }
 
-  /** It runs last, because it changes the sites' shares. */
+  @Test
+  void batchesAreAcknowledgedWhileARelinkWaitsForASite() throws Exception {
+    long epoch = researcher.fetchLatestEpoch();
+    killNodes("registry-1", "registry-2", "linker-1", "linker-2", "linker-3");
+    for (NodeProcess linker : cluster.local.getNodes(Role.LINKER)) {
+      MoreFiles.deleteRecursively(linker.getDirectory().getDataDirectory());
+    }
+    JsonNode batch;
+    try {
+      cluster.startNodes("linker-1", "linker-2", "linker-3");
+      waitUntil(
+          "the loss", TIMEOUT, () -> fetchDetail(findLeaseHolder(), "relink_required").asInt(0) == 1);
+      batch = ingestBatch("hospital", 100);
+    } finally {
+      cluster.startNodes("registry-1", "registry-2");
+    }
+    assertThat(waitForEpoch("hospital", batch)).isEqualTo(epoch + 1);
+  }
+
+  /** It runs last, because the other nodes accept no further description without a restart. */
   @Test
   @Order(Integer.MAX_VALUE)
+  void relinkAfterAnEncoderChangeTakesAPostponedBatch() throws Exception {
+    JsonNode waiting = ingestBatch("hospital", 100);
+    waitForPostponement("mix_singles_out_site");
+    List<NodeProcess> replicas = cluster.local.getNodes(Role.SITE);
+    cluster.local.stop(replicas);
+    setNetworkField("/linkage", "expected_people", 1_234_567);
+    cluster.local.start(replicas, TIMEOUT, _ -> {});
+    int keyVersion =
+        cluster.createSiteClient("clinic").rotateLinkageKey().path("key_version").asInt();
+
+    assertThat(waitForEpoch("hospital", waiting)).isEqualTo(readLatestEpoch().getNumber());
+    assertThat(readLatestEpoch().getKeyVersion()).isEqualTo(keyVersion);
+  }
+
+  /** It runs late, because it changes the sites' shares. */
+  @Test
+  @Order(Integer.MAX_VALUE - 1)
   void backfillAndLateFirstLoadArePublishedOnlyWholeAndDelayNothing() throws Exception {
     Path file = Files.writeString(cluster.directory.resolve("load.csv"), HEADER + createRows(5000));
     CommandResult command = cluster.runCommand("ingest --json --site late " + file);

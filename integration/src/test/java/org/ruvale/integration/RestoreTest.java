@@ -146,6 +146,10 @@ class RestoreTest {
     JsonNode result = researcher.runQuery(createQuery("B", 999)).parseBody();
     assertThat(result.at("/cells/0/count").asInt()).isEqualTo(24);
     assertThat(result.path("epoch").asLong()).isGreaterThan(lostEpoch);
+    // No earlier epoch has followed the restore, without the recovered batches.
+    assertThat(cluster.admin.getControl().listEpochs())
+        .filteredOn(epoch -> epoch.getNumber() > lostEpoch)
+        .hasSize(1);
   }
 
   @Test

@@ -1,5 +1,15 @@
 package org.ruvale.shuffler;
 
+import org.ruvale.shuffler.runtime.HealthMonitor;
+import org.ruvale.protocol.rpc.RpcChannels;
+import org.ruvale.protocol.mix.TransportCipher;
+import org.ruvale.protocol.config.LinkageSettings;
+import org.ruvale.protocol.config.ConfigException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Collections;
+import org.ruvale.encoding.EncodingSettings;
+import org.ruvale.encoding.NameTable;
+import org.ruvale.encoding.IdentifierKind;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.shuffler.TestEncodings.createEncoding;
@@ -162,6 +172,51 @@ class IncrementalLinkageTest {
       assertThat(linkage.readPersons().keySet())
           .isEqualTo(linkAllPairs(linkage.generation.state().getModel()));
     }
+  }
+
+  @Test
+  void jobLeavesOutALinkerThatReachesNoPeer() throws Exception {
+    try (TestLinkage linkage = new TestLinkage(directory, sites, 3, 1000)) {
+      appendRows(new Random(21), 2000, 1200, 0);
+      linkage.publishDraft(linkage.linkNewRows());
+      linkage.disconnectLinkerFromPeers("linker-2");
+
+      ClusterSet clusters =
+          LinkJob.computeClusters(linkage.linkerClient, View.createComplete(linkage.generation));
+
+      assertThat(IntStream.range(0, linkage.generation.getPosition().getSerialCount()).filter(clusters::containsSerial))
+          .hasSize(linkage.generation.countLiveRecords());
+    }
+  }
+
+  @Test
+  void nodeThatLeavesTheDescriptionIsDownUntilItReturns() throws Exception {
+    AtomicBoolean isMember = new AtomicBoolean(true);
+    try (TestLinkage linkage = new TestLinkage(directory, sites, 1, 1000);
+        HealthMonitor health =
+            new HealthMonitor(name -> {
+              if (!isMember.get()) {
+                throw new ConfigException("the network has no node " + name);
+              }
+              return linkage.getChannel(name);
+            })) {
+      for (boolean expected : List.of(true, false, true)) {
+        isMember.set(expected);
+        TestLinkage.waitUntil(() -> health.isLive("linker-1") == expected);
+      }
+      assertThat(health.getUptime("linker-1")).isPositive();
+    }
+  }
+
+  @Test
+  void mixOfTheLargestEncodingsFitsInOneMessage() {
+    var settings =
+        new EncodingSettings(
+            1, Collections.nCopies(LinkageSettings.MAX_EXTRA_IDENTIFIERS, IdentifierKind.values()[0]), NameTable.getBuiltIn(), true, true);
+    // A relink's runs also have each row's token and id.
+    long rowSize =
+        settings.getEncodingBytes() + TransportCipher.OVERHEAD_BYTES + TransportCipher.RECORD_TOKEN_BYTES + 2 * Long.BYTES;
+    assertThat(rowSize * Mixer.DEFAULT_MAX_MIX_ROWS).isLessThan(RpcChannels.MAX_MESSAGE_BYTES);
   }
 
   @Test

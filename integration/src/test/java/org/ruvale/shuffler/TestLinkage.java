@@ -1,5 +1,6 @@
 package org.ruvale.shuffler;
 
+import java.util.function.Function;
 import com.google.common.primitives.Longs;
 import io.grpc.Channel;
 import io.grpc.ConnectivityState;
@@ -104,7 +105,11 @@ final class TestLinkage implements AutoCloseable {
   }
 
   void startLinker(String name) throws Exception {
-    linkers.put(name, new InProcessLinker(name, directory.resolve(name), this::getChannel));
+    startLinker(name, this::getChannel);
+  }
+
+  private void startLinker(String name, Function<String, Channel> peers) throws Exception {
+    linkers.put(name, new InProcessLinker(name, directory.resolve(name), peers));
     waitUntil(() -> {
       getChannel(name);
       channels.get(name).resetConnectBackoff();
@@ -120,6 +125,12 @@ final class TestLinkage implements AutoCloseable {
         1,
         new InProcessShuffler(
             name, SHUFFLERS, directory.resolve(name), healthWithoutLinkers, sites));
+  }
+
+  /** Restarts a linker that the shufflers reach, and that reaches no other linker. */
+  void disconnectLinkerFromPeers(String name) throws Exception {
+    stopLinker(name);
+    startLinker(name, _ -> getChannel("absent"));
   }
 
   void stopLinker(String name) throws Exception {
@@ -214,12 +225,12 @@ final class TestLinkage implements AutoCloseable {
     return ControlEpoch.newBuilder().setLayout(manifest.toByteString()).build();
   }
 
-  private Channel getChannel(String name) {
+  Channel getChannel(String name) {
     return channels.computeIfAbsent(
         name, _ -> InProcessChannelBuilder.forName(directory.resolve(name).toString()).build());
   }
 
-  private static void waitUntil(Callable<Boolean> condition) throws Exception {
+  static void waitUntil(Callable<Boolean> condition) throws Exception {
     long deadlineNanos = System.nanoTime() + Duration.ofSeconds(60).toNanos();
     while (!condition.call()) {
       if (System.nanoTime() > deadlineNanos) {

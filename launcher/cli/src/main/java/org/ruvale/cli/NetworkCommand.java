@@ -125,8 +125,8 @@ final class NetworkCommand {
   @Command(name = "check", description = "Check that nodes can run with a description.")
   void checkNetwork(@Parameters(paramLabel = "FILE") Path networkFile) {
     NetworkConfig network = NetworkConfig.read(networkFile);
-    System.out.printf(
-        "Version %d is valid: %d nodes, %d sites%n",
+    RoleSettings.checkSettings(network);
+ System.out.printf( "Version %d is valid: %d nodes, %d sites%n",
         network.version(), network.nodes().size(), network.sites().size());
     if (network.orderChecksum() == null) {
       System.out.println(

@@ -1,5 +1,6 @@
 package org.ruvale.cli;
 
+import org.ruvale.protocol.node.Loops;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.ruvale.aggregator.AggregatorNode;
@@ -41,8 +42,13 @@ public final class NodeMain {
     SLF4JBridgeHandler.install();
     var log = LoggerFactory.getLogger(NodeMain.class);
     Thread.setDefaultUncaughtExceptionHandler(
-        (thread, e) -> log.error("uncaught exception in {}", thread.getName(), e));
-    try (Node node = new Node(configFile, NodeMain::createRole)) {
+        (thread, e) -> {
+          log.error("uncaught exception in {}", thread.getName(), e);
+          if (e instanceof Loops.LoopFailedException) {
+            System.exit(1);
+          }
+        });
+    try (Node node = new Node(configFile, NodeMain::createRole, RoleSettings::checkSettings)) {
       log.info("started {}", node.getContext().self());
       log.error("cannot run: {}", node.getContext().awaitFatalError().getMessage());
       System.exit(1);

@@ -57,7 +57,7 @@ public final class AggregatorNode implements RoleServer {
    * @param batchSlotCount the most persons of a chunk, and half of its most slots
    */
   public record NetworkSettings(int batchSlotCount) {
-    static final NetworkSettings DEFAULT = new NetworkSettings(1 << 20);
+    public static final NetworkSettings DEFAULT = new NetworkSettings(1 << 20);
 
     public NetworkSettings {
       if (batchSlotCount < 64 || batchSlotCount > 1 << 24) {

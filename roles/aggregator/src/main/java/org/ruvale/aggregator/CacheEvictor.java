@@ -1,5 +1,6 @@
 package org.ruvale.aggregator;
 
+import org.ruvale.protocol.node.Loops;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
@@ -41,7 +42,7 @@ final class CacheEvictor implements AutoCloseable {
     this.layouts = layouts;
     this.sliceShares = sliceShares;
     manifests = new RetainedManifests(control);
-    thread = Thread.ofPlatform().name("cache-evictor").daemon().unstarted(this::followRetention);
+    thread = Thread.ofPlatform().name("cache-evictor").daemon().unstarted(Loops.exitOnFailure(this::followRetention));
   }
 
   void start() {

@@ -1,5 +1,6 @@
 package org.ruvale.aggregator;
 
+import org.ruvale.protocol.node.Loops;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -32,7 +33,7 @@ final class EpochFollower implements AutoCloseable {
     this.onEpoch = onEpoch;
     this.control = control;
     this.layouts = layouts;
-    thread = Thread.ofPlatform().name("epoch-follower").daemon().unstarted(this::followEpochs);
+    thread = Thread.ofPlatform().name("epoch-follower").daemon().unstarted(Loops.exitOnFailure(this::followEpochs));
   }
 
   void start() {

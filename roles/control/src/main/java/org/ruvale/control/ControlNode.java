@@ -1,5 +1,6 @@
 package org.ruvale.control;
 
+import org.ruvale.protocol.node.Loops;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Map;
@@ -73,10 +74,10 @@ public final class ControlNode implements RoleServer {
     long interval = EXPIRY_INTERVAL.toMillis();
     var _ =
         expirer.scheduleWithFixedDelay(
-            this::proposeExpiry, interval, interval, TimeUnit.MILLISECONDS);
+            Loops.continueOnFailure(this::proposeExpiry), interval, interval, TimeUnit.MILLISECONDS);
     var _ =
         expirer.scheduleWithFixedDelay(
-            this::recordNetworkOrder, 0, interval / 4, TimeUnit.MILLISECONDS);
+            Loops.continueOnFailure(this::recordNetworkOrder), 0, interval / 4, TimeUnit.MILLISECONDS);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.ruvale.control;
 
+import org.ruvale.protocol.node.Loops;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.stub.ServerCallStreamObserver;
@@ -42,7 +43,7 @@ final class WatchStreams implements AutoCloseable {
         Thread.ofPlatform()
             .daemon()
             .name("control-watch")
-            .start(() -> sendUpdates(state, isLeader, isReady));
+            .start(Loops.exitOnFailure(() -> sendUpdates(state, isLeader, isReady)));
   }
 
   void signalChange() {

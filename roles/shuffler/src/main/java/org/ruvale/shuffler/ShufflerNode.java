@@ -1,5 +1,6 @@
 package org.ruvale.shuffler;
 
+import org.ruvale.protocol.node.Loops;
 import org.ruvale.protocol.wire.ShufflerReportRequest;
 import org.ruvale.protocol.wire.ShufflerReport;
 import com.google.common.base.Ticker;
@@ -176,13 +177,7 @@ public final class ShufflerNode implements RoleServer {
     return Thread.ofPlatform()
         .name(name)
         .daemon()
-        .start(() -> {
-          try {
-            loop.runLoop();
-          } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-          }
-        });
+        .start(Loops.exitOnFailure(() -> { try { loop.runLoop(); } catch (InterruptedException e) { Thread.currentThread().interrupt(); } }));
   }
 
   /** Leaves out a paused peer, for which each missing file would cost a timeout. */

@@ -1,5 +1,6 @@
 package org.ruvale.site;
 
+import org.ruvale.protocol.node.Loops;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -25,7 +26,7 @@ final class BackgroundTasks implements AutoCloseable {
 
   /** Runs {@code task} repeatedly, each time after {@code delay}. */
   void startTask(String name, Duration delay, Task task) {
-    threads.add(Thread.ofPlatform().name(name).daemon().start(() -> repeatTask(name, delay, task)));
+    threads.add(Thread.ofPlatform().name(name).daemon().start(Loops.exitOnFailure(() -> repeatTask(name, delay, task))));
   }
 
   /** Returns the error of each task whose last round failed. */

@@ -1,5 +1,6 @@
 package org.ruvale.protocol.control;
 
+import org.ruvale.protocol.node.Loops;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
@@ -82,7 +83,7 @@ public final class ControlClient implements AutoCloseable {
     watcher = new StateWatcher(connection, positions);
     if (positionFile != null) {
       flusher.scheduleWithFixedDelay(
-          positions::flushPosition, 0, FLUSH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+          Loops.continueOnFailure(positions::flushPosition), 0, FLUSH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     }
   }
 

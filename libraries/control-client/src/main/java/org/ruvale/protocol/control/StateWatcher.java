@@ -1,5 +1,6 @@
 package org.ruvale.protocol.control;
 
+import org.ruvale.protocol.node.Loops;
 import com.google.common.base.Ticker;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
@@ -41,7 +42,7 @@ final class StateWatcher implements AutoCloseable {
   private final List<Consumer<NetworkState>> listeners = new CopyOnWriteArrayList<>();
   private final ExecutorService notifier =
       Executors.newSingleThreadExecutor(Thread.ofVirtual().name("control-listener").factory());
-  private final Thread thread = Thread.ofVirtual().name("control-watch").unstarted(this::runWatch);
+  private final Thread thread = Thread.ofVirtual().name("control-watch").unstarted(Loops.exitOnFailure(this::runWatch));
   private boolean started;
   private @Nullable NetworkState state;
 

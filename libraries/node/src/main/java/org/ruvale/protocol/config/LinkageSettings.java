@@ -19,7 +19,7 @@ public record LinkageSettings(
     List<String> extraIdentifiers,
     List<String> householdIdentifiers) {
   /** Each adds a slot to every encoding, and a mix of encodings must fit in one message. */
-  static final int MAX_EXTRA_IDENTIFIERS = 8;
+  public static final int MAX_EXTRA_IDENTIFIERS = 8;
 
   public static final LinkageSettings DEFAULT =
       new LinkageSettings(18_000_000, null, List.of(), List.of());

@@ -1,5 +1,6 @@
 package org.ruvale.protocol.node;
 
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,7 +34,7 @@ final class NetworkFile implements Supplier<NetworkConfig> {
   }
 
   /** Adopts a changed file, unless it is invalid or contradicts stored data. */
-  void reload() {
+  void reload(Consumer<NetworkConfig> checkSettings) {
     try {
       FileTime time = Files.getLastModifiedTime(file);
       if (time.equals(modifiedTime)) {
@@ -43,7 +44,7 @@ final class NetworkFile implements Supplier<NetworkConfig> {
       NetworkConfig next = NetworkConfig.read(file);
       if (!next.equals(current)) {
         checkTransition(next);
-        current = next;
+ checkSettings.accept(next); current = next;
         LOG.info("loaded version {} of the network description", next.version());
       }
     } catch (IOException | RuntimeException e) {

@@ -1,5 +1,7 @@
 package org.ruvale.protocol.node;
 
+import org.ruvale.protocol.config.NetworkConfig;
+import java.util.function.Consumer;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -32,8 +34,10 @@ public final class Node implements AutoCloseable {
   /**
    * Starts the node that {@code configFile} describes, with the role that {@code createRole}
    * returns.
+   *
+   * @param checkSettings throws for a changed description whose settings a role would refuse
    */
-  public Node(Path configFile, Function<NodeContext, RoleServer> createRole) throws IOException {
+  public Node(Path configFile, Function<NodeContext, RoleServer> createRole, Consumer<NetworkConfig> checkSettings) throws IOException {
     context = new NodeContext(configFile);
     lockFile = lockDirectory(context.dataDirectory());
     addResourceChecks(context);
@@ -46,9 +50,9 @@ public final class Node implements AutoCloseable {
     role.start();
     context.rpcServer().start();
     monitoring = new MonitoringServer(context, role);
-    var _ = reloader.scheduleWithFixedDelay(context::reloadNetwork, 1, 1, TimeUnit.SECONDS);
+    var _ = reloader.scheduleWithFixedDelay(Loops.continueOnFailure(() -> context.reloadNetwork(checkSettings)), 1, 1, TimeUnit.SECONDS);
     var _ =
-        reloader.scheduleWithFixedDelay(context.getHealth()::logChanges, 0, 1, TimeUnit.SECONDS);
+        reloader.scheduleWithFixedDelay(Loops.continueOnFailure(context.getHealth()::logChanges), 0, 1, TimeUnit.SECONDS);
   }
 
   public NodeContext getContext() {

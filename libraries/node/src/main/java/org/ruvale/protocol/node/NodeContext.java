@@ -172,7 +172,6 @@ public final class NodeContext {
     return metrics.scrape();
   }
 
-  void reloadNetwork() {
-    networkFile.reload();
+  void reloadNetwork(Consumer<NetworkConfig> checkSettings) { networkFile.reload(checkSettings);
   }
 }

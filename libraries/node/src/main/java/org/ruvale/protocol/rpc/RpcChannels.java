@@ -1,5 +1,6 @@
 package org.ruvale.protocol.rpc;
 
+import org.ruvale.protocol.node.Loops;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.CallCredentials;
@@ -37,7 +38,7 @@ public final class RpcChannels implements AutoCloseable {
     this.identity = identity;
     var _ =
         reconnector.scheduleWithFixedDelay(
-            this::reconnectFailedChannels,
+            Loops.continueOnFailure(this::reconnectFailedChannels),
             RECONNECT_INTERVAL_MILLIS,
             RECONNECT_INTERVAL_MILLIS,
             TimeUnit.MILLISECONDS);

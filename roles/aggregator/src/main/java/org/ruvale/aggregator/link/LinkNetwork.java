@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.link;
 
+import org.ruvale.protocol.node.Loops;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
 import io.micrometer.core.instrument.Counter;
@@ -74,10 +75,10 @@ public final class LinkNetwork implements AutoCloseable {
     sentBytes = metrics.counter("ruvale.aggregator.sent.bytes");
     serverSocket = ServerSocketChannel.open();
     serverSocket.setOption(StandardSocketOptions.SO_REUSEADDR, true).bind(address, 1024);
-    Thread.ofPlatform().name("link-accept").daemon().start(this::acceptConnections);
+    Thread.ofPlatform().name("link-accept").daemon().start(Loops.exitOnFailure(this::acceptConnections));
     var _ =
         watchdog.scheduleWithFixedDelay(
-            this::checkPeers, 0, PING_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            Loops.continueOnFailure(this::checkPeers), 0, PING_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** Opens the links of a session. Only {@code peers} can send to it or abort it. */

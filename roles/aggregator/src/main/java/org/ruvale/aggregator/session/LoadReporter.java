@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.session;
 
+import org.ruvale.protocol.node.Loops;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,7 +25,7 @@ final class LoadReporter {
     this.load = load;
     var _ =
         timer.scheduleWithFixedDelay(
-            this::reportLoad, 0, REPORT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            Loops.continueOnFailure(this::reportLoad), 0, REPORT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** Reports to {@code stream} until its caller cancels. */

@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.standby;
 
+import org.ruvale.protocol.node.Loops;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -38,7 +39,7 @@ public final class StandbyStore implements AutoCloseable {
   private final Map<String, CompletableFuture<Void>> repairs = new HashMap<>();
   private final Map<String, String> lastErrors = new ConcurrentHashMap<>();
   private final Thread thread =
-      Thread.ofPlatform().name("standby-store").daemon().unstarted(this::followRegisters);
+      Thread.ofPlatform().name("standby-store").daemon().unstarted(Loops.exitOnFailure(this::followRegisters));
   private boolean hasUnusedFiles = true;
   private volatile boolean caughtUp;
 

@@ -1,5 +1,6 @@
 package org.ruvale.control.raft;
 
+import org.ruvale.protocol.node.Loops;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -71,7 +72,7 @@ public final class RaftMember implements AutoCloseable {
     this.state = state;
     this.transport = transport;
     directory = new RaftDirectory(options.directory());
-    supervisor = Thread.ofPlatform().name("control-supervisor").unstarted(this::superviseInstances);
+    supervisor = Thread.ofPlatform().name("control-supervisor").unstarted(Loops.exitOnFailure(this::superviseInstances));
   }
 
   public void start() {

@@ -1,5 +1,6 @@
 package org.ruvale.gateway.execution;
 
+import org.ruvale.protocol.node.Loops;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Context;
@@ -133,7 +134,7 @@ final class WorkerMonitor implements WorkerStates, AutoCloseable {
         worker,
         _ -> {
           WorkerState state = new WorkerState();
-          Thread.startVirtualThread(() -> watchWorker(worker, state));
+          Thread.startVirtualThread(Loops.exitOnFailure(() -> watchWorker(worker, state)));
           return state;
         });
   }

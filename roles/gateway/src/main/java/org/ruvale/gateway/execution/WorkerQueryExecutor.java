@@ -1,5 +1,6 @@
 package org.ruvale.gateway.execution;
 
+import org.ruvale.protocol.node.Loops;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
@@ -67,7 +68,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
     queue = new QueryQueue(selector::countGroups, ticker);
     var _ =
         speedSampler.scheduleWithFixedDelay(
-            selector::sampleSpeeds, 0, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            Loops.continueOnFailure(selector::sampleSpeeds), 0, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
     context
         .metrics()
         .gauge("ruvale.gateway.waiting.queries", queue, QueryQueue::countWaitingQueries);

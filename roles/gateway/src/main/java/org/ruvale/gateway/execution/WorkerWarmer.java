@@ -1,5 +1,6 @@
 package org.ruvale.gateway.execution;
 
+import org.ruvale.protocol.node.Loops;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import java.time.Duration;
@@ -56,8 +57,7 @@ final class WorkerWarmer implements AutoCloseable {
     this.selector = selector;
     var _ =
         timer.scheduleWithFixedDelay(
-            () ->
-                selector.findColdTriple().or(this::findExcludedTriple).ifPresent(this::replayQuery),
+            Loops.continueOnFailure(() -> selector.findColdTriple().or(this::findExcludedTriple).ifPresent(this::replayQuery)),
             REPLAY_INTERVAL_MILLIS,
             REPLAY_INTERVAL_MILLIS,
             TimeUnit.MILLISECONDS);

@@ -31,6 +31,7 @@ final class PeerReports {
 
   private final ShufflerContext context;
   private long lastPollNanos = System.nanoTime();
+  private long epochNumber;
   private boolean hasAllFiles = true;
   private long filesMissingSinceNanos;
   private Set<String> liveNodes = Set.of();
@@ -43,6 +44,11 @@ final class PeerReports {
 
   /** Asks all live shufflers, unless it has just done so. */
   void pollReports(PublishedState published) throws IOException, InterruptedException {
+    if (published.epoch().getNumber() != epochNumber) {
+      epochNumber = published.epoch().getNumber();
+      hasAllFiles = published.hasLedger();
+      filesMissingSinceNanos = System.nanoTime();
+    }
     if (System.nanoTime() - lastPollNanos < POLL_INTERVAL.toNanos()) {
       return;
     }

@@ -23,7 +23,7 @@ public record ShufflerSettings(
     int recoveryTimeoutSeconds,
     int fileGraceSeconds,
     int modelRevision) {
-  static final ShufflerSettings DEFAULT = new ShufflerSettings(4, 30, 60, 60, 0);
+  public static final ShufflerSettings DEFAULT = new ShufflerSettings(4, 30, 60, 60, 0);
 
   public ShufflerSettings {
 

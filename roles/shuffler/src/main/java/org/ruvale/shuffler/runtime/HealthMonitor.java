@@ -1,5 +1,6 @@
 package org.ruvale.shuffler.runtime;
 
+import org.ruvale.protocol.node.Loops;
 import org.ruvale.protocol.config.ConfigException;
 import com.google.common.base.Ticker;
 import io.grpc.Channel;
@@ -89,7 +90,7 @@ public final class HealthMonitor implements AutoCloseable {
         Thread.ofPlatform()
             .daemon()
             .name("ping-" + node)
-            .start(() -> pingUntilClosed(node, history)));
+            .start(Loops.exitOnFailure(() -> pingUntilClosed(node, history))));
     return history;
   }
 
