@@ -1,5 +1,6 @@
 package org.ruvale.shuffler;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.shuffler.runtime.HealthMonitor;
 import org.ruvale.protocol.rpc.RpcChannels;
 import org.ruvale.protocol.mix.TransportCipher;
@@ -205,6 +206,21 @@ class IncrementalLinkageTest {
         TestLinkage.waitUntil(() -> health.isLive("linker-1") == expected);
       }
       assertThat(health.getUptime("linker-1")).isPositive();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("Only the sites have the encodings that the linkers have lost")
+  void relinkNeedsNoUnreachableSite() throws Exception {
+    try (TestLinkage linkage = new TestLinkage(directory, sites, 1, 1000)) {
+      appendRows(new Random(22), 100, 60, 0);
+      linkage.publishDraft(linkage.linkNewRows());
+      sites.beforePull =
+          () -> {
+            throw new IllegalStateException("the site is unreachable");
+          };
+      assertThat(linkage.prepareRelink(1).call().generation().countLiveRecords())
+          .isEqualTo(linkage.generation.countLiveRecords());
     }
   }
 

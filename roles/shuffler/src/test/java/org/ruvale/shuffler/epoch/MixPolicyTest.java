@@ -1,5 +1,6 @@
 package org.ruvale.shuffler.epoch;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Joiner;
@@ -77,6 +78,14 @@ class MixPolicyTest {
     MixPolicy policy = new MixPolicy(parseNumbers(records), RECENT_ROW_COUNTS, 1);
     assertThat(policy.fillMix(parseNumbers(required), parseNumbers(available)))
         .isEqualTo(parseNumbers(expected));
+  }
+
+  @Test
+  @ExpectedToFail("A site alone waits without bound, unless it sets a mix delay")
+  void publishesALoneSitesBatchWithinAYear() {
+    long[] mix = {0, 0, 1};
+    MixPolicy policy = new MixPolicy(parseNumbers("600000 380000 20000"), RECENT_ROW_COUNTS, 365);
+    assertThat(policy.listSingledOutSites(mix, mix, _ -> true)).isEmpty();
   }
 
   @Test
