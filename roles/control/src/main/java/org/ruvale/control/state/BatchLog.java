@@ -138,6 +138,17 @@ record BatchLog(Transaction transaction) {
     }
   }
 
+  /** Returns the {@code last_contained_at_millis} of an epoch's {@code watermark}. */
+  long getLastContainedTime(ControlWatermark watermark) {
+    long sequence = watermark.getBatchCount() - 1;
+    while (sequence >= 0 && !NetworkState.containsBatch(watermark, sequence)) {
+      sequence--;
+    }
+    return sequence < 0 || sequence == watermark.getBatchCount() - 1
+        ? 0
+        : getBatch(watermark.getSite(), sequence).getCommittedAtMillis();
+  }
+
   /** Returns whether {@code watermark} has only some rows of a batch, as release 0.2.0 allowed. */
   boolean hasPartialBatch(ControlWatermark watermark) {
     return watermark.getDeferredList().stream()

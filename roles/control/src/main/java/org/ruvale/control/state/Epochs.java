@@ -78,7 +78,10 @@ record Epochs(Transaction transaction) {
           watermark.getRowCount());
       ControlWatermark before = NetworkState.getWatermark(previous, site);
       batches.checkDeferredRows(before, proposed);
-      builder.addWatermarks(watermark.toBuilder().addAllDeferred(proposed.getDeferredList()));
+      builder.addWatermarks(
+          watermark.toBuilder()
+              .addAllDeferred(proposed.getDeferredList())
+              .setLastContainedAtMillis(batches.getLastContainedTime(proposed)));
       batches.markPublished(before, proposed, proposal.getNumber());
     }
     builder.setLayoutDigest(ControlDigests.hashLayout(proposal.getLayout()));

@@ -90,8 +90,11 @@ class LedgerTest {
 
   @Test
   void epochWithPartOfABatchIsRefusedExceptInAStoredLogEntry() {
+    long firstCommitMillis = driver.timeMillis++;
     driver.commitBatch("a", 1, "second");
     publishWithoutRowsFrom(2, 10);
+    assertThat(driver.getNetwork().latestEpoch().getWatermarks(0).getLastContainedAtMillis())
+        .isEqualTo(firstCommitMillis);
     admitQuery(createAdmission("whole", 2, "0.25").setRequiresWholeBatches(true));
     publishWithoutRowsFrom(3, 14);
     var partial = createAdmission("partial", 3, "0.5");

@@ -79,9 +79,12 @@ final class ResultDocuments {
     ObjectNode lastBatches = freshness.putObject("last_batch_at");
     for (String site : sites) {
       ControlWatermark watermark = NetworkState.getWatermark(epoch, site);
-      if (watermark.getBatchCount() > 0) {
-        lastBatches.put(
-            site, Instant.ofEpochSecond(watermark.getCommittedAtMillis() / 1000).toString());
+      long timeMillis =
+          NetworkState.containsBatch(watermark, watermark.getBatchCount() - 1)
+              ? watermark.getCommittedAtMillis()
+              : watermark.getLastContainedAtMillis();
+      if (timeMillis > 0) {
+        lastBatches.put(site, Instant.ofEpochSecond(timeMillis / 1000).toString());
       }
     }
     return freshness;

@@ -111,8 +111,9 @@ public final class ShardStore implements Closeable {
                 shard -> {
                   try {
                     return operation.applyToShard(shard) ? 1L << shard : 0;
-                  } catch (IOException | UncheckedIOException e) {
-                    LOGGER.warn("Writing shard {} failed: {}", shard, e.getMessage());
+                  } catch (IOException | RuntimeException e) {
+ // If thrown, it would interrupt the other shards, which closes their files.
+ LOGGER.warn("Writing shard {} failed: {}", shard, e.toString());
                     return 0L;
                   }
                 }))

@@ -1,5 +1,6 @@
 package org.ruvale.linker.shard;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -33,6 +34,12 @@ class ShardTest {
         .isInstanceOf(StatusRuntimeException.class);
     assertThat(shard.appendFrame(abandoned, new Frame.Builder(0, 0).buildFrame(4, 192))).isFalse();
     shard.closeShard(true);
+  }
+
+  @Test
+  void runtimeExceptionInOneShardFailsNoOther() {
+    assertThat(ShardStore.applyToShards(0b111, shard -> List.of(true, true).get(shard)))
+        .isEqualTo(0b011);
   }
 
   @Test
