@@ -1,6 +1,5 @@
 package org.ruvale.aggregator;
 
-import org.ruvale.protocol.node.Loops;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
@@ -18,6 +17,7 @@ import org.ruvale.protocol.control.EpochNumber;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.layout.RetainedManifests;
 import org.ruvale.protocol.node.Backoff;
+import org.ruvale.protocol.node.Loops;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,7 +42,11 @@ final class CacheEvictor implements AutoCloseable {
     this.layouts = layouts;
     this.sliceShares = sliceShares;
     manifests = new RetainedManifests(control);
-    thread = Thread.ofPlatform().name("cache-evictor").daemon().unstarted(Loops.exitOnFailure(this::followRetention));
+    thread =
+        Thread.ofPlatform()
+            .name("cache-evictor")
+            .daemon()
+            .unstarted(Loops.exitOnFailure(this::followRetention));
   }
 
   void start() {

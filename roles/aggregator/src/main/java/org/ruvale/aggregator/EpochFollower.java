@@ -1,6 +1,5 @@
 package org.ruvale.aggregator;
 
-import org.ruvale.protocol.node.Loops;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -9,6 +8,7 @@ import org.ruvale.aggregator.layout.Shard;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.node.Backoff;
+import org.ruvale.protocol.node.Loops;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +33,11 @@ final class EpochFollower implements AutoCloseable {
     this.onEpoch = onEpoch;
     this.control = control;
     this.layouts = layouts;
-    thread = Thread.ofPlatform().name("epoch-follower").daemon().unstarted(Loops.exitOnFailure(this::followEpochs));
+    thread =
+        Thread.ofPlatform()
+            .name("epoch-follower")
+            .daemon()
+            .unstarted(Loops.exitOnFailure(this::followEpochs));
   }
 
   void start() {

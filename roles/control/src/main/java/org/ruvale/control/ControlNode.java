@@ -1,6 +1,5 @@
 package org.ruvale.control;
 
-import org.ruvale.protocol.node.Loops;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Map;
@@ -17,6 +16,7 @@ import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.PrivacyLimits;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.NetworkOrders;
+import org.ruvale.protocol.node.Loops;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.node.RoleServer;
 import org.ruvale.protocol.security.Principal;
@@ -74,10 +74,16 @@ public final class ControlNode implements RoleServer {
     long interval = EXPIRY_INTERVAL.toMillis();
     var _ =
         expirer.scheduleWithFixedDelay(
-            Loops.continueOnFailure(this::proposeExpiry), interval, interval, TimeUnit.MILLISECONDS);
+            Loops.continueOnFailure(this::proposeExpiry),
+            interval,
+            interval,
+            TimeUnit.MILLISECONDS);
     var _ =
         expirer.scheduleWithFixedDelay(
-            Loops.continueOnFailure(this::recordNetworkOrder), 0, interval / 4, TimeUnit.MILLISECONDS);
+            Loops.continueOnFailure(this::recordNetworkOrder),
+            0,
+            interval / 4,
+            TimeUnit.MILLISECONDS);
   }
 
   @Override

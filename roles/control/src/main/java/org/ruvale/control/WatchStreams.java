@@ -1,6 +1,5 @@
 package org.ruvale.control;
 
-import org.ruvale.protocol.node.Loops;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.stub.ServerCallStreamObserver;
@@ -16,6 +15,7 @@ import org.ruvale.control.state.ControlState;
 import org.ruvale.control.state.Visibility;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.node.Loops;
 import org.ruvale.protocol.wire.ControlUpdate;
 import org.ruvale.protocol.wire.ControlWatchRequest;
 import org.slf4j.Logger;

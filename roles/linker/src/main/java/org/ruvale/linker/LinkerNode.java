@@ -1,22 +1,22 @@
 package org.ruvale.linker;
 
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.wire.LinkerEmpty;
-import io.grpc.StatusRuntimeException;
-import java.time.Duration;
 import com.google.crypto.tink.util.SecretBytes;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServiceDescriptor;
+import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Map;
 import org.ruvale.linker.search.LinkWorker;
 import org.ruvale.linker.shard.ShardStore;
+import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.mix.TransportCipher;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.node.RoleServer;
 import org.ruvale.protocol.rpc.AccessPolicy;
+import org.ruvale.protocol.wire.LinkerEmpty;
 import org.ruvale.protocol.wire.LinkerMix;
 import org.ruvale.protocol.wire.LinkerPeerServiceGrpc;
 import org.ruvale.protocol.wire.LinkerServiceGrpc;
@@ -44,10 +44,10 @@ public final class LinkerNode implements RoleServer {
 
   private static final Duration PEER_TIMEOUT = Duration.ofSeconds(10);
 
- private final NodeContext context;
+  private final NodeContext context;
   private final ShardStore store;
   private volatile boolean ready;
- private volatile boolean needsCopies;
+  private volatile boolean needsCopies;
 
   public LinkerNode(NodeContext context) {
     this.context = context;
@@ -80,9 +80,11 @@ public final class LinkerNode implements RoleServer {
     context.metrics().gauge("ruvale.linker.shards", store, ShardStore::countShards);
     needsCopies = store.countShards() == 0;
     // Shufflers must go on using the node, since they start its copies.
-    context.addNonBlockingCheck("shards_missing", () -> needsCopies && !service.hasReceivedCopies());
+    context.addNonBlockingCheck(
+        "shards_missing", () -> needsCopies && !service.hasReceivedCopies());
     if (needsCopies) {
-      Thread.startVirtualThread(() -> needsCopies = context.network().getNodes(Role.LINKER).stream().anyMatch(this::hasShards));
+      Thread.startVirtualThread(() ->
+          needsCopies = context.network().getNodes(Role.LINKER).stream().anyMatch(this::hasShards));
     }
     ready = true;
   }

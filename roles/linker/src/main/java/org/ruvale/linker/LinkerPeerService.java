@@ -1,7 +1,5 @@
 package org.ruvale.linker;
 
-import org.ruvale.protocol.wire.LinkerShardCount;
-import org.ruvale.protocol.wire.LinkerEmpty;
 import static org.ruvale.linker.UnaryCalls.sendResponse;
 
 import com.google.protobuf.UnsafeByteOperations;
@@ -15,11 +13,13 @@ import org.ruvale.linker.shard.ShardStore;
 import org.ruvale.linker.shard.StagedMix;
 import org.ruvale.protocol.wire.LinkerBlocks;
 import org.ruvale.protocol.wire.LinkerBlocksRequest;
+import org.ruvale.protocol.wire.LinkerEmpty;
 import org.ruvale.protocol.wire.LinkerEncodings;
 import org.ruvale.protocol.wire.LinkerEncodingsRequest;
 import org.ruvale.protocol.wire.LinkerFrames;
 import org.ruvale.protocol.wire.LinkerFramesRequest;
 import org.ruvale.protocol.wire.LinkerPeerServiceGrpc;
+import org.ruvale.protocol.wire.LinkerShardCount;
 import org.ruvale.protocol.wire.LinkerStagedFramesRequest;
 
 /** Serves this linker's shards to the other linkers. */
@@ -71,7 +71,8 @@ final class LinkerPeerService extends LinkerPeerServiceGrpc.LinkerPeerServiceImp
 
   @Override
   public void countShards(LinkerEmpty request, StreamObserver<LinkerShardCount> observer) {
-    sendResponse(observer, () -> LinkerShardCount.newBuilder().setShardCount(store.countShards()).build());
+    sendResponse(
+        observer, () -> LinkerShardCount.newBuilder().setShardCount(store.countShards()).build());
   }
 
   @Override

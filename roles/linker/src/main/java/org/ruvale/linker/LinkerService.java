@@ -48,7 +48,7 @@ final class LinkerService extends LinkerServiceGrpc.LinkerServiceImplBase {
   private final Function<LinkerMix, SecretBytes> unwrapTransportKey;
   private final LinkWorker worker;
   private final AtomicLong highestLeaseToken = new AtomicLong();
- private volatile boolean hasReceivedCopies;
+  private volatile boolean hasReceivedCopies;
   private final Cache<Long, StagedMix> stagedMixes =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
@@ -172,7 +172,9 @@ final class LinkerService extends LinkerServiceGrpc.LinkerServiceImplBase {
         observer,
         () -> {
           store.retainShards(request.getShardMasksMap());
- if (!request.getAwaitsCopies()) { hasReceivedCopies = true; }
+          if (!request.getAwaitsCopies()) {
+            hasReceivedCopies = true;
+          }
           return EMPTY;
         });
   }

@@ -20,7 +20,7 @@ final class LeaseManager {
   private final ShufflerContext context;
   private volatile @Nullable Thread publisherThread;
   private long publisherToken;
- private volatile boolean reachesControl;
+  private volatile boolean reachesControl;
 
   LeaseManager(ShufflerContext context) {
     this.context = context;
@@ -42,8 +42,9 @@ final class LeaseManager {
         Duration duration = Duration.ofSeconds(context.getSettings().leaseSeconds());
         try {
           renewLease(duration);
- reachesControl = true; } catch (ControlException e) {
- reachesControl = false;
+          reachesControl = true;
+        } catch (ControlException e) {
+          reachesControl = false;
           LOGGER.warn("Renewing the lease failed: {}", e.getMessage());
         }
         Thread.sleep(duration.dividedBy(RENEWALS_PER_LEASE));

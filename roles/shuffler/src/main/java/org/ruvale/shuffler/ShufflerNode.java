@@ -1,8 +1,5 @@
 package org.ruvale.shuffler;
 
-import org.ruvale.protocol.node.Loops;
-import org.ruvale.protocol.wire.ShufflerReportRequest;
-import org.ruvale.protocol.wire.ShufflerReport;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
@@ -18,11 +15,14 @@ import java.util.Optional;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.Restores;
+import org.ruvale.protocol.node.Loops;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.node.RoleServer;
 import org.ruvale.protocol.rpc.AccessPolicy;
 import org.ruvale.protocol.wire.ControlRestoreReport;
 import org.ruvale.protocol.wire.LayoutServiceGrpc;
+import org.ruvale.protocol.wire.ShufflerReport;
+import org.ruvale.protocol.wire.ShufflerReportRequest;
 import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
 import org.ruvale.protocol.wire.StorageServiceGrpc;
 import org.ruvale.shuffler.epoch.FileReconciler;
@@ -177,7 +177,14 @@ public final class ShufflerNode implements RoleServer {
     return Thread.ofPlatform()
         .name(name)
         .daemon()
-        .start(Loops.exitOnFailure(() -> { try { loop.runLoop(); } catch (InterruptedException e) { Thread.currentThread().interrupt(); } }));
+        .start(
+            Loops.exitOnFailure(() -> {
+              try {
+                loop.runLoop();
+              } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+              }
+            }));
   }
 
   /** Leaves out a paused peer, for which each missing file would cost a timeout. */

@@ -1,12 +1,12 @@
 package org.ruvale.site;
 
-import org.ruvale.protocol.node.Loops;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.ruvale.protocol.node.Loops;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +26,11 @@ final class BackgroundTasks implements AutoCloseable {
 
   /** Runs {@code task} repeatedly, each time after {@code delay}. */
   void startTask(String name, Duration delay, Task task) {
-    threads.add(Thread.ofPlatform().name(name).daemon().start(Loops.exitOnFailure(() -> repeatTask(name, delay, task))));
+    threads.add(
+        Thread.ofPlatform()
+            .name(name)
+            .daemon()
+            .start(Loops.exitOnFailure(() -> repeatTask(name, delay, task))));
   }
 
   /** Returns the error of each task whose last round failed. */

@@ -1,6 +1,5 @@
 package org.ruvale.protocol.control;
 
-import org.ruvale.protocol.node.Loops;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
@@ -24,6 +23,7 @@ import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.error.ErrorCode;
+import org.ruvale.protocol.node.Loops;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.rpc.RpcChannels;
 import org.ruvale.protocol.wire.ControlAcquireLease;
@@ -83,7 +83,10 @@ public final class ControlClient implements AutoCloseable {
     watcher = new StateWatcher(connection, positions);
     if (positionFile != null) {
       flusher.scheduleWithFixedDelay(
-          Loops.continueOnFailure(positions::flushPosition), 0, FLUSH_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+          Loops.continueOnFailure(positions::flushPosition),
+          0,
+          FLUSH_INTERVAL_MILLIS,
+          TimeUnit.MILLISECONDS);
     }
   }
 

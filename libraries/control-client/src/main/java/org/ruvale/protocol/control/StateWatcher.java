@@ -1,6 +1,5 @@
 package org.ruvale.protocol.control;
 
-import org.ruvale.protocol.node.Loops;
 import com.google.common.base.Ticker;
 import io.grpc.Context;
 import io.grpc.stub.StreamObserver;
@@ -19,6 +18,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.node.Backoff;
 import org.ruvale.protocol.node.FailureDetector;
+import org.ruvale.protocol.node.Loops;
 import org.ruvale.protocol.wire.ControlEmpty;
 import org.ruvale.protocol.wire.ControlRequest;
 import org.ruvale.protocol.wire.ControlUpdate;
@@ -42,7 +42,8 @@ final class StateWatcher implements AutoCloseable {
   private final List<Consumer<NetworkState>> listeners = new CopyOnWriteArrayList<>();
   private final ExecutorService notifier =
       Executors.newSingleThreadExecutor(Thread.ofVirtual().name("control-listener").factory());
-  private final Thread thread = Thread.ofVirtual().name("control-watch").unstarted(Loops.exitOnFailure(this::runWatch));
+  private final Thread thread =
+      Thread.ofVirtual().name("control-watch").unstarted(Loops.exitOnFailure(this::runWatch));
   private boolean started;
   private @Nullable NetworkState state;
 

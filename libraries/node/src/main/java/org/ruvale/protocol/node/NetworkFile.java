@@ -1,10 +1,10 @@
 package org.ruvale.protocol.node;
 
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.ruvale.protocol.config.ConfigException;
 import org.ruvale.protocol.config.NetworkConfig;
@@ -44,7 +44,8 @@ final class NetworkFile implements Supplier<NetworkConfig> {
       NetworkConfig next = NetworkConfig.read(file);
       if (!next.equals(current)) {
         checkTransition(next);
- checkSettings.accept(next); current = next;
+        checkSettings.accept(next);
+        current = next;
         LOG.info("loaded version {} of the network description", next.version());
       }
     } catch (IOException | RuntimeException e) {

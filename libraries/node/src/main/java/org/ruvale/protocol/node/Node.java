@@ -1,7 +1,5 @@
 package org.ruvale.protocol.node;
 
-import org.ruvale.protocol.config.NetworkConfig;
-import java.util.function.Consumer;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -10,9 +8,11 @@ import java.nio.file.StandardOpenOption;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.ruvale.protocol.Versions;
 import org.ruvale.protocol.config.ConfigException;
+import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.rpc.AccessPolicy;
 import org.ruvale.protocol.rpc.Caller;
@@ -37,7 +37,11 @@ public final class Node implements AutoCloseable {
    *
    * @param checkSettings throws for a changed description whose settings a role would refuse
    */
-  public Node(Path configFile, Function<NodeContext, RoleServer> createRole, Consumer<NetworkConfig> checkSettings) throws IOException {
+  public Node(
+      Path configFile,
+      Function<NodeContext, RoleServer> createRole,
+      Consumer<NetworkConfig> checkSettings)
+      throws IOException {
     context = new NodeContext(configFile);
     lockFile = lockDirectory(context.dataDirectory());
     addResourceChecks(context);
@@ -50,9 +54,15 @@ public final class Node implements AutoCloseable {
     role.start();
     context.rpcServer().start();
     monitoring = new MonitoringServer(context, role);
-    var _ = reloader.scheduleWithFixedDelay(Loops.continueOnFailure(() -> context.reloadNetwork(checkSettings)), 1, 1, TimeUnit.SECONDS);
     var _ =
-        reloader.scheduleWithFixedDelay(Loops.continueOnFailure(context.getHealth()::logChanges), 0, 1, TimeUnit.SECONDS);
+        reloader.scheduleWithFixedDelay(
+            Loops.continueOnFailure(() -> context.reloadNetwork(checkSettings)),
+            1,
+            1,
+            TimeUnit.SECONDS);
+    var _ =
+        reloader.scheduleWithFixedDelay(
+            Loops.continueOnFailure(context.getHealth()::logChanges), 0, 1, TimeUnit.SECONDS);
   }
 
   public NodeContext getContext() {

@@ -144,7 +144,9 @@ public final class NodeContext {
     health.addCheck(code, NodeHealth.Severity.BLOCKING_ERROR, isFailing);
   }
 
-  /** Makes {@code /health} fail with {@code code} while {@code isFailing}; peers still use the node. */
+  /**
+   * Makes {@code /health} fail with {@code code} while {@code isFailing}; peers still use the node.
+   */
   public void addNonBlockingCheck(String code, BooleanSupplier isFailing) {
     health.addCheck(code, NodeHealth.Severity.ERROR, isFailing);
   }
@@ -172,6 +174,7 @@ public final class NodeContext {
     return metrics.scrape();
   }
 
-  void reloadNetwork(Consumer<NetworkConfig> checkSettings) { networkFile.reload(checkSettings);
+  void reloadNetwork(Consumer<NetworkConfig> checkSettings) {
+    networkFile.reload(checkSettings);
   }
 }

@@ -1,6 +1,5 @@
 package org.ruvale.protocol.rpc;
 
-import org.ruvale.protocol.node.Loops;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.CallCredentials;
@@ -20,6 +19,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.ruvale.protocol.config.NodeDescriptor;
+import org.ruvale.protocol.node.Loops;
 import org.ruvale.protocol.security.TlsIdentity;
 
 /** Shared mutual-TLS gRPC channels, one for each peer. Callers set their own deadlines. */

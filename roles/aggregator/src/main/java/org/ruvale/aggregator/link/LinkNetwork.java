@@ -1,6 +1,5 @@
 package org.ruvale.aggregator.link;
 
-import org.ruvale.protocol.node.Loops;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
 import io.micrometer.core.instrument.Counter;
@@ -25,6 +24,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.node.FailureDetector;
+import org.ruvale.protocol.node.Loops;
 import org.ruvale.protocol.security.TlsIdentity;
 import org.ruvale.protocol.wire.AggregatorFailure;
 import org.ruvale.protocol.wire.AggregatorSignal;
@@ -75,10 +75,16 @@ public final class LinkNetwork implements AutoCloseable {
     sentBytes = metrics.counter("ruvale.aggregator.sent.bytes");
     serverSocket = ServerSocketChannel.open();
     serverSocket.setOption(StandardSocketOptions.SO_REUSEADDR, true).bind(address, 1024);
-    Thread.ofPlatform().name("link-accept").daemon().start(Loops.exitOnFailure(this::acceptConnections));
+    Thread.ofPlatform()
+        .name("link-accept")
+        .daemon()
+        .start(Loops.exitOnFailure(this::acceptConnections));
     var _ =
         watchdog.scheduleWithFixedDelay(
-            Loops.continueOnFailure(this::checkPeers), 0, PING_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            Loops.continueOnFailure(this::checkPeers),
+            0,
+            PING_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
   }
 
   /** Opens the links of a session. Only {@code peers} can send to it or abort it. */

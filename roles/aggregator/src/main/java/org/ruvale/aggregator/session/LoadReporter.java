@@ -1,6 +1,5 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.protocol.node.Loops;
 import io.grpc.stub.ServerCallStreamObserver;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -8,6 +7,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.ruvale.protocol.node.Loops;
 import org.ruvale.protocol.wire.AggregatorLoad;
 
 /** Streams the worker's load to the gateways. A stream is cheaper than polling calls. */
@@ -25,7 +25,10 @@ final class LoadReporter {
     this.load = load;
     var _ =
         timer.scheduleWithFixedDelay(
-            Loops.continueOnFailure(this::reportLoad), 0, REPORT_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            Loops.continueOnFailure(this::reportLoad),
+            0,
+            REPORT_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
   }
 
   /** Reports to {@code stream} until its caller cancels. */

@@ -1,6 +1,5 @@
 package org.ruvale.aggregator.standby;
 
-import org.ruvale.protocol.node.Loops;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -15,6 +14,7 @@ import java.util.concurrent.Future;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.control.StandbySites;
+import org.ruvale.protocol.node.Loops;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.sharing.StandbyLayout;
 import org.ruvale.protocol.wire.StandbyColumn;
@@ -39,7 +39,10 @@ public final class StandbyStore implements AutoCloseable {
   private final Map<String, CompletableFuture<Void>> repairs = new HashMap<>();
   private final Map<String, String> lastErrors = new ConcurrentHashMap<>();
   private final Thread thread =
-      Thread.ofPlatform().name("standby-store").daemon().unstarted(Loops.exitOnFailure(this::followRegisters));
+      Thread.ofPlatform()
+          .name("standby-store")
+          .daemon()
+          .unstarted(Loops.exitOnFailure(this::followRegisters));
   private boolean hasUnusedFiles = true;
   private volatile boolean caughtUp;
 

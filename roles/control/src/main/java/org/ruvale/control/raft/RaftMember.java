@@ -1,6 +1,5 @@
 package org.ruvale.control.raft;
 
-import org.ruvale.protocol.node.Loops;
 import com.google.common.base.Preconditions;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -23,6 +22,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.control.state.ControlState;
+import org.ruvale.protocol.node.Loops;
 import org.ruvale.protocol.wire.ControlLogEntry;
 import org.ruvale.protocol.wire.ControlPeerPollReport;
 import org.ruvale.protocol.wire.ControlPeerPollRequest;
@@ -72,7 +72,10 @@ public final class RaftMember implements AutoCloseable {
     this.state = state;
     this.transport = transport;
     directory = new RaftDirectory(options.directory());
-    supervisor = Thread.ofPlatform().name("control-supervisor").unstarted(Loops.exitOnFailure(this::superviseInstances));
+    supervisor =
+        Thread.ofPlatform()
+            .name("control-supervisor")
+            .unstarted(Loops.exitOnFailure(this::superviseInstances));
   }
 
   public void start() {

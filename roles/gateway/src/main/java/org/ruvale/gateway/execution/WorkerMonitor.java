@@ -1,6 +1,5 @@
 package org.ruvale.gateway.execution;
 
-import org.ruvale.protocol.node.Loops;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.grpc.Context;
@@ -15,6 +14,7 @@ import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.node.FailureDetector;
+import org.ruvale.protocol.node.Loops;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.wire.AggregatorLoad;
 import org.ruvale.protocol.wire.AggregatorLoadRequest;

@@ -1,6 +1,5 @@
 package org.ruvale.gateway.execution;
 
-import org.ruvale.protocol.node.Loops;
 import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
@@ -24,6 +23,7 @@ import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.error.RefusedException;
 import org.ruvale.protocol.node.Backoff;
+import org.ruvale.protocol.node.Loops;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.wire.AggregatorFailure;
 import org.ruvale.protocol.wire.AggregatorFailure.Kind;
@@ -68,7 +68,10 @@ public final class WorkerQueryExecutor implements QueryExecutor {
     queue = new QueryQueue(selector::countGroups, ticker);
     var _ =
         speedSampler.scheduleWithFixedDelay(
-            Loops.continueOnFailure(selector::sampleSpeeds), 0, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            Loops.continueOnFailure(selector::sampleSpeeds),
+            0,
+            SAMPLE_INTERVAL_MILLIS,
+            TimeUnit.MILLISECONDS);
     context
         .metrics()
         .gauge("ruvale.gateway.waiting.queries", queue, QueryQueue::countWaitingQueries);

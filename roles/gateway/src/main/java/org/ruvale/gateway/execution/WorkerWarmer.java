@@ -1,6 +1,5 @@
 package org.ruvale.gateway.execution;
 
-import org.ruvale.protocol.node.Loops;
 import com.google.common.base.Stopwatch;
 import com.google.common.base.Ticker;
 import java.time.Duration;
@@ -14,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.ruvale.protocol.node.Loops;
 import org.ruvale.protocol.rpc.RpcChannels;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,7 +57,11 @@ final class WorkerWarmer implements AutoCloseable {
     this.selector = selector;
     var _ =
         timer.scheduleWithFixedDelay(
-            Loops.continueOnFailure(() -> selector.findColdTriple().or(this::findExcludedTriple).ifPresent(this::replayQuery)),
+            Loops.continueOnFailure(() ->
+                selector
+                    .findColdTriple()
+                    .or(this::findExcludedTriple)
+                    .ifPresent(this::replayQuery)),
             REPLAY_INTERVAL_MILLIS,
             REPLAY_INTERVAL_MILLIS,
             TimeUnit.MILLISECONDS);

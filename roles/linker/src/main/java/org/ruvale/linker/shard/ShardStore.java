@@ -112,8 +112,8 @@ public final class ShardStore implements Closeable {
                   try {
                     return operation.applyToShard(shard) ? 1L << shard : 0;
                   } catch (IOException | RuntimeException e) {
- // If thrown, it would interrupt the other shards, which closes their files.
- LOGGER.warn("Writing shard {} failed: {}", shard, e.toString());
+                    // If thrown, it would interrupt the other shards, which closes their files.
+                    LOGGER.warn("Writing shard {} failed: {}", shard, e.toString());
                     return 0L;
                   }
                 }))

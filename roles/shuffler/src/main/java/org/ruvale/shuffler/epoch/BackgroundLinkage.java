@@ -84,7 +84,8 @@ final class BackgroundLinkage implements AutoCloseable {
   Optional<Result> takeResult(EpochPlanner planner, boolean usable)
       throws IOException, InterruptedException {
     if (task != null && usable != wasUsable) {
-      LOGGER.info("Cancelling the relink or refit: the linkage state is {}", usable ? "back" : "lost");
+      LOGGER.info(
+          "Cancelling the relink or refit: the linkage state is {}", usable ? "back" : "lost");
       endTask();
     }
     Future<Draft> finishedTask = task;
@@ -93,8 +94,8 @@ final class BackgroundLinkage implements AutoCloseable {
     }
     if (finishedTask.state() != Future.State.SUCCESS) {
       endTask();
- publishedKeyRefused = false;
- nextStartNanos = System.nanoTime() + RETRY_INTERVAL.toNanos();
+      publishedKeyRefused = false;
+      nextStartNanos = System.nanoTime() + RETRY_INTERVAL.toNanos();
     }
     Draft draft = TaskGroup.awaitResult(finishedTask);
     Backlog backlog = planner.backlog();
@@ -125,9 +126,9 @@ final class BackgroundLinkage implements AutoCloseable {
   }
 
   private void endTask() {
- tasks.close();
- tasks = new TaskGroup();
- task = null;
+    tasks.close();
+    tasks = new TaskGroup();
+    task = null;
     relinkedWatermarks = List.of();
     unpublishedGenerations = Set.of();
     context.status().setValue("relinking", 0);
@@ -140,7 +141,8 @@ final class BackgroundLinkage implements AutoCloseable {
       return;
     }
     wasUsable = usable;
- Generation generation = published.generation(); int modelRevision = context.getSettings().modelRevision();
+    Generation generation = published.generation();
+    int modelRevision = context.getSettings().modelRevision();
     Optional<String> reason =
         usable ? findRelinkReason(generation) : Optional.of(explainUnusableState(backlog));
     if (reason.isPresent()) {
@@ -174,8 +176,9 @@ final class BackgroundLinkage implements AutoCloseable {
   }
 
   /**
-   * Starts a relink of the published rows, if all their sites are live. After a loss it also has the acknowledged and restored ones, which no other epoch can take. For those, or a new key, it gets a new
-   * salt.
+   * Starts a relink of the published rows, if all their sites are live. After a loss it also has
+   * the acknowledged and restored ones, which no other epoch can take. For those, or a new key, it
+   * gets a new salt.
    */
   private void startRelink(PublishedState published, Backlog backlog, boolean usable, String reason)
       throws IOException, InterruptedException {
@@ -211,7 +214,8 @@ final class BackgroundLinkage implements AutoCloseable {
     String site = end.getSite();
     return end.getRowCount() == 0
         || (sites.isLive(site)
-            && backlog.getHead(site).getBatchCount() >= backlog.getRestoreFloor(site).getBatchCount());
+            && backlog.getHead(site).getBatchCount()
+                >= backlog.getRestoreFloor(site).getBatchCount());
   }
 
   private void startLinkage(Callable<Draft> linkage) {

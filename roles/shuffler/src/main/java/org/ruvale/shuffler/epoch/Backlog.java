@@ -124,7 +124,9 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
     return addsBatches(listWatermarks(this::getRestoreFloor));
   }
 
-  /** Returns the watermark with the acknowledged batches, and those that a restore has recovered. */
+  /**
+   * Returns the watermark with the acknowledged batches, and those that a restore has recovered.
+   */
   ControlWatermark getRequired(String site) {
     ControlWatermark floor = getRestoreFloor(site);
     return floor.getBatchCount() > getAcknowledged(site).getBatchCount()
@@ -197,7 +199,9 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
     return createPolicy().addMix(committed, mix);
   }
 
-  /** Returns whether {@code watermarks} have a batch that the latest epoch lacks or has deferred. */
+  /**
+   * Returns whether {@code watermarks} have a batch that the latest epoch lacks or has deferred.
+   */
   boolean addsBatches(List<ControlWatermark> watermarks) {
     return hasNewBatches(watermarks)
         || watermarks.stream()

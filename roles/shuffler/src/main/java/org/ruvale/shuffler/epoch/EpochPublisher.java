@@ -1,20 +1,20 @@
 package org.ruvale.shuffler.epoch;
 
-import org.ruvale.protocol.wire.ControlRegister;
-import org.ruvale.protocol.config.NodeDescriptor;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.node.Failpoints;
+import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.protocol.wire.ShufflerPlan;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
@@ -38,7 +38,7 @@ public final class EpochPublisher {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration TRANSFER_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration REPAIR_INTERVAL = Duration.ofSeconds(1);
- private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(5);
 
   /** After failing for so many leases the holder resigns: its own links or disk may be at fault. */
   private static final long MAX_FAILING_LEASE_COUNT = 5;
@@ -52,13 +52,13 @@ public final class EpochPublisher {
   private final EpochCommitter committer;
   private final ShardRepairer repairer;
   private final BackgroundLinkage background;
- private final PeerReports peers;
+  private final PeerReports peers;
 
   private @Nullable PublishedState published;
   private long previousPlanMillis;
   private long loadedAtNanos;
- private boolean resigning;
- private boolean clustersInconsistent;
+  private boolean resigning;
+  private boolean clustersInconsistent;
   private boolean shardsAvailable = true;
   private long shardsSeenNanos = System.nanoTime();
   private long lastRepairNanos = System.nanoTime() - REPAIR_INTERVAL.toNanos();
@@ -83,7 +83,7 @@ public final class EpochPublisher {
     repairer =
         new ShardRepairer(linkers, Duration.ofSeconds(context.getSettings().linkerGraceSeconds()));
     background = new BackgroundLinkage(context, builder);
- peers = new PeerReports(context);
+    peers = new PeerReports(context);
   }
 
   /** Runs until the thread is interrupted, the lease is lost, or another shuffler may do better. */
@@ -92,7 +92,9 @@ public final class EpochPublisher {
         background;
         acknowledger) {
       Long failingSinceNanos = null;
-      while (!resigning) { try { runStep();
+      while (!resigning) {
+        try {
+          runStep();
           failingSinceNanos = null;
         } catch (SiteUnavailableException e) {
           LOGGER.warn("Continuing without a site: {}", e.getMessage());
@@ -114,7 +116,7 @@ public final class EpochPublisher {
 
   private void runStep() throws IOException, InterruptedException {
     PublishedState current = refreshPublished();
-if (background.getUnpublishedGenerations().isEmpty()) {
+    if (background.getUnpublishedGenerations().isEmpty()) {
       current
           .editor()
           .listUnpublishedDigests()
@@ -142,7 +144,8 @@ if (background.getUnpublishedGenerations().isEmpty()) {
       LOGGER.warn("Resigning: another shuffler reaches a site or a linker that this one needs");
       return;
     }
-    Generation base = current.generation().withInitialKey(context.selectInitialKey(backlog.schedule()));
+    Generation base =
+        current.generation().withInitialKey(context.selectInitialKey(backlog.schedule()));
     EpochPlanner planner = new EpochPlanner(context, backlog, base);
     context.status().reportSchedule(backlog.schedule(), context.node().clock().instant());
 

@@ -1,11 +1,11 @@
 package org.ruvale.shuffler.epoch;
 
-import io.grpc.StatusRuntimeException;
-import java.util.HashSet;
 import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
+import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -42,7 +42,7 @@ public final class FileReconciler {
   private volatile int missingFileCount = -1;
   private volatile long checkedEpoch;
 
-/** The owned files that were missing or corrupt in the last pass, and that no peer supplied. */
+  /** The owned files that were missing or corrupt in the last pass, and that no peer supplied. */
   private volatile Set<ByteString> missingDigests = Set.of();
 
   public FileReconciler(ShufflerContext context, CiphertextTasks ciphertextTasks) {
@@ -78,8 +78,10 @@ public final class FileReconciler {
     while (true) {
       try {
         runPass();
-      } catch (IOException | ControlException | StatusRuntimeException e) { LOGGER.warn("Checking the files failed: {}", e.getMessage());
- } catch (RuntimeException e) { LOGGER.error("Checking the files failed", e);
+      } catch (IOException | ControlException | StatusRuntimeException e) {
+        LOGGER.warn("Checking the files failed: {}", e.getMessage());
+      } catch (RuntimeException e) {
+        LOGGER.error("Checking the files failed", e);
       }
       Thread.sleep(missingFileCount < 0 ? PASS_INTERVAL.dividedBy(10) : PASS_INTERVAL);
     }
@@ -150,9 +152,12 @@ public final class FileReconciler {
           context.files().mapFile(digest).close();
         } catch (IOException e) {
           LOGGER.debug("A file is missing: {}", e.getMessage());
-          missing.add(digest); } } }
- missingDigests = missing;
- int missingCount = missing.size();
+          missing.add(digest);
+        }
+      }
+    }
+    missingDigests = missing;
+    int missingCount = missing.size();
     if (missingCount > Math.max(0, missingFileCount)) {
       LOGGER.warn("{} files are missing or corrupt, and no live peer has them", missingCount);
     }

@@ -1,14 +1,14 @@
 package org.ruvale.shuffler.epoch;
 
-import org.ruvale.protocol.control.Restores;
-import org.ruvale.protocol.wire.ShufflerRestoreFloor;
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import java.io.IOException;
+import java.util.Optional;
 import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.control.Restores;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ShufflerPlan;
+import org.ruvale.protocol.wire.ShufflerRestoreFloor;
 import org.ruvale.protocol.wire.ShufflerState;
 
 /** The registers in which the lease holder keeps what a successor needs. */

@@ -1,8 +1,5 @@
 package org.ruvale.shuffler.linkers;
 
-import java.util.Comparator;
-import java.util.HashSet;
-import java.util.Set;
 import com.google.common.primitives.Longs;
 import io.grpc.StatusRuntimeException;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -11,8 +8,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.node.Backoff;
@@ -51,8 +51,6 @@ public final class LinkJob {
 
   /** The linkers that were left out of an earlier round. */
   private final Set<String> suspectedLinkers = new HashSet<>();
-
-  
 
   private LinkJob(LinkerClient linkers, View view, int samplingInterval) {
     this.linkers = linkers;
@@ -192,11 +190,12 @@ public final class LinkJob {
     return seeds;
   }
 
-  private synchronized void returnSeeds(IntArrayList seeds, String linker, StatusRuntimeException cause) {
+  private synchronized void returnSeeds(
+      IntArrayList seeds, String linker, StatusRuntimeException cause) {
     seeds.forEach(this::addSeed);
     if (failure == null) {
       failure = cause;
- failedLinker = linker;
+      failedLinker = linker;
     }
   }
 

@@ -66,7 +66,8 @@ public final class ShardRepairer implements AutoCloseable {
       var request =
           LinkerRetainRequest.newBuilder()
               .setLeaseToken(linkers.leaseToken())
-              .setAwaitsCopies(currentMasks.values().stream().anyMatch(mask -> (mask & missingMask) != 0));
+              .setAwaitsCopies(
+                  currentMasks.values().stream().anyMatch(mask -> (mask & missingMask) != 0));
       otherGenerations.forEach(generation -> request.putShardMasks(generation, -1));
       request.putShardMasks(
           position.getGeneration(), assignedMasks.getOrDefault(linker, 0L) | incompleteMask);

@@ -1,6 +1,5 @@
 package org.ruvale.shuffler.mix;
 
-import org.ruvale.protocol.wire.SiteKeyVersion;
 import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
@@ -27,6 +26,7 @@ import org.ruvale.protocol.wire.SiteCollisionCounts;
 import org.ruvale.protocol.wire.SiteCollisionRequest;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.protocol.wire.SiteKeyRing;
+import org.ruvale.protocol.wire.SiteKeyVersion;
 import org.ruvale.protocol.wire.SiteServiceGrpc;
 import org.ruvale.protocol.wire.SiteServiceGrpc.SiteServiceBlockingStub;
 import org.ruvale.shuffler.runtime.HealthMonitor;

@@ -1,7 +1,5 @@
 package org.ruvale.shuffler.runtime;
 
-import org.ruvale.protocol.node.Loops;
-import org.ruvale.protocol.config.ConfigException;
 import com.google.common.base.Ticker;
 import io.grpc.Channel;
 import io.grpc.Context;
@@ -14,6 +12,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.ruvale.protocol.config.ConfigException;
+import org.ruvale.protocol.node.Loops;
 import org.ruvale.protocol.wire.NodeServiceGrpc;
 import org.ruvale.protocol.wire.NodeStatusRequest;
 

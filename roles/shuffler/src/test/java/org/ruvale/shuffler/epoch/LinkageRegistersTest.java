@@ -26,11 +26,15 @@ class LinkageRegistersTest {
 
     NetworkState restored =
         putRegister(
-            backup, Restores.REGISTER_KEY, 25, ControlRestore.newBuilder().setBeginIndex(20).build());
+            backup,
+            Restores.REGISTER_KEY,
+            25,
+            ControlRestore.newBuilder().setBeginIndex(20).build());
     ControlRegister write = LinkageRegisters.createRestoreFloorWrite(restored).orElseThrow();
     NetworkState recorded =
         restored.applyUpdate(ControlUpdate.newBuilder().addRegisters(write).build());
-    assertThat(LinkageRegisters.parseRestoreFloor(recorded).getWatermarksList()).containsExactly(HEAD);
+    assertThat(LinkageRegisters.parseRestoreFloor(recorded).getWatermarksList())
+        .containsExactly(HEAD);
     assertThat(LinkageRegisters.createRestoreFloorWrite(recorded)).isEmpty();
 
     // A restore under release 0.2.0 has left no floor.
@@ -40,8 +44,10 @@ class LinkageRegistersTest {
         .isEmpty();
   }
 
-  private static NetworkState putRegister(NetworkState state, String key, long version, Message value) {
-    var register = ControlRegister.newBuilder().setKey(key).setVersion(version).setValue(value.toByteString());
+  private static NetworkState putRegister(
+      NetworkState state, String key, long version, Message value) {
+    var register =
+        ControlRegister.newBuilder().setKey(key).setVersion(version).setValue(value.toByteString());
     return state.applyUpdate(ControlUpdate.newBuilder().addRegisters(register).build());
   }
 }
