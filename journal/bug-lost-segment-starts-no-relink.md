@@ -4,8 +4,8 @@
 
 **Cause.** Only loading an epoch found a loss, and a running holder does not read old segments.
 
-**Fix.** The [shufflers' reports](bug-returned-files-not-loaded.md) show the loss, and the holder then loads the epoch
-again, which starts the relink. A file that its owner has found corrupt counts as missing.
+**Fix.** The [shufflers' reports](bug-returned-files-not-loaded.md) show the loss, and the holder starts the relink.
+Loading the epoch again does not confirm a loss: it succeeds while the shufflers have the deleted files mapped. A file that its owner has found corrupt counts as missing.
 
 **Test.** `EpochFailoverTest.leaseHolderNoticesLostFilesAndLoadsThemWhenTheyReturn`.
 

@@ -183,21 +183,26 @@ public final class EpochPublisher {
     }
   }
 
-  /** Loads the latest epoch if it is new, or if its files have been lost or have returned. */
+  /** Loads the latest epoch if it is new or its files have returned, and notices their loss. */
   private PublishedState refreshPublished() throws IOException, InterruptedException {
     PublishedState current = published;
-    long missingSinceNanos = System.nanoTime();
+    
     if (current != null
         && control.getState().latestEpoch().getNumber() <= current.epoch().getNumber()) {
       peers.pollReports(current);
-      boolean isOutdated = current.hasLedger() ? peers.areFilesLost() : peers.hasAllFiles();
-      if (!isOutdated || System.nanoTime() - loadedAtNanos < RELOAD_INTERVAL.toNanos()) {
+      if (current.hasLedger() && peers.areFilesLost()) {
+        LOGGER.warn("No live shuffler has some files of epoch {}", current.epoch().getNumber());
+        current = current.discardLostState(context, peers.hasLayoutFiles());
+        setPublished(current);
+      }
+      if (current.hasLedger()
+          || !peers.hasAllFiles()
+          || System.nanoTime() - loadedAtNanos < RELOAD_INTERVAL.toNanos()) {
         return current;
       }
-      missingSinceNanos = peers.getFilesMissingSinceNanos();
     }
     published = null;
-    current = PublishedState.loadLatest(context, missingSinceNanos);
+    current = PublishedState.loadLatest(context);
     loadedAtNanos = System.nanoTime();
     setPublished(current);
     return current;

@@ -1,5 +1,6 @@
 package org.ruvale.shuffler.epoch;
 
+import org.ruvale.protocol.wire.ShufflerGeneration;
 import com.google.protobuf.ByteString;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -33,6 +34,7 @@ final class PeerReports {
   private long lastPollNanos = System.nanoTime();
   private long epochNumber;
   private boolean hasAllFiles = true;
+ private boolean hasLayoutFiles = true;
   private long filesMissingSinceNanos;
   private Set<String> liveNodes = Set.of();
   private boolean isPeerBetterConnected;
@@ -52,10 +54,8 @@ final class PeerReports {
     if (System.nanoTime() - lastPollNanos < POLL_INTERVAL.toNanos()) {
       return;
     }
-    Set<ByteString> missingDigests =
-        FileReconciler.listDigests(
-            LayoutManifest.parseFrom(published.epoch().getLayout()),
-            published.generation().state());
+    LayoutManifest manifest = LayoutManifest.parseFrom(published.epoch().getLayout());
+    Set<ByteString> missingDigests = FileReconciler.listDigests(manifest, published.generation().state());
     var request = ShufflerReportRequest.newBuilder().addAllDigests(missingDigests).build();
     ShufflerPool pool = context.files().getPool();
     Set<String> reachedNodes = new HashSet<>();
@@ -86,6 +86,9 @@ final class PeerReports {
     }
     if (hasAllAnswers || missingDigests.isEmpty()) {
       hasAllFiles = missingDigests.isEmpty();
+      hasLayoutFiles =
+          Collections.disjoint(
+              missingDigests, FileReconciler.listDigests(manifest, ShufflerGeneration.getDefaultInstance()));
     }
   }
 
@@ -97,9 +100,7 @@ final class PeerReports {
     return !hasAllFiles && context.isLost(Role.SHUFFLER, filesMissingSinceNanos);
   }
 
-  long getFilesMissingSinceNanos() {
-    return filesMissingSinceNanos;
-  }
+  boolean hasLayoutFiles() { return hasLayoutFiles; }
 
   /**
    * Returns whether another shuffler has long reached one of {@code awaitedNodes}: those that this

@@ -32,13 +32,8 @@ record PublishedState(
   private static final Logger LOGGER = LoggerFactory.getLogger(PublishedState.class);
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(250), Duration.ofSeconds(1));
 
-  /**
-   * Loads the latest epoch from this node's files or a peer's, or finds that they are lost.
-   *
-   * @param missingSinceNanos the start of the wait for files that no live shuffler has
-   */
-  static PublishedState loadLatest(ShufflerContext context, long missingSinceNanos)
-      throws IOException, InterruptedException {
+  /** Loads the latest epoch from this node's files or a peer's, or finds that they are lost. */
+  static PublishedState loadLatest(ShufflerContext context) throws IOException, InterruptedException {
     NetworkState network = context.control().readState();
     ShufflerState state = LinkageRegisters.parseState(network);
     ControlEpoch epoch = network.latestEpoch();
@@ -66,7 +61,7 @@ record PublishedState(
       } catch (IOException e) {
         LOGGER.warn("Loading epoch {} failed: {}", epoch.getNumber(), e.getMessage());
       }
-      if (context.isLost(Role.SHUFFLER, missingSinceNanos)) {
+      if (context.isLost(Role.SHUFFLER, startNanos)) {
         return new PublishedState(
             epoch,
             new Generation(state.getGeneration(), new RecordLedger()),
@@ -76,6 +71,16 @@ record PublishedState(
       }
       BACKOFF.sleepBeforeRetry(retryCount);
     }
+  }
+
+  /** Returns this state after a loss. Loading it again could succeed, from the shufflers' caches. */
+  PublishedState discardLostState(ShufflerContext context, boolean hasLayout) {
+    return new PublishedState(
+        epoch,
+        new Generation(generation.state(), new RecordLedger()),
+        hasLayout ? editor : new LayoutEditor(context.files(), MergePolicy.DEFAULT, editor.getNextPersonId()),
+        0,
+        false);
   }
 
   private static LayoutEditor createEditor(ShufflerContext context, ShufflerState state) {
