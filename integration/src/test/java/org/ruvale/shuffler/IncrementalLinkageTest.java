@@ -178,7 +178,7 @@ class IncrementalLinkageTest {
   @Test
   void jobLeavesOutALinkerThatReachesNoPeer() throws Exception {
     try (TestLinkage linkage = new TestLinkage(directory, sites, 3, 1000)) {
-      appendRows(new Random(21), 2000, 1200, 0);
+      appendRows(new Random(21), 8000, 8000, 0);
       linkage.publishDraft(linkage.linkNewRows());
       linkage.disconnectLinkerFromPeers("linker-2");
 
