@@ -1,10 +1,5 @@
 package org.ruvale.integration;
 
-import org.ruvale.protocol.config.ConfigFiles;
-import tools.jackson.databind.node.ObjectNode;
-import java.util.concurrent.TimeUnit;
-import java.nio.file.StandardCopyOption;
-import java.util.HashMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.integration.PublishedPersons.readPersons;
 import static org.ruvale.integration.TestCluster.SITES;
@@ -13,19 +8,23 @@ import static org.ruvale.integration.TestCluster.waitUntil;
 import com.google.common.io.MoreFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
+import org.ruvale.protocol.config.ConfigFiles;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.node.Failpoints;
@@ -34,6 +33,7 @@ import org.ruvale.synthetic.Population;
 import org.ruvale.synthetic.PopulationWriter;
 import org.ruvale.verification.evaluation.LinkReader;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Epochs go on, and stay right, while shufflers, linkers and sites fail. */
 class EpochFailoverTest {
@@ -284,9 +284,11 @@ class EpochFailoverTest {
   void linkersThatAreReplacedOnceReadyLoseNoShard() throws Exception {
     waitUntilRepaired();
     long modelVersion = readState().latestEpoch().getModelVersion();
-    for (String linker : List.of("linker-1", "linker-2", "linker-3")) {
-      wipeNodes(linker);
-      assertThat(getDetail(linker, "shard_count")).isGreaterThanOrEqualTo(42);
+    for (var assignment :
+        Shards.assignShards(List.of("linker-1", "linker-2", "linker-3")).entrySet()) {
+      wipeNodes(assignment.getKey());
+      assertThat(getDetail(assignment.getKey(), "shard_count"))
+          .isGreaterThanOrEqualTo(Long.bitCount(assignment.getValue()));
     }
     assertNoRelinkSince(modelVersion);
   }
@@ -325,7 +327,8 @@ class EpochFailoverTest {
             file.getKey(),
             StandardCopyOption.ATOMIC_MOVE);
       }
-      assertThat(startUpload(SITES.getFirst(), 500).get(2, TimeUnit.MINUTES).path("status").asString())
+      assertThat(
+              startUpload(SITES.getFirst(), 500).get(2, TimeUnit.MINUTES).path("status").asString())
           .isEqualTo("published");
     } finally {
       cluster.startNodes(replicas.toArray(String[]::new));
@@ -339,7 +342,9 @@ class EpochFailoverTest {
     // presents the other's certificate.
     ObjectNode network = readYaml(cluster.local.getDirectory().resolve("network.yaml"));
     List<JsonNode> replicas =
-        network.path("nodes").valueStream()
+        network
+            .path("nodes")
+            .valueStream()
             .filter(node -> node.path("organization").asString().equals(SITES.getFirst()))
             .toList();
     JsonNode port = replicas.getFirst().required("port");
@@ -356,7 +361,8 @@ class EpochFailoverTest {
       cluster.startNodes("shuffler-1");
       waitUntil("the lease", TIMEOUT, () -> getDetail("shuffler-1", "relink_required") == 0);
       cluster.startNodes("shuffler-2");
-      assertThat(startUpload(SITES.getFirst(), 500).get(2, TimeUnit.MINUTES).path("status").asString())
+      assertThat(
+              startUpload(SITES.getFirst(), 500).get(2, TimeUnit.MINUTES).path("status").asString())
           .isEqualTo("published");
     } finally {
       getNode("shuffler-1").kill();
@@ -381,7 +387,8 @@ class EpochFailoverTest {
         waitUntil(
             "the refusal",
             TIMEOUT,
-            () -> Files.readString(shuffler.getLogFile()).contains("description: settings.shuffler"));
+            () ->
+                Files.readString(shuffler.getLogFile()).contains("description: settings.shuffler"));
       }
     } finally {
       ConfigFiles.write(file, valid);

@@ -1,12 +1,9 @@
 package org.ruvale.integration;
 
-import com.google.common.io.MoreFiles;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.cluster.NetworkStatus;
-import tools.jackson.databind.json.JsonMapper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.integration.TestCluster.waitUntil;
 
+import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
@@ -81,7 +78,10 @@ class EpochScheduleTest {
     waitForPostponement("first_loads_missing");
 
     // A key rotation before the first epoch does not make an acknowledged batch need its site.
-    waitUntil("three acknowledged loads", TIMEOUT, () -> cluster.admin.getControl().readState().listRegisters("linkage/site/").size() == 3);
+    waitUntil(
+        "three acknowledged loads",
+        TIMEOUT,
+        () -> cluster.admin.getControl().readState().listRegisters("linkage/site/").size() == 3);
     killNodes("registry-1", "registry-2");
     cluster.createSiteClient("hospital").rotateLinkageKey();
     cluster.admin.waitUntilPublished(TIMEOUT);
@@ -220,7 +220,9 @@ class EpochScheduleTest {
     try {
       cluster.startNodes("linker-1", "linker-2", "linker-3");
       waitUntil(
-          "the loss", TIMEOUT, () -> fetchDetail(findLeaseHolder(), "relink_required").asInt(0) == 1);
+          "the loss",
+          TIMEOUT,
+          () -> fetchDetail(findLeaseHolder(), "relink_required").asInt(0) == 1);
       batch = ingestBatch("hospital", 100);
     } finally {
       cluster.startNodes("registry-1", "registry-2");

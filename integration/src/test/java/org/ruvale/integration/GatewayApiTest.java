@@ -477,7 +477,8 @@ class GatewayApiTest {
     NODES[index] =
         new Node(
             cluster.local.getNode(GATEWAYS.get(index)).getDirectory().getConfigFile(),
-            context -> new GatewayNode(context, EXECUTORS[index]), _ -> {});
+            context -> new GatewayNode(context, EXECUTORS[index]),
+            _ -> {});
     TestCluster.waitUntil("the gateway is ready", TIMEOUT, NODES[index]::isReady);
   }
 

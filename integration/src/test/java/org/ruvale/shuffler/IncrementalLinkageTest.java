@@ -1,16 +1,5 @@
 package org.ruvale.shuffler;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.ruvale.shuffler.runtime.HealthMonitor;
-import org.ruvale.protocol.rpc.RpcChannels;
-import org.ruvale.protocol.mix.TransportCipher;
-import org.ruvale.protocol.config.LinkageSettings;
-import org.ruvale.protocol.config.ConfigException;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Collections;
-import org.ruvale.encoding.EncodingSettings;
-import org.ruvale.encoding.NameTable;
-import org.ruvale.encoding.IdentifierKind;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.shuffler.TestEncodings.createEncoding;
@@ -26,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +24,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,11 +32,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.ruvale.encoding.EncodingSettings;
+import org.ruvale.encoding.IdentifierKind;
+import org.ruvale.encoding.NameTable;
 import org.ruvale.linkage.ComponentLinker;
 import org.ruvale.linkage.LinkageModel;
 import org.ruvale.linker.InProcessLinker;
+import org.ruvale.protocol.config.ConfigException;
+import org.ruvale.protocol.config.LinkageSettings;
 import org.ruvale.protocol.layout.RowIds;
 import org.ruvale.protocol.mix.CollisionEstimate;
+import org.ruvale.protocol.mix.TransportCipher;
+import org.ruvale.protocol.rpc.RpcChannels;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.linkers.ClusterSet;
@@ -54,6 +53,7 @@ import org.ruvale.shuffler.linkers.LinkerClient;
 import org.ruvale.shuffler.linkers.View;
 import org.ruvale.shuffler.mix.Mixer;
 import org.ruvale.shuffler.mix.RowRange;
+import org.ruvale.shuffler.runtime.HealthMonitor;
 
 /**
  * The published persons are a function of the live encodings and the model, whatever came before.
@@ -185,7 +185,9 @@ class IncrementalLinkageTest {
       ClusterSet clusters =
           LinkJob.computeClusters(linkage.linkerClient, View.createComplete(linkage.generation));
 
-      assertThat(IntStream.range(0, linkage.generation.getPosition().getSerialCount()).filter(clusters::containsSerial))
+      assertThat(
+              IntStream.range(0, linkage.generation.getPosition().getSerialCount())
+                  .filter(clusters::containsSerial))
           .hasSize(linkage.generation.countLiveRecords());
     }
   }
@@ -228,10 +230,17 @@ class IncrementalLinkageTest {
   void mixOfTheLargestEncodingsFitsInOneMessage() {
     var settings =
         new EncodingSettings(
-            1, Collections.nCopies(LinkageSettings.MAX_EXTRA_IDENTIFIERS, IdentifierKind.values()[0]), NameTable.getBuiltIn(), true, true);
+            1,
+            Collections.nCopies(LinkageSettings.MAX_EXTRA_IDENTIFIERS, IdentifierKind.values()[0]),
+            NameTable.getBuiltIn(),
+            true,
+            true);
     // A relink's runs also have each row's token and id.
     long rowSize =
-        settings.getEncodingBytes() + TransportCipher.OVERHEAD_BYTES + TransportCipher.RECORD_TOKEN_BYTES + 2 * Long.BYTES;
+        settings.getEncodingBytes()
+            + TransportCipher.OVERHEAD_BYTES
+            + TransportCipher.RECORD_TOKEN_BYTES
+            + 2 * Long.BYTES;
     assertThat(rowSize * Mixer.DEFAULT_MAX_MIX_ROWS).isLessThan(RpcChannels.MAX_MESSAGE_BYTES);
   }
 

@@ -1,6 +1,5 @@
 package org.ruvale.shuffler;
 
-import java.util.function.Function;
 import com.google.common.primitives.Longs;
 import io.grpc.Channel;
 import io.grpc.ConnectivityState;
@@ -17,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.ruvale.linker.InProcessLinker;
 import org.ruvale.protocol.layout.LayoutReader;

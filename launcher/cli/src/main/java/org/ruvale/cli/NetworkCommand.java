@@ -126,7 +126,8 @@ final class NetworkCommand {
   void checkNetwork(@Parameters(paramLabel = "FILE") Path networkFile) {
     NetworkConfig network = NetworkConfig.read(networkFile);
     RoleSettings.checkSettings(network);
- System.out.printf( "Version %d is valid: %d nodes, %d sites%n",
+    System.out.printf(
+        "Version %d is valid: %d nodes, %d sites%n",
         network.version(), network.nodes().size(), network.sites().size());
     if (network.orderChecksum() == null) {
       System.out.println(

@@ -1,6 +1,5 @@
 package org.ruvale.cli;
 
-import org.ruvale.protocol.node.Loops;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.ruvale.aggregator.AggregatorNode;
@@ -9,6 +8,7 @@ import org.ruvale.control.ControlNode;
 import org.ruvale.gateway.GatewayNode;
 import org.ruvale.linker.LinkerNode;
 import org.ruvale.protocol.config.ConfigException;
+import org.ruvale.protocol.node.Loops;
 import org.ruvale.protocol.node.Node;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.node.RoleServer;
@@ -41,13 +41,12 @@ public final class NodeMain {
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();
     var log = LoggerFactory.getLogger(NodeMain.class);
-    Thread.setDefaultUncaughtExceptionHandler(
-        (thread, e) -> {
-          log.error("uncaught exception in {}", thread.getName(), e);
-          if (e instanceof Loops.LoopFailedException) {
-            System.exit(1);
-          }
-        });
+    Thread.setDefaultUncaughtExceptionHandler((thread, e) -> {
+      log.error("uncaught exception in {}", thread.getName(), e);
+      if (e instanceof Loops.LoopFailedException) {
+        System.exit(1);
+      }
+    });
     try (Node node = new Node(configFile, NodeMain::createRole, RoleSettings::checkSettings)) {
       log.info("started {}", node.getContext().self());
       log.error("cannot run: {}", node.getContext().awaitFatalError().getMessage());

@@ -186,7 +186,7 @@ public final class EpochPublisher {
   /** Loads the latest epoch if it is new or its files have returned, and notices their loss. */
   private PublishedState refreshPublished() throws IOException, InterruptedException {
     PublishedState current = published;
-    
+
     if (current != null
         && control.getState().latestEpoch().getNumber() <= current.epoch().getNumber()) {
       peers.pollReports(current);

@@ -1,6 +1,5 @@
 package org.ruvale.shuffler.epoch;
 
-import org.ruvale.protocol.wire.ShufflerGeneration;
 import com.google.protobuf.ByteString;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.Set;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.wire.LayoutManifest;
+import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.protocol.wire.ShufflerReport;
 import org.ruvale.protocol.wire.ShufflerReportRequest;
 import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
@@ -34,7 +34,7 @@ final class PeerReports {
   private long lastPollNanos = System.nanoTime();
   private long epochNumber;
   private boolean hasAllFiles = true;
- private boolean hasLayoutFiles = true;
+  private boolean hasLayoutFiles = true;
   private long filesMissingSinceNanos;
   private Set<String> liveNodes = Set.of();
   private boolean isPeerBetterConnected;
@@ -55,7 +55,8 @@ final class PeerReports {
       return;
     }
     LayoutManifest manifest = LayoutManifest.parseFrom(published.epoch().getLayout());
-    Set<ByteString> missingDigests = FileReconciler.listDigests(manifest, published.generation().state());
+    Set<ByteString> missingDigests =
+        FileReconciler.listDigests(manifest, published.generation().state());
     var request = ShufflerReportRequest.newBuilder().addAllDigests(missingDigests).build();
     ShufflerPool pool = context.files().getPool();
     Set<String> reachedNodes = new HashSet<>();
@@ -88,7 +89,8 @@ final class PeerReports {
       hasAllFiles = missingDigests.isEmpty();
       hasLayoutFiles =
           Collections.disjoint(
-              missingDigests, FileReconciler.listDigests(manifest, ShufflerGeneration.getDefaultInstance()));
+              missingDigests,
+              FileReconciler.listDigests(manifest, ShufflerGeneration.getDefaultInstance()));
     }
   }
 
@@ -100,7 +102,9 @@ final class PeerReports {
     return !hasAllFiles && context.isLost(Role.SHUFFLER, filesMissingSinceNanos);
   }
 
-  boolean hasLayoutFiles() { return hasLayoutFiles; }
+  boolean hasLayoutFiles() {
+    return hasLayoutFiles;
+  }
 
   /**
    * Returns whether another shuffler has long reached one of {@code awaitedNodes}: those that this

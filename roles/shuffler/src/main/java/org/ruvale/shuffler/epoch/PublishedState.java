@@ -33,7 +33,8 @@ record PublishedState(
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(250), Duration.ofSeconds(1));
 
   /** Loads the latest epoch from this node's files or a peer's, or finds that they are lost. */
-  static PublishedState loadLatest(ShufflerContext context) throws IOException, InterruptedException {
+  static PublishedState loadLatest(ShufflerContext context)
+      throws IOException, InterruptedException {
     NetworkState network = context.control().readState();
     ShufflerState state = LinkageRegisters.parseState(network);
     ControlEpoch epoch = network.latestEpoch();
@@ -73,12 +74,16 @@ record PublishedState(
     }
   }
 
-  /** Returns this state after a loss. Loading it again could succeed, from the shufflers' caches. */
+  /**
+   * Returns this state after a loss. Loading it again could succeed, from the shufflers' caches.
+   */
   PublishedState discardLostState(ShufflerContext context, boolean hasLayout) {
     return new PublishedState(
         epoch,
         new Generation(generation.state(), new RecordLedger()),
-        hasLayout ? editor : new LayoutEditor(context.files(), MergePolicy.DEFAULT, editor.getNextPersonId()),
+        hasLayout
+            ? editor
+            : new LayoutEditor(context.files(), MergePolicy.DEFAULT, editor.getNextPersonId()),
         0,
         false);
   }
