@@ -1,5 +1,6 @@
 package org.ruvale.site;
 
+import java.util.Arrays;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
@@ -34,7 +35,7 @@ final class RegisterCopy {
   private final String backupPrefix;
   private final ToLongFunction<ByteString> readUpdateTime;
   private volatile boolean isSynchronized;
-  private long backupUpdateTime;
+  private ByteString backupValue = ByteString.EMPTY;
   private ByteString configuredValue = ByteString.EMPTY;
 
   /**
@@ -104,22 +105,23 @@ final class RegisterCopy {
 
   /** Copies the newer value, and then waits briefly for a change. */
   void synchronizeValue() throws IOException {
-    ByteString stored =
-        Files.exists(file) ? ByteString.copyFrom(Files.readAllBytes(file)) : ByteString.EMPTY;
     ByteString current = getValue(control.getState());
     if (!isSynchronized) {
       restoreValue(configuredValue, current);
-      restoreValue(backupFiles.readLatestValue(backupPrefix), current);
+      backupValue = backupFiles.readLatestValue(backupPrefix);
+      // The file has no checksum, so it counts only without a backup, as after an upgrade.
+      if (backupValue.isEmpty() && Files.exists(file)) {
+        restoreValue(ByteString.copyFrom(Files.readAllBytes(file)), current);
+      }
     }
-    restoreValue(stored, current);
+    restoreValue(backupValue, current);
     isSynchronized = true;
-    if (isNewer(current, stored)) {
-      AtomicFiles.write(file, current.toByteArray());
-    }
-    long updateTime = readUpdateTime.applyAsLong(current);
-    if (updateTime > backupUpdateTime) {
-      backupFiles.replaceValue(backupPrefix, updateTime, current);
-      backupUpdateTime = updateTime;
+    if (isNewer(current, backupValue)) {
+      backupFiles.replaceValue(backupPrefix, readUpdateTime.applyAsLong(current), current);
+      backupValue = current;
+      if (Files.notExists(file) || !Arrays.equals(Files.readAllBytes(file), current.toByteArray())) {
+        AtomicFiles.write(file, current.toByteArray());
+      }
     }
     control.awaitState(state -> !getValue(state).equals(current), POLL_INTERVAL);
   }

@@ -120,6 +120,7 @@ public final class BatchLog {
   public void verifySegments() throws IOException {
     for (StoredBatch batch : batchesByFirstRow.values()) {
       mapSegment(batch.entry()).close();
+      entries.storeEntry(batch.entry());
     }
   }
 
