@@ -1,6 +1,5 @@
 package org.ruvale.site;
 
-import java.util.Arrays;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.ruvale.protocol.control.ControlClient;
@@ -119,7 +119,8 @@ final class RegisterCopy {
     if (isNewer(current, backupValue)) {
       backupFiles.replaceValue(backupPrefix, readUpdateTime.applyAsLong(current), current);
       backupValue = current;
-      if (Files.notExists(file) || !Arrays.equals(Files.readAllBytes(file), current.toByteArray())) {
+      if (Files.notExists(file)
+          || !Arrays.equals(Files.readAllBytes(file), current.toByteArray())) {
         AtomicFiles.write(file, current.toByteArray());
       }
     }
