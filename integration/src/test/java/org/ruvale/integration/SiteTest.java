@@ -12,6 +12,7 @@ import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest;
@@ -296,7 +297,9 @@ class SiteTest extends SiteFixture {
         socket.getOutputStream().write(request);
       }
       sockets
-          .register(new Socket("127.0.0.1", getReplica(0).getDescriptor().monitoringPort()))
+          .register(
+              new Socket(
+                  InetAddress.getLoopbackAddress(), getReplica(0).getDescriptor().monitoringPort()))
           .getOutputStream()
           .write("GET /hea".getBytes(UTF_8));
       assertThat(sendRequest(SITE, "GET", "/v1/policy", "").statusCode()).isEqualTo(200);

@@ -105,7 +105,8 @@ public record SiteApi(
       request.header("WWW-Authenticate", "Bearer");
       throw new RefusedException(UNAUTHENTICATED, "Expected the bearer token of site " + site);
     }
-    boolean isUpload = request.method().equals(HandlerType.POST) && request.path().equals("/v1/batches");
+    boolean isUpload =
+        request.method().equals(HandlerType.POST) && request.path().equals("/v1/batches");
     checkAvailable(isReady.getAsBoolean() || (isUpload && ingester.hasMissingBatch()));
   }
 
