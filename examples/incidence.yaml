@@ -5,7 +5,7 @@ code_lists:
   infarction_or_stroke: [I21, I61, I63]
 index:
   select: first
-  where: has_code(diagnoses, diabetes)
+  where: has_code(diagnoses, diabetes) AND start_date <= '2025-12-31'
 variables:
   entry_date: {aggregate: index, value: start_date}
   age: {aggregate: index, value: age}
@@ -17,7 +17,7 @@ variables:
   event_date:
     aggregate: first
     value: start_date
-    where: has_code(diagnoses, infarction_or_stroke)
+    where: has_code(diagnoses, infarction_or_stroke) AND start_date <= '2025-12-31'
     window: {anchor: start_date, from: 1}
   death_date: {aggregate: first, value: start_date, where: "record_type = 'death'"}
 cohort: age >= 18 AND NOT earlier_event

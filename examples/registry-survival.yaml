@@ -3,14 +3,14 @@
 # this epsilon, so finer bins and a group_by need more than 100,000 persons.
 index:
   select: first
-  where: record_type = 'registry' AND has_code(principal_diagnosis, 'C00-C97')
+  where: record_type = 'registry' AND has_code(principal_diagnosis, 'C00-C97') AND start_date <= '2025-12-31'
 variables:
   diagnosis_date: {aggregate: index, value: start_date}
   age: {aggregate: index, value: age}
   death_date:
     aggregate: first
     value: start_date
-    where: record_type = 'death'
+    where: record_type = 'death' AND start_date <= '2025-12-31'
     window: {anchor: start_date, from: 0}
 cohort: age >= 18
 measure:

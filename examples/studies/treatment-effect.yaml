@@ -5,7 +5,7 @@ code_lists:
   either_drug: [L01FG01, L01FE01]
 index:                          # follow-up starts at the first use of either drug
   select: first
-  where: has_code(medications, either_drug)
+  where: has_code(medications, either_drug) AND start_date <= '2025-12-31'
 variables:
   entry: {aggregate: index, value: start_date}
   age: {aggregate: index, value: age}
@@ -14,7 +14,7 @@ variables:
   rectal_cancer: {aggregate: exists, where: "has_code(diagnoses, 'C20')", window: {anchor: start_date, from: -180, to: 0}}
   regional: {aggregate: exists, where: "has_code(diagnoses, 'C77')", window: {anchor: start_date, from: -180, to: 0}}
   distant: {aggregate: exists, where: "has_code(diagnoses, 'C78')", window: {anchor: start_date, from: -180, to: 0}}
-  death: {aggregate: min, value: start_date, where: record_type = 'death'}
+  death: {aggregate: min, value: start_date, where: record_type = 'death' AND start_date <= '2025-12-31'}
 # The records start on 2023-01-01, so a first use from July on follows six months without either drug.
 cohort: rectal_cancer AND entry >= '2023-07-01' AND treatment <> comparator
 measure:

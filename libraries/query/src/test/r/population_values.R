@@ -74,7 +74,7 @@ values <- list(
   incidence = list_values(sum(deaths) / sum(years)),
   survival = estimate_survival(everyone, c(365, 730)),
   `survival to the end of follow-up` = estimate_survival(
-    persons$age >= 75, c(365, 730, 1095)
+    persons$age >= 75, c(365, 730, 1000)
   ),
   `survival by month` = estimate_survival(everyone, 30 * 1:12),
   `linear regression` = summarize_fit(

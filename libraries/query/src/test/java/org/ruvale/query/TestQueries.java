@@ -41,7 +41,7 @@ final class TestQueries {
     MEASURES.put("survival", "{type: survival, time: days, event: died, bins: [0, 365, 730]}");
     MEASURES.put(
         "survival to the end of follow-up",
-        "{type: survival, time: CASE WHEN age >= 75 THEN days END, event: died, bins: [0, 365, 730, 1095]}");
+        "{type: survival, time: CASE WHEN age >= 75 THEN days END, event: died, bins: [0, 365, 730, 1000]}");
     MEASURES.put(
         "survival by month",
         "{type: survival, time: days, event: died, bins: [0, 30, 60, 90, 120, 150, 180, 210, 240, 270, 300, 330, 360]}");

@@ -5,10 +5,14 @@ import static org.ruvale.query.QueryLimits.MAX_LABEL_LENGTH;
 import static org.ruvale.query.expression.Expressions.FALSE;
 import static org.ruvale.query.expression.Expressions.TRUE;
 import static org.ruvale.query.expression.Expressions.and;
+import static org.ruvale.query.expression.Expressions.clamp;
 import static org.ruvale.query.expression.Expressions.constant;
+import static org.ruvale.query.expression.Expressions.equal;
+import static org.ruvale.query.expression.Expressions.not;
 import static org.ruvale.query.expression.Expressions.replace;
 import static org.ruvale.query.expression.Expressions.select;
 import static org.ruvale.query.expression.Expressions.step;
+import static org.ruvale.query.expression.Implications.provesImplication;
 
 import java.math.BigDecimal;
 import java.time.LocalDate;
@@ -17,8 +21,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.ruvale.query.expression.Expression;
+import org.ruvale.query.expression.Interval;
+import org.ruvale.query.expression.Operator;
 import org.ruvale.query.measure.Dimension;
 import org.ruvale.query.plan.Tabulation.Factor;
 import org.ruvale.query.syntax.DocumentNode;
@@ -72,10 +79,7 @@ record Categorical(Expression level, Expression present, List<JsonNode> labels, 
     var keptLabels = new ArrayList<JsonNode>();
     var newLevels = new ArrayList<Long>();
     for (int index = 0; index < labels.size(); index++) {
-      Map<Expression, Expression> facts = new HashMap<>(Map.of(present, TRUE));
-      facts.put(level, constant(index));
-      facts.keySet().removeIf(Expression::isConstant);
-      if (!replace(condition, node -> Optional.ofNullable(facts.get(node))).equals(FALSE)) {
+      if (!excludesLevel(condition, index)) {
         keptLabels.add(labels.get(index));
       }
       newLevels.add(Math.max(0, keptLabels.size() - 1L));
@@ -85,6 +89,33 @@ record Categorical(Expression level, Expression present, List<JsonNode> labels, 
     }
     List<Long> edges = LongStream.range(1, labels.size()).boxed().toList();
     return new Categorical(step(level, edges, newLevels), present, keptLabels, false);
+  }
+
+  private boolean excludesLevel(Expression condition, int index) {
+    Map<Expression, Expression> facts = new HashMap<>(Map.of(present, TRUE));
+    facts.put(level, constant(index));
+    if (level.getOperator() == Operator.STEP) {
+      findOperandRange(index)
+          .ifPresent(range -> facts.put(level.getOperand(0), clamp(level.getOperand(0), range)));
+    }
+    facts.keySet().removeIf(Expression::isConstant);
+    return replace(condition, node -> Optional.ofNullable(facts.get(node))).equals(FALSE)
+        || provesImplication(condition, not(and(present, equal(level, constant(index)))));
+  }
+
+  /**
+   * Returns a range of the operand of {@code level}, a step, that holds the level {@code index}.
+   */
+  private Optional<Interval> findOperandRange(int index) {
+    List<Long> parameters = level.getParameters();
+    Interval range = level.getOperand(0).getRange();
+    return IntStream.iterate(0, i -> i < parameters.size(), i -> i + 2)
+        .filter(i -> parameters.get(i) == index)
+        .mapToObj(i ->
+            new Interval(
+                i == 0 ? range.min() : parameters.get(i - 1),
+                i == parameters.size() - 1 ? range.max() : parameters.get(i + 1) - 1))
+        .reduce(Interval::union);
   }
 
   private static Categorical fromBins(Bins bins) {

@@ -1,6 +1,10 @@
 package org.ruvale.query.compiler;
 
+import static org.ruvale.query.expression.Expressions.TRUE;
+import static org.ruvale.query.expression.Expressions.add;
 import static org.ruvale.query.expression.Expressions.clamp;
+import static org.ruvale.query.expression.Expressions.constant;
+import static org.ruvale.query.expression.Expressions.multiply;
 import static org.ruvale.query.expression.Expressions.step;
 import static org.ruvale.query.expression.Expressions.subtract;
 
@@ -8,6 +12,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Interval;
@@ -63,17 +68,29 @@ final class Histograms {
         createFactor(bins, edges), List.copyOf(widths), bins.edges(), event);
   }
 
-  /** Follow-up ends at the last edge at the latest. */
-  static FollowUp createFollowUp(Bins bins) {
-    List<Long> edges = bins.listScaledEdges();
-    List<Long> widths = bins.listWidths();
-    Expression time = clamp(bins.value().value(), new Interval(edges.getFirst(), edges.getLast()));
-    Expression start = bins.mapBin(bin -> edges.get(Math.clamp(bin, 0, bins.getCount() - 1)));
+  /**
+   * Returns the follow-up of a Cox model, which ends at the last edge at the latest. It counts half
+   * steps: a unit is at risk for half of the step of its event, as in Efron's method for ties, and
+   * for all of the step in which it is censored.
+   */
+  static FollowUp createFollowUp(Bins bins, Expression event, CoxIntervals intervals) {
+    double daysPerStep = BigDecimal.ONE.movePointLeft(bins.value().scale()).doubleValue();
+    List<Long> edges = intervals.splitBins(bins, daysPerStep);
+    List<Long> starts = edges.subList(0, edges.size() - 1);
+    List<Long> laterStarts = starts.subList(1, starts.size());
+    List<Long> widths =
+        IntStream.range(0, starts.size())
+            .mapToObj(i -> FollowUp.COX_STEP_DIVISOR * (edges.get(i + 1) - edges.get(i)))
+            .toList();
+    Expression value = bins.value().value();
+    Expression time = clamp(value, new Interval(edges.getFirst(), edges.getLast() - 1));
+    Expression elapsed = subtract(add(time, TRUE), step(value, laterStarts, starts));
+    Expression offset = subtract(multiply(elapsed, constant(FollowUp.COX_STEP_DIVISOR)), event);
     return new FollowUp(
-        new Factor(bins.findNearestBin(), bins.getCount()),
-        clamp(subtract(time, start), new Interval(0, Collections.max(widths))),
+        createFactor(bins, laterStarts),
+        clamp(offset, new Interval(0, Collections.max(widths))),
         widths,
-        BigDecimal.ONE.movePointLeft(bins.value().scale()).doubleValue());
+        daysPerStep / FollowUp.COX_STEP_DIVISOR);
   }
 
   /** Returns the number of {@code edges} that the value reaches. */

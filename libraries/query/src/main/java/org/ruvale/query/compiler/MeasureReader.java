@@ -7,20 +7,17 @@ import static org.ruvale.query.QueryLimits.MAX_NEWTON_FITS;
 import static org.ruvale.query.QueryLimits.MAX_PROBABILITIES;
 import static org.ruvale.query.QueryLimits.MAX_STATISTICS;
 import static org.ruvale.query.QueryLimits.MAX_STRATA;
-import static org.ruvale.query.expression.Expressions.FALSE;
 import static org.ruvale.query.expression.Expressions.add;
 import static org.ruvale.query.expression.Expressions.and;
 import static org.ruvale.query.expression.Expressions.clamp;
 import static org.ruvale.query.expression.Expressions.constant;
 import static org.ruvale.query.expression.Expressions.divide;
-import static org.ruvale.query.expression.Expressions.replace;
 import static org.ruvale.query.expression.Expressions.subtract;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Interval;
@@ -117,7 +114,7 @@ final class MeasureReader {
     DocumentNode standard = node.getField("standardize").checkFields("by", "weights");
     var strata = new ArrayList<Factor>();
     for (DocumentNode field : standard.getField("by").readOrderedFields().values()) {
-      Categorical factor = Categorical.read(field, scope).removeExcludedLevels(cohort);
+      Categorical factor = Categorical.read(field, scope).removeExcludedLevels(getFacts());
       conditions.add(factor.present());
       strata.add(new Factor(factor.level(), factor.labels().size()));
       if (Tabulation.countCells(strata) > MAX_STRATA) {
@@ -183,15 +180,15 @@ final class MeasureReader {
   /** Refuses a time that is null for every censored unit, which would leave only the events. */
   private SqlValue readTime(DocumentNode measure) {
     SqlValue time = readNumber(measure.getField("time"));
-    Expression event = readEvent(measure);
-    if (!event.isConstant()
-        && replace(time.present(), node -> Optional.of(FALSE).filter(_ -> node.equals(event)))
-            .equals(FALSE)) {
+    if (new NullTimes(scope.getDefinitions(), cohort)
+        .excludesCensoredUnits(time.present(), readEvent(measure))) {
       throw measure
           .getField("time")
           .createError(
               "the time is null without the event, so everyone without it would be left out; give the"
-                  + " end of follow-up, as in COALESCE(death_date, '2025-12-31') - diagnosis_date");
+                  + " end of follow-up, as in COALESCE(death_date, '2025-12-31') - diagnosis_date with"
+                  + " start_date <= '2025-12-31' in the where of death_date, or exclude the persons"
+                  + " without a time in cohort");
     }
     return time;
   }
@@ -224,8 +221,13 @@ final class MeasureReader {
         "a Cox model has at most %s bins",
         MAX_BASELINE_INTERVALS);
     Expression observed = bins.mapBin(bin -> bin < bins.getCount() ? 1 : 0);
-    return readModel(
-        node, Model.COX, and(readEvent(node), observed), Histograms.createFollowUp(bins));
+    Expression event = and(readEvent(node), observed);
+    Measure model =
+        readModel(
+            node, Model.COX, event, Histograms.createFollowUp(bins, event, CoxIntervals.FOR_TABLE));
+    return model instanceof Measure.NewtonRegression newton
+        ? newton.withFollowUp(Histograms.createFollowUp(bins, event, CoxIntervals.FOR_NEWTON_STEPS))
+        : model;
   }
 
   private Measure readModel(
@@ -278,7 +280,7 @@ final class MeasureReader {
           List.of(),
           readExcesses(node));
     }
-    Categorical term = Categorical.read(node, scope).removeExcludedLevels(cohort);
+    Categorical term = Categorical.read(node, scope).removeExcludedLevels(getFacts());
     if (term.labels().size() < 2) {
       throw node.createError("a regression term needs at least two levels or bins");
     }
@@ -287,6 +289,10 @@ final class MeasureReader {
         name,
         new BoundedValue(term.level(), term.labels().size() - 1, 0, 0),
         term.isBoolean() ? List.of() : term.labels().stream().map(JsonNode::asString).toList());
+  }
+
+  private Expression getFacts() {
+    return and(cohort, scope.getDefinitions().describeSites());
   }
 
   private Expression readEvent(DocumentNode measure) {

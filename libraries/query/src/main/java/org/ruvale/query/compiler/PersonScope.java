@@ -10,9 +10,15 @@ import org.ruvale.query.syntax.Syntax;
 /** The names of person expressions: the query's variables. */
 final class PersonScope extends Scope {
   private final Map<String, SqlValue> variables;
+  private final Variables definitions;
 
-  PersonScope(Map<String, SqlValue> variables) {
+  PersonScope(Map<String, SqlValue> variables, Variables definitions) {
     this.variables = variables;
+    this.definitions = definitions;
+  }
+
+  Variables getDefinitions() {
+    return definitions;
   }
 
   @Override

@@ -70,7 +70,8 @@ public final class QueryReader {
     SqlValue startDate = records.resolveName("start_date");
     Optional<IndexDefinition> index =
         root.findField("index").map(node -> IndexDefinition.read(node, episodes));
-    var variables = new Variables(episodes, index, startDate);
+    List<String> sites = readSites();
+    var variables = new Variables(episodes, index, records, sites);
     PersonScope persons = variables.readScope(root.findField("variables"));
     root.findNonNullField("title").ifPresent(DocumentNode::readString);
     List<Dimension> dimensions = readDimensions(persons);
@@ -79,7 +80,6 @@ public final class QueryReader {
     Study study = studyReader.readStudy(variables);
     DocumentNode measureNode = studyReader.getMeasureNode();
     BigDecimal epsilon = readEpsilon();
-    List<String> sites = readSites();
     OptionalLong epoch =
         root.findNonNullField("epoch").stream()
             .mapToLong(x -> x.readInteger(0, Long.MAX_VALUE))

@@ -10,10 +10,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Expressions;
 import org.ruvale.query.expression.Input;
 import org.ruvale.query.expression.Interval;
+import org.ruvale.query.expression.Operator;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Plan.Aggregate;
 import org.ruvale.query.syntax.DocumentNode;
@@ -36,13 +38,24 @@ final class Variables {
   private final EpisodeDefinitions episodes;
   private final Optional<IndexDefinition> index;
   private final SqlValue startDate;
+  private final RecordScope recordScope;
+  private final SqlValue site;
+  private final List<String> sites;
   private final List<Reduction> reductions = new ArrayList<>();
   private boolean hasIndexVariable;
 
-  Variables(EpisodeDefinitions episodes, Optional<IndexDefinition> index, SqlValue startDate) {
+  /** {@code sites} are the sites that the query reads. */
+  Variables(
+      EpisodeDefinitions episodes,
+      Optional<IndexDefinition> index,
+      RecordScope records,
+      List<String> sites) {
+    this.recordScope = records;
+    this.site = records.resolveName("site");
+    this.sites = sites;
     this.episodes = episodes;
     this.index = index;
-    this.startDate = startDate;
+    this.startDate = records.resolveName("start_date");
   }
 
   PersonScope readScope(Optional<DocumentNode> definitions) {
@@ -54,11 +67,47 @@ final class Variables {
       }
       values.put(entry.getKey(), Errors.locate(node, () -> readVariable(node)));
     }
-    return new PersonScope(values);
+    return new PersonScope(values, this);
   }
 
   Reduction getReduction(int reductionIndex) {
     return reductions.get(reductionIndex);
+  }
+
+  /** Returns the reduction whose value {@code node} is, if it is such an input. */
+  Optional<Reduction> findReduction(Expression node) {
+    return node.getOperator() == Operator.INPUT
+            && node.getInput() instanceof Input.VariableValue(int reductionIndex)
+        ? Optional.of(getReduction(reductionIndex))
+        : Optional.empty();
+  }
+
+  /**
+   * Returns the condition that each variable whose value is a site has one of the query's sites.
+   */
+  Expression describeSites() {
+    var facts = new ArrayList<>(List.of(isQueriedSite(site.value())));
+    for (int reductionIndex = 0; reductionIndex < reductions.size(); reductionIndex++) {
+      Reduction reduction = reductions.get(reductionIndex);
+      if (reduction.value.equals(site.value()) && reduction.aggregate != Aggregate.SUM) {
+        facts.add(
+            isQueriedSite(
+                Expressions.input(new Input.VariableValue(reductionIndex), reduction.range)));
+      }
+    }
+    return Expressions.andAll(facts);
+  }
+
+  private Expression isQueriedSite(Expression siteIndex) {
+    return Expressions.step(
+        siteIndex,
+        LongStream.range(1, site.levels().size()).boxed().toList(),
+        site.levels().stream().map(name -> sites.contains(name) ? 1L : 0L).toList());
+  }
+
+  boolean isDatePresence(Expression condition) {
+    return condition.equals(startDate.present())
+        || condition.equals(recordScope.resolveName("end_date").present());
   }
 
   /** Returns whether all variables are {@code exists} without a window, which cost one gate. */

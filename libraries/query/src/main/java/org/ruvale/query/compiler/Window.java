@@ -48,6 +48,10 @@ record Window(Expression anchor, long from, long to) {
     return from > 0 || (to < 0 && anchor.equals(startDate));
   }
 
+  boolean containsWindow(Window other) {
+    return anchor.equals(other.anchor) && from <= other.from && other.to <= to;
+  }
+
   private static long readDays(DocumentNode node) {
     return node.readInteger(-MAX_WINDOW_DAYS, MAX_WINDOW_DAYS);
   }

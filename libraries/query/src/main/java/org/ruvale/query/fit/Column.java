@@ -13,8 +13,8 @@ import org.ruvale.query.plan.ModelFit;
  * A column of the design matrix, with the value {@code x = steps / range} from 0 to 1. Sums are
  * measured over its <i>contrast</i> {@code 2x - 1}, which halves their noise.
  *
- * @param interval positive for the indicator of that interval of a Cox model's baseline hazard. It
- *     applies to a part of a unit's follow-up, and {@code steps} is 1.
+ * @param interval positive for the indicator of that period of a {@link BaselineHazard}. It applies
+ *     to a part of a unit's follow-up, and {@code steps} is 1.
  */
 record Column(int termIndex, Expression steps, long range, boolean isNumber, int interval) {
   static final Column INTERCEPT = new Column(-1, TRUE, 1, false, 0);
@@ -27,8 +27,8 @@ record Column(int termIndex, Expression steps, long range, boolean isNumber, int
     return 3 * range >= ModelFit.MAX_NUMBER_RANGE;
   }
 
-  /** Returns the covariates' columns, then the intervals'. */
-  static List<Column> listColumns(ModelFit.Design design) {
+  /** Returns the covariates' columns, then those of the later periods. */
+  static List<Column> listColumns(ModelFit.Design design, int periodCount) {
     var columns = new ArrayList<Column>();
     for (int index = 0; index < design.terms().size(); index++) {
       ModelFit.Term term = design.terms().get(index);
@@ -39,7 +39,7 @@ record Column(int termIndex, Expression steps, long range, boolean isNumber, int
                 : new Column(index, equal(term.steps(), constant(level)), 1, false, 0));
       }
     }
-    for (int interval = 1; interval < design.widths().size(); interval++) {
+    for (int interval = 1; interval < periodCount; interval++) {
       columns.add(new Column(design.terms().size(), TRUE, 1, false, interval));
     }
     return columns;

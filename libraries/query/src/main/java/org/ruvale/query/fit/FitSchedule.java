@@ -2,6 +2,7 @@ package org.ruvale.query.fit;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.ruvale.query.plan.ModelFit;
 
 /**
  * Divides a fit's epsilon among its steps; the shares add up to 1. Early steps only approach the
@@ -13,6 +14,10 @@ record FitSchedule(List<Step> steps, Method method) {
       List.of(2e4, 1e5, 1e7, 1e8, 1e8, 1e8);
 
   private static final int MIN_STEP_COUNT = 5;
+
+  /** Damped steps converge slowly along a correlation with time, so it gets this many more. */
+  private static final int CORRELATED_COX_STEP_COUNT = 3;
+
   private static final double MIN_SIGNAL_OF_EXPECTED_EVENTS = 1e5;
   private static final double MAX_RARE_EVENT_SHARE = 0.04;
 
@@ -21,6 +26,12 @@ record FitSchedule(List<Step> steps, Method method) {
 
   /** The share of pairs that are too many to measure well, or that need no more. */
   private static final double MIN_PAIR_SHARE = 0.025;
+
+  /** Unequal follow-up correlates a covariate with the periods, which slows the steps. */
+  private static final double MAX_PERIOD_PAIR_SHARE = 0.2;
+
+  /** A Cox model's scores have larger shares before the normalization; this offsets them. */
+  private static final double COX_SHARE_FACTOR = 1.25;
 
   /** How the score and the information are measured. */
   enum Method {
@@ -46,14 +57,21 @@ record FitSchedule(List<Step> steps, Method method) {
    * @param margins the weighted sum of each column, and of each number's square
    * @param pairs the weighted sum of each product of two columns
    * @param events the sum of each column over the events
+   * @param periodPairs the weighted sum of each product of a covariate and a period's indicator,
+   *     which {@code pairs} then leaves out
    */
-  record Step(double score, double margins, double pairs, double events) {
+  record Step(double score, double margins, double pairs, double events, double periodPairs) {
+    Step(double score, double margins, double pairs, double events) {
+      this(score, margins, pairs, events, 0);
+    }
+
     private double sumShares() {
-      return score + margins + pairs + events;
+      return score + margins + pairs + events + periodPairs;
     }
 
     private Step divideShares(double total) {
-      return new Step(score / total, margins / total, pairs / total, events / total);
+      return new Step(
+          score / total, margins / total, pairs / total, events / total, periodPairs / total);
     }
   }
 
@@ -63,34 +81,59 @@ record FitSchedule(List<Step> steps, Method method) {
    * @param signal the number of events times the epsilon of one unit
    * @param eventShare the share of the units that have an event
    * @param columnCount the columns of the design without the intercept
-   * @param isCorrelated whether the first step has found correlated covariates. That step's shares
-   *     do not depend on it, so a fit may choose the other steps afterwards.
+   * @param correlation what the first step has found. That step's shares do not depend on it, so a
+   *     fit may choose the other steps afterwards.
    */
   static FitSchedule create(
-      boolean isLogistic, double signal, double eventShare, int columnCount, boolean isCorrelated) {
-    Method method = chooseMethod(isLogistic, signal, eventShare);
+      ModelFit.Design design,
+      double signal,
+      double eventShare,
+      int columnCount,
+      Information.Correlation correlation) {
+    boolean isCorrelated = correlation == Information.Correlation.BETWEEN_COVARIATES;
+    Method method = chooseMethod(design.isLogistic(), signal, eventShare);
     int stepCount =
         MIN_STEP_COUNT + (int) SIGNALS_OF_FURTHER_STEPS.stream().filter(x -> signal >= x).count();
+    int extraCount =
+        correlation == Information.Correlation.WITH_TIME && method == Method.EVENT_WEIGHTS
+            ? CORRELATED_COX_STEP_COUNT
+            : 0;
     var steps = new ArrayList<Step>();
-    for (int index = 0; index < stepCount; index++) {
-      int remaining = stepCount - 1 - index;
+    for (int index = 0; index < stepCount + extraCount; index++) {
+      // The first step's epsilon is spent before the correlation is known.
+      int remaining = stepCount - 1 - index + (index == 0 ? 0 : extraCount);
       steps.add(
           switch (method) {
             case MODEL_WEIGHTS -> planModelWeights(index, remaining);
             case EVENT_WEIGHTS ->
                 planEventWeights(
+                    design.isCox(),
                     index,
                     remaining,
-                    chooseEventMarginShare(columnCount, signal),
-                    chooseEventPairShare(columnCount, signal, isCorrelated));
+                    chooseEventMarginShare(design, columnCount, signal),
+                    (design.isCox() ? COX_SHARE_FACTOR : 1)
+                        * chooseEventPairShare(columnCount, signal, isCorrelated));
             // A unit's weight is a few times the share of events, which lowers the pairs' noise.
             case RARE_EVENTS ->
                 planRareEvents(
                     index, remaining, choosePairShare(columnCount, signal / (3 * eventShare)));
           });
     }
+    int periodPairCount = (columnCount - design.getCovariateCount()) * design.getCovariateCount();
+    if (periodPairCount > 0) {
+      Step first = steps.getFirst();
+      // The noise grows with the hazard cap, and that with the share of events.
+      double share =
+          method == Method.RARE_EVENTS
+              ? MIN_PAIR_SHARE
+              : Math.clamp(
+                  (2 + 70 * eventShare) * (periodPairCount + 2) / signal,
+                  MIN_PAIR_SHARE,
+                  MAX_PERIOD_PAIR_SHARE);
+      steps.set(0, new Step(first.score, first.margins, first.pairs, first.events, share));
+    }
     if (method == Method.EVENT_WEIGHTS) {
-      normalizeShares(steps.subList(1, stepCount), 1 - steps.getFirst().sumShares());
+      normalizeShares(steps.subList(1, steps.size()), 1 - steps.getFirst().sumShares());
     } else {
       normalizeShares(steps, 1);
     }
@@ -120,10 +163,11 @@ record FitSchedule(List<Step> steps, Method method) {
   }
 
   private static Step planEventWeights(
-      int index, int remaining, double marginShare, double pairShare) {
-    double score = 0.005 + 0.11 * marginShare + 0.43 * StrictMath.pow(0.28, remaining);
+      boolean isCox, int index, int remaining, double marginShare, double pairShare) {
+    double score =
+        0.005 + 0.11 * marginShare + 0.43 * StrictMath.pow(isCox ? 0.35 : 0.28, remaining);
     return switch (index) {
-      case 0 -> new Step(score, 0.035, 0.055, 0);
+      case 0 -> new Step(score, 0.035, isCox ? 0.065 : 0.055, 0);
       case 1 -> new Step(score, marginShare, pairShare, 0);
       default -> new Step(score, 0, 0, 0);
     };
@@ -152,8 +196,10 @@ record FitSchedule(List<Step> steps, Method method) {
   }
 
   /** Returns the share with which a level of about 250 events is shown, within bounds. */
-  private static double chooseEventMarginShare(int columnCount, double signal) {
-    return Math.clamp(40 * (columnCount + 3) / signal, 0.1, 0.22);
+  private static double chooseEventMarginShare(
+      ModelFit.Design design, int columnCount, double signal) {
+    double factor = design.isCox() ? COX_SHARE_FACTOR : 1;
+    return factor * Math.clamp(40 * (columnCount + 3) / signal, 0.1, 0.22);
   }
 
   /**

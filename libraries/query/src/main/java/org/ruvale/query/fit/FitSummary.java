@@ -1,6 +1,5 @@
 package org.ruvale.query.fit;
 
-import com.google.common.primitives.Doubles;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -14,7 +13,7 @@ import org.ruvale.query.plan.ModelFit;
 /**
  * The last Newton step, and the errors of its result: sampling, the noise of the score and of the
  * information, the remaining distance to the optimum, the hazard cap, rounded numbers, and the
- * baseline's intervals.
+ * baseline's periods and ties.
  */
 final class FitSummary {
   /** A coefficient's information must exceed its noise by this many standard deviations. */
@@ -39,6 +38,23 @@ final class FitSummary {
 
   /** Noise that raises a rare level's events also raises its information. */
   private static final double SCORE_WIDENING = 5;
+
+  /** The allowance for the change of the log hazard within the intervals of the life table. */
+  private static final double HAZARD_SHAPE_ERROR = 0.15;
+
+  /** The allowance for the change of a column's mean while the risk set's log size falls by 1. */
+  private static final double MAX_DRIFT = 0.3;
+
+  private static final double MAX_DRIFT_DEVIATIONS = 1.8;
+
+  /** Bounds the estimated share of the predictor's variance that time explains. */
+  private static final double MAX_TIME_SHARE = 0.5;
+
+  /** Damped steps leave the periods' parameters too small, and with them that share. */
+  private static final double TIME_SHARE_FACTOR = 1.5;
+
+  /** From this noise variance on, the information does not show a correlation with time. */
+  private static final double HIDDEN_CORRELATION_VARIANCE = 0.02;
 
   private final ModelFit fit;
   private final List<Column> columns;
@@ -95,11 +111,12 @@ final class FitSummary {
       double[] slopes,
       double dispersion,
       NoisySum censoredHazard,
+      BaselineHazard baseline,
       FitSchedule.Method method) {
     double censoringBias =
         (method == FitSchedule.Method.RARE_EVENTS ? 1 : CENSORED_HAZARD_ERROR)
             * Math.max(0, censoredHazard.value() - Math.sqrt(censoredHazard.variance()) / 2);
-    double binningBias = estimateBinningBias(intercept, slopes);
+    double relativeBias = baseline.tieBias() + estimateAttenuation(slopes, baseline);
     double samplingFactor = dispersion * fit.unitLimit();
     double[] errors =
         IntStream.range(0, columns.size())
@@ -109,7 +126,8 @@ final class FitSummary {
                         chooseRelativeError(
                             method, columns.get(i).interval() == 0 ? slopes[i] * spreads[i] : 0),
                         censoringBias)
-                    + square(computeRoundingBias(i, slopes[i])))
+                    + square(computeRoundingBias(i, slopes[i]))
+                    + square(computeDriftBias(i, slopes, baseline)))
             .toArray();
     ModelFit.Design design = fit.design();
     double[] output = new double[2 + 2 * design.getCovariateCount()];
@@ -142,7 +160,7 @@ final class FitSummary {
         output[2 * column + 2] = coefficient;
         output[2 * column + 3] =
             Math.max(levelWidenings[column], levelWidenings[getReferenceLevel(column)])
-                * Math.sqrt(variance + square(binningBias * coefficient));
+                * Math.sqrt(variance + square(relativeBias * coefficient));
       }
     }
     if (hasIntercept && isStable(origin, 1) && Math.abs(centreStep) <= MAX_LAST_STEP) {
@@ -295,25 +313,80 @@ final class FitSummary {
     return fit.design().getCovariateCount() + columns.get(column).termIndex();
   }
 
-  /** Returns the relative bias of {@link BinningBias}, for a unit at the covariates' means. */
-  private double estimateBinningBias(double intercept, double[] slopes) {
+  /**
+   * Returns the allowance for the score of a covariate whose mean in the risk set drifts within a
+   * period, as the period's parameter would. Both drifts are those between the adjacent periods.
+   * The drift within an interval is not measured, and counts as near its bound.
+   */
+  private double computeDriftBias(int column, double[] slopes, BaselineHazard baseline) {
     int first = fit.design().getCovariateCount();
-    double predictor = intercept;
-    for (int column = 0; column < first; column++) {
-      predictor += slopes[column] * information.getMean(column);
+    int count = column < first ? 1 + columns.size() - first : 1;
+    double[] weights = new double[count];
+    double[] products = new double[count];
+    double[] logRatios = new double[count];
+    weights[0] = information.getTotalWeight();
+    for (int period = 1; period < count; period++) {
+      int other = first + period - 1;
+      weights[period] = information.getTotalWeight() * information.getMean(other);
+      double product = information.getSumOfProducts(column, other);
+      double signal = square(product) - information.getNoiseVariance(other, column);
+      products[period] = Math.copySign(Math.sqrt(Math.max(0, signal)), product);
+      logRatios[period] = slopes[other] + step.getEntry(other);
+      weights[0] -= weights[period];
+      products[0] -= products[period];
     }
-    double[] widths = Doubles.toArray(fit.design().widths());
-    double[] hazards = new double[widths.length];
-    double[] events = new double[widths.length];
-    for (int interval = 0; interval < widths.length; interval++) {
-      int column = first + interval - 1;
-      double logRatio = interval == 0 ? 0 : slopes[column] + step.getEntry(column);
-      hazards[interval] = widths[interval] * StrictMath.exp(predictor + logRatio);
-      events[interval] =
-          information.getTotalWeight() * (interval == 0 ? 1 : information.getMean(column));
-      events[0] -= interval == 0 ? 0 : events[interval];
+    weights[0] = Math.max(weights[0], information.getTotalWeight() / (3 * count));
+    double covariance = 0;
+    double bias = 0;
+    for (int period = 0; period < count; period++) {
+      int before = Math.max(0, period - 1);
+      int after = Math.min(count - 1, period + 1);
+      bias +=
+          weights[period]
+              * Math.abs(products[after] / weights[after] - products[before] / weights[before])
+              * Math.hypot(logRatios[after] - logRatios[before], HAZARD_SHAPE_ERROR)
+              / 12;
+      covariance += products[period] * logRatios[period];
     }
-    return BinningBias.estimateRelativeBias(widths, hazards, events);
+    double deviation =
+        Math.sqrt(information.getSumOfSquares(column) / information.getTotalWeight());
+    double maxDrift = column < first ? Math.min(MAX_DRIFT, MAX_DRIFT_DEVIATIONS * deviation) : 0;
+    return Math.hypot(
+        Math.max(bias, Math.abs(covariance) * baseline.unexplainedDrift()),
+        maxDrift * baseline.shapeBias());
+  }
+
+  /**
+   * Returns the relative bias of a Cox model's coefficients from their correlation with time, where
+   * the noise hides it in the information. The periods' parameters show it too: their variance is
+   * the part of the predictor's variance that the changing risk set explains.
+   */
+  private double estimateAttenuation(double[] slopes, BaselineHazard baseline) {
+    double predictorSquares = 0;
+    double periodMean = 0;
+    double periodSquare = 0;
+    for (int column = 0; column < columns.size(); column++) {
+      double slope = slopes[column] + step.getEntry(column);
+      if (columns.get(column).interval() == 0) {
+        predictorSquares += square(slope) * information.getSumOfSquares(column);
+      } else {
+        periodMean += information.getMean(column) * slope;
+        periodSquare += information.getMean(column) * square(slope);
+      }
+    }
+    double periodSquares = information.getTotalWeight() * (periodSquare - square(periodMean));
+    if (periodSquares <= 0) {
+      return 0;
+    }
+    double share = Math.min(MAX_TIME_SHARE, TIME_SHARE_FACTOR * periodSquares / predictorSquares);
+    int last = columns.size() - 1;
+    double correlationNoise =
+        information.getNoiseVariance(last, 0)
+            / (information.getSumOfSquares(last) * information.getSumOfSquares(0));
+    return Math.min(1, correlationNoise / HIDDEN_CORRELATION_VARIANCE)
+        * (baseline.unexplainedDrift() + share)
+        * share
+        / (1 - share);
   }
 
   private static double square(double value) {

@@ -1,6 +1,7 @@
 package org.ruvale.query.fit;
 
 import org.ruvale.query.fit.PassBuilder.NoisySum;
+import org.ruvale.query.plan.ModelFit;
 
 /**
  * The most expected events of one unit. The noise of a score is proportional to it, and a cap that
@@ -23,14 +24,17 @@ final class HazardCap {
    * @param eventShare the share of the units that have an event
    * @param samplingToNoise the events' sampling deviation times the epsilon of one unit
    */
-  HazardCap(boolean isLogistic, boolean hasRareEvents, double eventShare, double samplingToNoise) {
-    maxValue = isLogistic ? 1 : MAX_CUMULATIVE_HAZARD;
+  HazardCap(
+      ModelFit.Design design, boolean hasRareEvents, double eventShare, double samplingToNoise) {
+    maxValue = design.isLogistic() ? 1 : MAX_CUMULATIVE_HAZARD;
     growthFactor = hasRareEvents ? 2 : 1.25;
     // Frequent events need a higher cap, and a cohort whose noise is negligible affords one.
     // In standard errors, the bias of censoring grows with the cohort.
     double sizeFactor = Math.clamp(samplingToNoise / 100, 1, 1.75);
+    // A Cox model's lower cap offsets the noise of its periods.
+    double minimum = design.isCox() ? 0.2 : 0.4;
     double required =
-        hasRareEvents ? 7 * eventShare : Math.max(1, sizeFactor * (0.4 + 4 * eventShare));
+        hasRareEvents ? 7 * eventShare : Math.max(1, sizeFactor * (minimum + 4 * eventShare));
     double affordable = samplingToNoise / (hasRareEvents ? 500 : 300);
     value = Math.clamp(Math.max(required, affordable), MIN_VALUE, maxValue);
   }

@@ -32,8 +32,18 @@ final class Information {
   private static final double OUTLIER_VARIANCES = 9;
 
   private static final double MIN_STRONG_CORRELATION = 0.4;
+
+  /** A covariate's correlation with time is divided among the periods. */
+  private static final double MIN_PERIOD_CORRELATION = 0.2;
+
   private static final double ROUNDING_VARIANCE = 1e-12;
   private static final double MIN_WEIGHT = 0.25;
+
+  enum Correlation {
+    NONE,
+    BETWEEN_COVARIATES,
+    WITH_TIME
+  }
 
   private final List<Column> columns;
   private final int size;
@@ -85,6 +95,12 @@ final class Information {
     return noise[row][column] * squares[row] * squares[column];
   }
 
+  /** Returns the sum of products of two centred columns of different terms. */
+  double getSumOfProducts(int row, int column) {
+    return correlations[Math.max(row, column)][Math.min(row, column)]
+        * Math.sqrt(squares[row] * squares[column]);
+  }
+
   double getCorrelationDrift(int row, int column) {
     return drifts[Math.max(row, column)][Math.min(row, column)];
   }
@@ -134,14 +150,10 @@ final class Information {
     }
   }
 
-  /** The first pairs leave out the intervals, which are nearly uncorrelated without effects. */
-  private int countPairedColumns() {
-    return hasPairs ? size : (int) columns.stream().filter(x -> x.interval() == 0).count();
-  }
-
-  List<BoundedSum> listPairs(Weight weight) {
+  /** Returns the products of each column from {@code from} to {@code to} with the earlier terms. */
+  List<BoundedSum> listPairs(Weight weight, int from, int to) {
     var sums = new ArrayList<BoundedSum>();
-    for (int row = 0; row < countPairedColumns(); row++) {
+    for (int row = from; row < to; row++) {
       for (int column = 0; !isSameTerm(row, column); column++) {
         sums.add(weight.sumContrasts(columns.get(row), columns.get(column)));
       }
@@ -149,9 +161,9 @@ final class Information {
     return sums;
   }
 
-  /** Takes the sums of {@link #listPairs}, after the margins of the same weight. */
+  /** Takes the sums of {@link #listPairs} for all columns, after the margins of the same weight. */
   void readPairs(Iterator<NoisySum> sums) {
-    for (int row = 0; row < countPairedColumns(); row++) {
+    for (int row = 0; row < size; row++) {
       for (int column = 0; !isSameTerm(row, column); column++) {
         NoisySum sum = sums.next();
         double left = contrastMeans[row];
@@ -162,7 +174,7 @@ final class Information {
         double scale = squares[row] * squares[column];
         double priorMean = correlations[row][column] * Math.sqrt(scale);
         double priorVariance =
-            scale * (hasPairs ? computeDriftedVariance(row, column) : CORRELATION_PRIOR_VARIANCE);
+            scale * (hasPairs ? computeDriftedVariance(row, column) : getPriorVariance(row));
         double innovation = product - priorMean;
         priorVariance =
             Math.max(priorVariance, innovation * innovation - OUTLIER_VARIANCES * variance);
@@ -174,16 +186,23 @@ final class Information {
     hasPairs = true;
   }
 
-  /** Whether two columns of different terms are strongly correlated. */
-  boolean hasStrongCorrelation() {
+  /** Most covariates do not affect the length of follow-up. */
+  private double getPriorVariance(int row) {
+    return CORRELATION_PRIOR_VARIANCE / (columns.get(row).interval() > 0 ? 2 : 1);
+  }
+
+  /** Returns the kind of the first strong correlation of two terms; covariates precede periods. */
+  Correlation findStrongCorrelation() {
     for (int row = 0; row < size; row++) {
+      boolean isPeriod = columns.get(row).interval() > 0;
       for (int column = 0; !isSameTerm(row, column); column++) {
-        if (Math.abs(correlations[row][column]) >= MIN_STRONG_CORRELATION) {
-          return true;
+        if (Math.abs(correlations[row][column])
+            >= (isPeriod ? MIN_PERIOD_CORRELATION : MIN_STRONG_CORRELATION)) {
+          return isPeriod ? Correlation.WITH_TIME : Correlation.BETWEEN_COVARIATES;
         }
       }
     }
-    return false;
+    return Correlation.NONE;
   }
 
   /** Replaces {@link #readPairs} for a new weight whose pairs are not measured. */

@@ -6,7 +6,9 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.ruvale.query.fit.PassBuilder.BoundedSum;
 import org.ruvale.query.fit.PassBuilder.NoisySum;
 import org.ruvale.query.plan.ModelFit;
@@ -21,8 +23,9 @@ final class NewtonFit {
 
   private final ModelFit fit;
   private final ModelFit.Design design;
+  private final BaselineHazard baseline;
   private final List<Column> columns;
-  private final FitSchedule correlatedSchedule;
+  private final Function<Information.Correlation, FitSchedule> scheduleOfCorrelation;
   private final Information information;
   private final LevelEvidence evidence;
   private final HazardCap hazardCap;
@@ -40,30 +43,47 @@ final class NewtonFit {
   /** A Poisson model's latest sum of squared residuals. */
   private NoisySum squaredResiduals = NoisySum.ZERO;
 
-  /** {@code counts} are the noisy statistics of the fit's release. */
-  NewtonFit(ModelFit fit, long[] counts) {
+  /** {@code counts} are the statistics of the fit's release, with noise of {@code noiseScale}. */
+  NewtonFit(ModelFit fit, long[] counts, double noiseScale) {
     this.fit = fit;
     design = fit.design();
-    columns = Column.listColumns(design);
-    information = new Information(columns);
     unitEpsilon = fit.epsilon() / fit.unitLimit();
-    double nonEventCount = (double) Math.max(1, counts[0]);
-    double eventCount = (double) Math.max(1, counts[1]);
+    double nonEventCount = (double) Math.max(1, sumCounts(design, counts, 0));
+    double eventCount = (double) Math.max(1, sumCounts(design, counts, 1));
     double eventShare = eventCount / (eventCount + nonEventCount);
     boolean isLogistic = design.isLogistic();
     double rarerCount = isLogistic ? Math.min(eventCount, nonEventCount) : eventCount;
     double signal = unitEpsilon * rarerCount;
-    schedule = FitSchedule.create(isLogistic, signal, eventShare, columns.size(), false);
-    correlatedSchedule = FitSchedule.create(isLogistic, signal, eventShare, columns.size(), true);
+    baseline =
+        design.isCox()
+            ? BaselineHazard.readLifeTable(
+                design.widths(), counts, Math.sqrt(2) * noiseScale, signal)
+            : BaselineHazard.createConstant(design.widths());
+    columns = Column.listColumns(design, baseline.periodStarts().size());
+    information = new Information(columns);
+    int columnCount = columns.size();
+    scheduleOfCorrelation =
+        correlation ->
+            FitSchedule.create(fit.design(), signal, eventShare, columnCount, correlation);
+    schedule = scheduleOfCorrelation.apply(Information.Correlation.NONE);
     long maxRange = columns.stream().mapToLong(Column::range).max().orElseThrow();
     precision = new Precision(eventCount + nonEventCount, rarerCount, maxRange, ROUNDING_TOLERANCE);
     double intercept =
-        StrictMath.log(
-            eventCount / (isLogistic ? nonEventCount : Math.max(1, Math.abs((double) counts[2]))));
+        design.isCox()
+            ? 0
+            : StrictMath.log(
+                eventCount
+                    / (isLogistic ? nonEventCount : Math.max(1, Math.abs((double) counts[2]))));
     estimate = new Estimate(columns, information, intercept);
     evidence = new LevelEvidence(fit, columns, schedule.countLevelVectors());
     hazardCap =
-        new HazardCap(isLogistic, hasRareEvents(), eventShare, unitEpsilon * Math.sqrt(eventCount));
+        new HazardCap(design, hasRareEvents(), eventShare, unitEpsilon * Math.sqrt(eventCount));
+  }
+
+  private static long sumCounts(ModelFit.Design design, long[] counts, int eventValue) {
+    return IntStream.rangeClosed(0, design.isCox() ? design.widths().size() : 0)
+        .mapToLong(slot -> counts[2 * slot + eventValue])
+        .sum();
   }
 
   /**
@@ -102,12 +122,13 @@ final class NewtonFit {
                 estimate.getSlopes(),
                 Math.max(1, dispersion) + roundingVariance,
                 censored,
+                baseline,
                 schedule.method());
       }
       hazardCap.growIfBinding(censored);
       estimate.takeDampedStep(score);
-      if (index == 0 && information.hasStrongCorrelation()) {
-        schedule = correlatedSchedule;
+      if (index == 0) {
+        schedule = scheduleOfCorrelation.apply(information.findStrongCorrelation());
       }
     }
   }
@@ -140,19 +161,25 @@ final class NewtonFit {
     var model =
         new UnitModel(
             design,
+            baseline,
             columns,
             estimate.getIntercept(),
             estimate.getSlopes(),
             hazardCap.getValue(),
             stepPrecision);
-    Weight eventWeight = UnitModel.weighEvents(design, design.event());
+    Weight eventWeight = UnitModel.weighEvents(design, baseline, design.event());
     Weight weight = weighsByEvents(index) ? eventWeight : model.weighInformation();
     var builder = new PassBuilder();
     if (step.margins() > 0) {
       builder.addVector(listMargins(weight, true), step.margins() * unitEpsilon);
     }
     if (step.pairs() > 0) {
-      builder.addVector(information.listPairs(weight), step.pairs() * unitEpsilon);
+      int end = step.periodPairs() > 0 ? design.getCovariateCount() : columns.size();
+      builder.addVector(information.listPairs(weight, 0, end), step.pairs() * unitEpsilon);
+      if (step.periodPairs() > 0) {
+        builder.addVector(
+            information.listPairs(weight, end, columns.size()), step.periodPairs() * unitEpsilon);
+      }
     }
     if (step.events() > 0) {
       builder.addVector(listMargins(eventWeight, false), step.events() * unitEpsilon);
@@ -167,8 +194,7 @@ final class NewtonFit {
       sums.add(model.sumCensoredHazard());
     } else if (!design.isLogistic()) {
       sums.add(isLast ? model.sumCensoredHazard() : model.countCappedUnits());
-      if (index == schedule.steps().size() - (predictsLastScore() ? 2 : 1)
-          && design.widths().size() == 1) {
+      if (index == schedule.steps().size() - (predictsLastScore() ? 2 : 1) && !design.isCox()) {
         sums.add(model.sumSquaredResiduals());
       }
     }
@@ -207,7 +233,11 @@ final class NewtonFit {
       information.readMargins(selectContrasts(margins), margins.listIterator(findFirstSquare()));
     }
     if (step.pairs() > 0) {
-      information.readPairs(vectors.next().iterator());
+      var pairs = new ArrayList<>(vectors.next());
+      if (step.periodPairs() > 0) {
+        pairs.addAll(vectors.next());
+      }
+      information.readPairs(pairs.iterator());
     } else if (step.margins() > 0 && schedule.method() == FitSchedule.Method.EVENT_WEIGHTS) {
       information.reusePairs();
     }

@@ -59,8 +59,11 @@ public final class PlanFits {
   /** Returns about the standard deviation of the noise in a fit's last score, for bounds of 1. */
   public static double estimateScoreDeviation(ModelFit fit) {
     double share =
-        FitSchedule.create(fit.design().isLogistic(), 0, 1, 1, false).steps().getLast().score();
-    int dimension = 1 + fit.design().getCovariateCount() + fit.design().widths().size();
+        FitSchedule.create(fit.design(), 0, 1, 1, Information.Correlation.NONE)
+            .steps()
+            .getLast()
+            .score();
+    int dimension = 1 + fit.design().getCovariateCount() + (fit.design().isLogistic() ? 0 : 1);
     return Math.sqrt(
         PassBuilder.computeVariance(dimension, 2.0 * fit.unitLimit() / (share * fit.epsilon())));
   }
@@ -77,7 +80,9 @@ public final class PlanFits {
     Expression included = fit.design().included();
     Expression filter = fit.usesTable() ? included : restrictToGroup(included, groups, group);
     int tableOffset = group * plan.tabulation().getTotalCount() + fit.tableIndex();
-    return new NewtonFit(fit, Arrays.copyOfRange(start, 1, start.length))
+    double noiseScale =
+        plan.releases().get(fit.releaseIndex()).statistics().getFirst().noiseScale();
+    return new NewtonFit(fit, Arrays.copyOfRange(start, 1, start.length), noiseScale)
         .fitModel(
             (step, builder) -> {
               FitPass pass = builder.buildPass(List.of(group, fit.releaseIndex(), step), filter);

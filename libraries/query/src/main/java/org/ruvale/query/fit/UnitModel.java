@@ -15,9 +15,11 @@ import static org.ruvale.query.expression.Expressions.subtract;
 import static org.ruvale.query.fit.FixedPoint.divideRounded;
 import static org.ruvale.query.fit.FixedPoint.tabulateFunction;
 
+import com.google.common.collect.Iterables;
 import com.google.common.math.LongMath;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,12 +58,14 @@ final class UnitModel {
   /**
    * Builds the expressions.
    *
-   * @param intercept the log odds, or the log hazard for each time step, where all columns are 0
+   * @param intercept the log odds, or the logarithm of the factor of {@code baselineHazard}, where
+   *     all columns are 0
    * @param slopes one for each of {@code columns}
    * @param hazardCap the most expected events of one unit
    */
   UnitModel(
       ModelFit.Design design,
+      BaselineHazard baselineHazard,
       List<Column> columns,
       double intercept,
       double[] slopes,
@@ -77,7 +81,9 @@ final class UnitModel {
       predictor = buildPredictor(columns, intercept, slopes);
       uncapped = fixedPoint.applyLogistic(predictor);
     } else {
-      double[] baseline = accumulateBaseline(design, slopes);
+      double[] baseline =
+          baselineHazard.accumulateHazard(
+              Arrays.copyOfRange(slopes, design.getCovariateCount(), slopes.length));
       double total = baseline[baseline.length - 1];
       predictor = buildPredictor(columns, intercept + StrictMath.log(total), slopes);
       Expression fullHazard = fixedPoint.applyExponential(predictor);
@@ -85,7 +91,7 @@ final class UnitModel {
       uncapped =
           divideRounded(
               multiply(fullHazard, buildElapsedFraction(baseline, fractionOne)), fractionOne);
-      for (int edge = 1; edge < design.widths().size(); edge++) {
+      for (int edge : Iterables.skip(baselineHazard.periodStarts(), 1)) {
         Expression fraction = constant(Math.round(fractionOne * baseline[edge] / total));
         cumulative.add(
             min(
@@ -95,13 +101,16 @@ final class UnitModel {
     }
     cumulative.add(min(uncapped, constant(cap)));
     expected = new Weight(cumulative, one);
-    observed = weighEvents(design, and(design.event(), lessOrEqual(uncapped, constant(cap))));
+    observed =
+        weighEvents(
+            design, baselineHazard, and(design.event(), lessOrEqual(uncapped, constant(cap))));
   }
 
-  /** Returns the weight 1, in the interval of exit, for the units with {@code event}. */
-  static Weight weighEvents(ModelFit.Design design, Expression event) {
+  /** Returns the weight 1, in the period of exit, for the units with {@code event}. */
+  static Weight weighEvents(
+      ModelFit.Design design, BaselineHazard baselineHazard, Expression event) {
     var cumulative = new ArrayList<Expression>();
-    for (int edge = 1; edge < design.widths().size(); edge++) {
+    for (int edge : Iterables.skip(baselineHazard.periodStarts(), 1)) {
       cumulative.add(and(event, less(design.interval(), constant(edge))));
     }
     cumulative.add(event);
@@ -186,17 +195,6 @@ final class UnitModel {
       addends.add(add(addends.remove(), addends.remove()));
     }
     return add(addends.remove(), constant(Math.round(intercept * fixedPoint.predictorOne())));
-  }
-
-  /** Returns the cumulative hazard at each edge, in multiples of the first time step's. */
-  private static double[] accumulateBaseline(ModelFit.Design design, double[] slopes) {
-    double[] baseline = new double[design.widths().size() + 1];
-    for (int interval = 0; interval < design.widths().size(); interval++) {
-      double logRatio = interval == 0 ? 0 : slopes[design.getCovariateCount() + interval - 1];
-      baseline[interval + 1] =
-          baseline[interval] + design.widths().get(interval) * StrictMath.exp(logRatio);
-    }
-    return baseline;
   }
 
   /** Returns the integer that represents the whole baseline hazard; its products fit in 60 bits. */

@@ -1,5 +1,10 @@
 package org.ruvale.query.measure;
 
+import static org.ruvale.query.expression.Expressions.andAll;
+import static org.ruvale.query.expression.Expressions.constant;
+import static org.ruvale.query.expression.Expressions.equal;
+import static org.ruvale.query.expression.Expressions.not;
+
 import java.util.Collections;
 import java.util.List;
 import org.ruvale.query.expression.Expression;
@@ -13,8 +18,20 @@ import org.ruvale.query.plan.Tabulation.Factor;
 public record FollowUp(Factor interval, Expression offset, List<Long> widths, double daysPerStep) {
   public static final double DAYS_PER_YEAR = 365.25;
 
+  /** A Cox model's time step is that of the query's {@code time} divided by this. */
+  public static final long COX_STEP_DIVISOR = 2;
+
   /** Makes each interval's full width worth at least 63/64 of {@link #getUnitWeight}. */
   private static final long RESOLUTION = 64;
+
+  /** Returns the condition that a unit is followed to the end of the last interval. */
+  public Expression isCompleted(Expression event) {
+    return andAll(
+        List.of(
+            not(event),
+            equal(interval.level(), constant(widths.size() - 1)),
+            equal(offset, constant(widths.getLast()))));
+  }
 
   public double getYearsPerStep() {
     return daysPerStep / DAYS_PER_YEAR;

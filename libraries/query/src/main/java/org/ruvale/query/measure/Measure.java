@@ -72,7 +72,11 @@ public sealed interface Measure {
       Expression event,
       @Nullable FollowUp followUp,
       boolean usesTable)
-      implements EventRegression {}
+      implements EventRegression {
+    public NewtonRegression withFollowUp(FollowUp newFollowUp) {
+      return new NewtonRegression(model, covariates, event, newFollowUp, usesTable);
+    }
+  }
 
   enum Model {
     LOGISTIC,

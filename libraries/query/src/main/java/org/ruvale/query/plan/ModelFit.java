@@ -21,7 +21,8 @@ import org.ruvale.query.plan.Tabulation.Factor;
  * are NaN if withheld.
  *
  * @param releaseIndex the release that must pass first; its statistics are the non-events, the
- *     events and, with follow-up, the time steps. An exact flag for each of {@link
+ *     events and, in a Poisson model, the time steps. A Cox model has the two counts for each
+ *     interval, and for the units that are followed to the end. An exact flag for each of {@link
  *     Design#listLevels} follows it. Those flags have no noise, so they are cleared in the output.
  * @param epsilon for all steps together, without that release
  * @param levelDelta the probability with which the flag of a level of at most {@code minCellSize}
@@ -80,6 +81,10 @@ public record ModelFit(
       boolean showsIntercept) {
     public boolean isLogistic() {
       return widths.isEmpty();
+    }
+
+    public boolean isCox() {
+      return !showsIntercept;
     }
 
     /** Counts the coefficients of the terms, without the intercept. */

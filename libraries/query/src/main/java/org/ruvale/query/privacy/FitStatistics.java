@@ -7,12 +7,10 @@ import static org.ruvale.query.expression.Expressions.and;
 import static org.ruvale.query.expression.Expressions.constant;
 import static org.ruvale.query.expression.Expressions.divide;
 import static org.ruvale.query.expression.Expressions.min;
-import static org.ruvale.query.expression.Expressions.step;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.stream.LongStream;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.ExpressionInterpreter;
 import org.ruvale.query.expression.Input;
@@ -32,8 +30,9 @@ final class FitStatistics {
   private FitStatistics() {}
 
   /**
-   * Rows: the non-events, the events, and any time steps. With follow-up only the events are
-   * thresholded.
+   * Rows: the non-events and the events, and in a Poisson model the time steps. A Cox model has
+   * both counts for each interval, and for the units that are followed to the end. With follow-up
+   * only the events are thresholded.
    */
   static Section specifyStart(Measure.NewtonRegression regression) {
     FollowUp followUp = regression.followUp();
@@ -41,20 +40,25 @@ final class FitStatistics {
       return MeasureStatistics.thresholdEventAndComplement(
           List.of(), regression.event(), List.of());
     }
-    var starts = new ArrayList<>(List.of(0L));
-    followUp.widths().forEach(width -> starts.add(starts.getLast() + width));
-    long end = starts.removeLast();
-    Expression start =
-        step(
-            followUp.interval().level(),
-            LongStream.range(1, starts.size()).boxed().toList(),
-            starts);
-    var time =
-        new Row(
-            new StatisticVector("person time", end, 1),
-            LinearForm.sumProducts(min(add(start, followUp.offset()), constant(end)), TRUE));
-    Section section =
-        MeasureStatistics.thresholdEventAndComplement(List.of(), regression.event(), List.of(time));
+    Section section;
+    if (regression.model() == Measure.Model.COX) {
+      int intervalCount = followUp.widths().size();
+      Expression slot = add(followUp.interval().level(), followUp.isCompleted(regression.event()));
+      section =
+          MeasureStatistics.thresholdEventAndComplement(
+              List.of(new Tabulation.Factor(slot, intervalCount + 1)),
+              regression.event(),
+              List.of());
+    } else {
+      long end = followUp.widths().getFirst();
+      var time =
+          new Row(
+              new StatisticVector("person time", end, 1),
+              LinearForm.sumProducts(min(followUp.offset(), constant(end)), TRUE));
+      section =
+          MeasureStatistics.thresholdEventAndComplement(
+              List.of(), regression.event(), List.of(time));
+    }
     return new Section(section.rows(), List.of(section.thresholdedCounts().getLast()));
   }
 

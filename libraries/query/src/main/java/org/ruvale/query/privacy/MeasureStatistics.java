@@ -58,14 +58,14 @@ public final class MeasureStatistics {
       case Measure.LinearRegression regression -> new RegressionMoments(regression).toSection();
       case Measure.NewtonRegression regression -> FitStatistics.specifyStart(regression);
       case Measure.PatternRegression(
-              var _,
+              var model,
               var covariates,
               Expression event,
               FollowUp followUp) -> {
         List<Factor> factors = covariates.stream().map(RegressionTerm::toFactor).toList();
         yield followUp == null
             ? thresholdEventAndComplement(factors, event, List.of())
-            : specifyFollowUp(factors, event, followUp);
+            : specifyFollowUp(factors, event, followUp, model == Measure.Model.COX);
       }
     };
   }
@@ -170,9 +170,11 @@ public final class MeasureStatistics {
   /**
    * Rows of each pattern, interval of exit and event value: the unit weight minus the elapsed time,
    * and the elapsed time. They add up to the unit weight, so events and times share all of epsilon.
+   * With {@code separatesCompleted}, the units that are followed to the end of the last interval
+   * add their weight to a further row of their pattern instead.
    */
   private static Section specifyFollowUp(
-      List<Factor> factors, Expression event, FollowUp followUp) {
+      List<Factor> factors, Expression event, FollowUp followUp, boolean separatesCompleted) {
     var table = new ArrayList<>(factors);
     table.addAll(List.of(followUp.interval(), new Factor(event, 2)));
     var digits = new ArrayList<Histogram>();
@@ -202,7 +204,28 @@ public final class MeasureStatistics {
         eventRows.addAll(listIndexes(rows.size() - 2, rows.size()));
       }
     }
+    if (separatesCompleted) {
+      moveCompletedUnits(factors, event, followUp, rows);
+    }
     return new Section(rows, List.of(ThresholdedCount.ofSum(eventRows, vector.sensitivity)));
+  }
+
+  private static void moveCompletedUnits(
+      List<Factor> factors, Expression event, FollowUp followUp, List<Row> rows) {
+    int last = followUp.widths().size() - 1;
+    long width = followUp.widths().get(last);
+    var table =
+        new Histogram(LinearForm.appendCondition(factors, followUp.isCompleted(event)), false);
+    StatisticVector vector = rows.getFirst().vector();
+    long elapsed = width * followUp.getStepWeight(last);
+    for (int pattern = 0; pattern < Tabulation.countCells(factors); pattern++) {
+      LinearForm count = LinearForm.of(table, 2 * pattern + 1);
+      int row = 4 * (pattern * (last + 1) + last);
+      rows.set(
+          row, new Row(vector, rows.get(row).value().plus(count, elapsed - vector.sensitivity)));
+      rows.set(row + 1, new Row(vector, rows.get(row + 1).value().plus(count, -elapsed)));
+      rows.add(new Row(vector, count.times(vector.sensitivity)));
+    }
   }
 
   private static Section thresholdTotal(List<Row> rows, List<List<ThresholdedCount>> flags) {

@@ -21,6 +21,11 @@ final class CumulativeHazard {
     double getMeanLoss() {
       return censored * (width - 1) / (2 * width);
     }
+
+    /** All units may have been censored in the first time step, before any event. */
+    double getMaxLoss() {
+      return width > 1 ? Math.max(0, censored) : 0;
+    }
   }
 
   private double estimate;
@@ -41,13 +46,13 @@ final class CumulativeHazard {
       double weight = (double) next.width / first.width;
       events += next.events;
       exposure += weight * Math.max(0, next.atRisk - next.getMeanLoss());
-      minExposure += weight * (next.atRisk - 2 * Math.max(0, next.getMeanLoss()) - next.maxSurplus);
+      minExposure += weight * (next.atRisk - next.getMaxLoss() - next.maxSurplus);
       length += weight;
     }
     double hazard = computeHazard(events, exposure, length);
     estimate += hazard;
     min += Math.min(hazard, computeHazard(events, first.atRisk, 1));
-    max += Math.max(hazard, computeHazard(events, Math.max(minExposure, exposure / 2), length));
+    max += Math.max(hazard, computeHazard(events, minExposure, length));
     double eventGradient = length / (exposure - events);
     samplingVariance += eventGradient * length * events / exposure;
     riskGradient += eventGradient * length * events / exposure;

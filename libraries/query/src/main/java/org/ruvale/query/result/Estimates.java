@@ -19,6 +19,10 @@ final class Estimates {
       "the cohort is too small for this epsilon, or the covariates are collinear: the noise hides"
           + " the variation of a covariate";
 
+  static final String COARSE_BINS =
+      "the bins are too wide for the follow-up: many events are in a bin in which few persons are"
+          + " followed for long; use an earlier last edge, or narrower bins";
+
   private static final MathContext PRECISION = new MathContext(10);
 
   private Estimates() {}

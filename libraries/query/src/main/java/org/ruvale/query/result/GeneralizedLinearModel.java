@@ -20,7 +20,7 @@ import org.ruvale.query.result.PatternTable.Cell;
  *     matrix; the first column is the intercept, and a row of zeros leaves its cell out
  */
 record GeneralizedLinearModel(List<Row> rows, boolean isLogistic) {
-  private static final int MAX_ITERATIONS = 50;
+  private static final int MAX_ITERATIONS = 100;
   private static final double TOLERANCE = 1e-9;
   private static final double MIN_PIVOT = 1e-7;
   private static final double MAX_PREDICTOR = 30;
@@ -30,8 +30,12 @@ record GeneralizedLinearModel(List<Row> rows, boolean isLogistic) {
   /** The estimate, and the inverse of the information matrix there. */
   record Solution(double[] coefficients, RealMatrix inverseInformation) {}
 
-  /** Returns nothing if the information matrix is not positive definite or there is no maximum. */
-  Optional<Solution> fitCoefficients() {
+  /**
+   * Returns nothing if the information matrix is not positive definite or there is no maximum.
+   *
+   * @param modelAt returns the model whose score and information apply at given coefficients
+   */
+  Optional<Solution> fitCoefficients(Function<double[], GeneralizedLinearModel> modelAt) {
     int size = rows.getFirst().design.length;
     double[] coefficients = new double[size];
     double events = rows.stream().mapToDouble(x -> x.design[0] * x.cell.countUnits(1)).sum();
@@ -42,7 +46,7 @@ record GeneralizedLinearModel(List<Row> rows, boolean isLogistic) {
         iteration++) {
       double[][] information = new double[size][size];
       double[] score = new double[size];
-      for (Row row : rows) {
+      for (Row row : modelAt.apply(coefficients).rows) {
         double mean = computeMean(row, coefficients);
         addOuterProduct(information, row.design, row.cell.exposure() * computeSlope(mean));
         addMultiple(score, row.design, row.cell.countUnits(1) - row.cell.exposure() * mean);
@@ -115,6 +119,9 @@ record GeneralizedLinearModel(List<Row> rows, boolean isLogistic) {
         }
       }
       addMultiple(earlier, vector, weight * cell.fullExposure());
+      if (cell.completedRows().length > 0) {
+        visitor.accept(earlier);
+      }
     }
   }
 

@@ -2,13 +2,18 @@ package org.ruvale.query.result;
 
 import static org.hipparchus.linear.MatrixUtils.createRealIdentityMatrix;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.hipparchus.linear.DiagonalMatrix;
 import org.hipparchus.linear.RealMatrix;
 import org.ruvale.query.measure.BoundedValue;
 import org.ruvale.query.measure.Measure;
@@ -20,8 +25,8 @@ import org.ruvale.query.result.PatternTable.Cell;
 import tools.jackson.databind.node.ObjectNode;
 
 /**
- * The logistic, Poisson or Cox fit of one group; a Cox model is a Poisson model with one level for
- * each interval. A level whose events the noise hides is left out with its units. A level with too
+ * The logistic, Poisson or Cox fit of one group. A level whose events the noise hides is left out
+ * with its units, and so are a Cox model's intervals after the end of follow-up. A level with too
  * few events to release stays in the fit, and only its coefficient is null.
  */
 final class PatternEstimator {
@@ -30,6 +35,12 @@ final class PatternEstimator {
 
   /** A coefficient's information must exceed its noise by this many standard deviations. */
   private static final double MIN_SIGNAL_TO_NOISE = 4;
+
+  /** What a standard error gains, relative to itself, where a count equals its threshold. */
+  private static final double SELECTION_WIDENING = 1;
+
+  /** Fewer units than this many standard deviations of their noise may be none. */
+  private static final double MAX_EMPTY_DEVIATIONS = 3;
 
   private static final int NUMBER = -1;
 
@@ -44,6 +55,7 @@ final class PatternEstimator {
   private final int[] levelCounts;
   private final List<Cell> cells;
   private final List<BitSet> omittedLevels = new ArrayList<>();
+  private final Set<Cell> emptyCells = Sets.newIdentityHashSet();
   private List<Cell> keptCells;
 
   PatternEstimator(Measure.PatternRegression measure, Released released) {
@@ -61,16 +73,22 @@ final class PatternEstimator {
     double maxOmittedCount =
         MAX_OMITTED_DEVIATIONS
             * Math.sqrt(Math.max(0, total.count) + released.getCountVariance(total.termCount));
-    boolean describesCohort = omitRareLevels() <= maxOmittedCount && !keptCells.isEmpty();
+    double emptyCount = measure.model() == Model.COX ? omitEmptyPatterns() : 0;
+    double lateCount = omitUnfollowedIntervals();
+    boolean describesCohort =
+        emptyCount + lateCount + omitRareLevels() <= maxOmittedCount && !keptCells.isEmpty();
     // Without the omitted levels, the difference from another count would give their few units.
-    double count = cells.stream().mapToDouble(x -> x.countUnits(0) + x.countUnits(1)).sum();
+    double count = countUnits(cells);
     cell.put("count", Math.round(count)).set("terms", RegressionFit.formatTerms(measure));
     if (!describesCohort) {
       RegressionFit.writeNoFit(
           cell,
           ratioField,
-          "the cohort is too small for this epsilon: the noise hides the events of so many levels"
-              + " that a fit without them would be biased; use fewer covariates, levels or bins");
+          lateCount > maxOmittedCount
+              ? Estimates.COARSE_BINS
+              : "the cohort is too small for this epsilon: the noise hides the events of so many"
+                  + " levels that a fit without them would be biased; use fewer covariates, levels"
+                  + " or bins");
       return;
     }
     List<Column> columns = listColumns();
@@ -78,12 +96,74 @@ final class PatternEstimator {
         new GeneralizedLinearModel(
             cells.stream().map(x -> new Row(x, createDesignRow(x, columns))).toList(),
             measure.model() == Model.LOGISTIC);
-    Optional<Solution> solution = model.fitCoefficients();
+    Optional<PartialLikelihood> cox =
+        Optional.ofNullable(measure.followUp())
+            .filter(_ -> measure.model() == Model.COX)
+            .map(followUp -> new PartialLikelihood(model.rows(), followUp));
+    Function<double[], GeneralizedLinearModel> modelAt =
+        coefficients -> cox.map(x -> x.profileBaseline(coefficients)).orElse(model);
+    Optional<Solution> solution = model.fitCoefficients(modelAt);
     if (solution.isEmpty()) {
       RegressionFit.writeNoFit(cell, ratioField, Estimates.UNSTABLE_FIT);
       return;
     }
-    summarizeFit(model, solution.get(), columns).writeFit(cell, ratioField);
+    double[] coefficients = solution.get().coefficients();
+    double[] biases =
+        cox.map(x -> x.estimateBias(solution.get())).orElse(new double[coefficients.length]);
+    summarizeFit(modelAt.apply(coefficients), solution.get(), columns, biases)
+        .writeFit(cell, ratioField);
+  }
+
+  /**
+   * Leaves out the patterns that the noise does not distinguish from empty ones, each alone and all
+   * together, and returns a low estimate of their events. An impossible pattern, such as two stages
+   * at once, has a high predicted risk that multiplies its noise in every risk set.
+   */
+  private double omitEmptyPatterns() {
+    int intervalCount = levelCounts[levelCounts.length - 1];
+    double deviation = Math.sqrt(released.getCountVariance(4 * intervalCount + 1));
+    List<List<Cell>> patterns =
+        Lists.partition(cells, intervalCount).stream()
+            .filter(pattern -> countUnits(pattern) < MAX_EMPTY_DEVIATIONS * deviation)
+            .toList();
+    List<Cell> members = patterns.stream().flatMap(List::stream).toList();
+    double totalDeviation = deviation * Math.sqrt(patterns.size());
+    if (countUnits(members) >= MAX_EMPTY_DEVIATIONS * totalDeviation) {
+      return 0;
+    }
+    emptyCells.addAll(members);
+    keptCells = cells.stream().filter(x -> hasKeptLevels(x, levelCounts.length)).toList();
+    return Math.max(0, members.stream().mapToDouble(x -> x.countUnits(1)).sum() - totalDeviation);
+  }
+
+  private static double countUnits(List<Cell> members) {
+    return members.stream().mapToDouble(x -> x.countUnits(0) + x.countUnits(1)).sum();
+  }
+
+  /**
+   * Ends a Cox model's follow-up at the first interval whose mean risk set the noise hides, and
+   * returns a low estimate of the events from there on.
+   */
+  private double omitUnfollowedIntervals() {
+    int term = levelCounts.length - 1;
+    for (int interval = 0;
+        interval < levelCounts[term] && measure.model() == Model.COX;
+        interval++) {
+      int first = interval;
+      double meanAtRisk =
+          keptCells.stream()
+              .filter(x -> x.levels()[term] == first)
+              .mapToDouble(x -> x.exposure() / x.fullExposure())
+              .sum();
+      Support later = measureSupport(term, other -> other >= first);
+      double deviation = Math.sqrt(released.getCountVariance(later.termCount));
+      if (meanAtRisk <= MIN_SIGNAL_TO_NOISE * deviation) {
+        omittedLevels.get(term).set(first, levelCounts[term]);
+        keptCells = cells.stream().filter(x -> hasKeptLevels(x, levelCounts.length)).toList();
+        return Math.max(0, later.count - deviation);
+      }
+    }
+    return 0;
   }
 
   /** Leaves out levels until all others are estimable, and returns the events that they had. */
@@ -92,13 +172,12 @@ final class PatternEstimator {
     int previousSize;
     do {
       previousSize = keptCells.size();
-      for (int term = 0; term < levelCounts.length; term++) {
+      for (int term = 0; term < measure.covariates().size(); term++) {
         for (int level = 0; level < levelCounts[term] && !isNumber(term); level++) {
           Support support = measureLevel(term, level);
           if (support.termCount > 0 && !isEstimable(support)) {
             omittedLevels.get(term).set(level);
-            // Partial likelihood does not depend on which intervals it covers.
-            omittedCount += term < measure.covariates().size() ? Math.max(0, support.count) : 0;
+            omittedCount += Math.max(0, support.count);
             keptCells = cells.stream().filter(x -> hasKeptLevels(x, levelCounts.length)).toList();
           }
         }
@@ -110,7 +189,7 @@ final class PatternEstimator {
   /** The first level of a term that is not left out is the reference of the fit. */
   private List<Column> listColumns() {
     var columns = new ArrayList<Column>();
-    for (int term = 0; term < levelCounts.length; term++) {
+    for (int term = 0; term < measure.covariates().size(); term++) {
       BitSet omitted = omittedLevels.get(term);
       if (isNumber(term)) {
         if (isEstimable(measureVariation(term))) {
@@ -142,7 +221,7 @@ final class PatternEstimator {
 
   /** Adds the noise to the covariance, and converts levels to the numbers' own units. */
   private RegressionFit summarizeFit(
-      GeneralizedLinearModel model, Solution solution, List<Column> columns) {
+      GeneralizedLinearModel model, Solution solution, List<Column> columns, double[] biases) {
     RealMatrix inverse = solution.inverseInformation();
     double noise = released.getCountVariance(1);
     double dispersion =
@@ -155,11 +234,10 @@ final class PatternEstimator {
                     .multiply(model.computeScoreNoise(solution.coefficients()))
                     .multiply(inverse)
                     .scalarMultiply(noise));
-    double binningBias = PatternTable.estimateBinningBias(cells);
     for (int index = 1; index <= columns.size(); index++) {
-      double bias = binningBias * solution.coefficients()[index];
-      covariance.addToEntry(index, index, bias * bias);
+      covariance.addToEntry(index, index, biases[index] * biases[index]);
     }
+    RealMatrix widening = new DiagonalMatrix(listSelectionWidenings(columns));
     RealMatrix jacobian = createRealIdentityMatrix(1 + columns.size());
     for (int index = 1; index <= columns.size(); index++) {
       Column column = columns.get(index - 1);
@@ -179,10 +257,46 @@ final class PatternEstimator {
                     > MIN_SIGNAL_TO_NOISE * Math.sqrt(noise * informationNoise[i]);
     return new RegressionFit(
         jacobian.operate(solution.coefficients()),
-        jacobian.multiply(covariance).multiplyTransposed(jacobian),
+        widening
+            .multiply(jacobian)
+            .multiply(covariance)
+            .multiplyTransposed(jacobian)
+            .multiply(widening),
         Arrays.stream(listReleasableIndexes(columns))
             .map(i -> isStable.test(i) ? i : -1)
             .toArray());
+  }
+
+  /**
+   * Returns the factor of each standard error, with the intercept's first. A coefficient is shown
+   * if its level and the reference pass a threshold, so near it chance has often raised them.
+   */
+  private double[] listSelectionWidenings(List<Column> columns) {
+    double[] widenings = new double[1 + columns.size()];
+    widenings[0] = computeSelectionWidening(measureSupport(0, _ -> true));
+    for (int index = 1; index < widenings.length; index++) {
+      Column column = columns.get(index - 1);
+      double reference =
+          computeSelectionWidening(
+              column.level == NUMBER
+                  ? measureVariation(column.term)
+                  : measureLevel(column.term, 0));
+      widenings[0] = Math.max(widenings[0], reference);
+      widenings[index] =
+          column.level == NUMBER
+              ? reference
+              : Math.max(
+                  reference, computeSelectionWidening(measureLevel(column.term, column.level)));
+    }
+    return widenings;
+  }
+
+  private double computeSelectionWidening(Support support) {
+    double overshoot = Math.max(0, support.count - released.getThreshold(support.termCount));
+    double variance =
+        Math.max(1, support.count) * released.getDesignEffect()
+            + released.getCountVariance(support.termCount);
+    return 1 + SELECTION_WIDENING * StrictMath.exp(-overshoot * overshoot / (2 * variance));
   }
 
   /** A coefficient and its standard error give the counts of its level and of the reference. */
@@ -247,7 +361,8 @@ final class PatternEstimator {
   }
 
   private boolean hasKeptLevels(Cell cell, int termCount) {
-    return IntStream.range(0, termCount).noneMatch(x -> omittedLevels.get(x).get(cell.levels()[x]));
+    return !emptyCells.contains(cell)
+        && IntStream.range(0, termCount).noneMatch(x -> omittedLevels.get(x).get(cell.levels()[x]));
   }
 
   private boolean isNumber(int term) {

@@ -3,7 +3,6 @@ package org.ruvale.query.result;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.ruvale.query.fit.BinningBias;
 import org.ruvale.query.measure.FollowUp;
 import org.ruvale.query.measure.Measure;
 
@@ -22,6 +21,8 @@ final class PatternTable {
    * @param exitExposure the exposure of a unit of an {@code elapsed} statistic
    * @param exitCounts the units that leave here, by event value: those without exposure, if the
    *     model has times, and those with {@code exitExposure}
+   * @param completedRows in a Cox model's last interval, the further statistic of the units that
+   *     are followed to its end; {@code exitCounts} includes them. Otherwise empty.
    * @param exposure of the units that leave here or later
    */
   record Cell(
@@ -29,7 +30,12 @@ final class PatternTable {
       double fullExposure,
       double exitExposure,
       double[][] exitCounts,
+      double[] completedRows,
       double exposure) {
+    double countCompleted() {
+      return Arrays.stream(completedRows).sum();
+    }
+
     double countUnits(int event) {
       return exitCounts[event].length == 1
           ? exitCounts[event][0]
@@ -76,22 +82,6 @@ final class PatternTable {
     return dispersion > 1 ? dispersion : 1;
   }
 
-  /** Returns the relative bias of {@link BinningBias}, from the crude hazard of each interval. */
-  static double estimateBinningBias(List<Cell> cells) {
-    int last = cells.getLast().levels.length - 1;
-    double[] widths = new double[cells.getLast().levels[last] + 1];
-    double[] events = new double[widths.length];
-    double[] exposures = new double[widths.length];
-    for (Cell cell : cells) {
-      widths[cell.levels[last]] = cell.fullExposure;
-      events[cell.levels[last]] += cell.countUnits(1);
-      exposures[cell.levels[last]] += cell.exposure;
-    }
-    double[] hazards = new double[widths.length];
-    Arrays.setAll(hazards, i -> exposures[i] > 0 ? widths[i] * events[i] / exposures[i] : 0);
-    return BinningBias.estimateRelativeBias(widths, hazards, events);
-  }
-
   /** Returns the cells in row-major order, so that a pattern's intervals are consecutive. */
   static List<Cell> readCells(
       Measure.PatternRegression measure, int[] levelCounts, Released released) {
@@ -114,6 +104,11 @@ final class PatternTable {
             (double) released.values()[2 * partCount * index + row] / released.part().unitWeight();
       }
       int interval = levels[levels.length - 1];
+      double[] completed = {};
+      if (measure.model() == Measure.Model.COX && interval == levelCounts[levels.length - 1] - 1) {
+        long value = released.values()[2 * partCount * cellCount + index / (interval + 1)];
+        completed = new double[] {(double) value / released.part().unitWeight()};
+      }
       double full = 1;
       double exit = 1;
       if (followUp != null) {
@@ -121,9 +116,13 @@ final class PatternTable {
         full = yearsPerStep * followUp.widths().get(interval);
         exit = yearsPerStep * followUp.getUnitWeight() / followUp.getStepWeight(interval);
       }
+      for (double count : completed) {
+        counts[0][0] += count * (1 - full / exit);
+        counts[0][1] += count * full / exit;
+      }
       double exposure =
           laterCount * full + (counts[0][partCount - 1] + counts[1][partCount - 1]) * exit;
-      var cell = new Cell(levels, full, exit, counts, exposure);
+      var cell = new Cell(levels, full, exit, counts, completed, exposure);
       cells.add(cell);
       laterCount = interval == 0 ? 0 : laterCount + cell.countUnits(0) + cell.countUnits(1);
     }

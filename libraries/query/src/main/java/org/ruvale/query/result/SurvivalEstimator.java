@@ -97,8 +97,12 @@ final class SurvivalEstimator {
     if (!removesCensored) {
       pooledCensored = pooledCensored.plus(censored);
     }
+    Count atLastStep = sumRows(firstRow + 2 * size, rowCount);
     hasFollowUp =
-        hasFollowUp && addHazard(measure.widths().get(index), firstRow, atRisk, removesCensored);
+        hasFollowUp
+            && released.isEstimable(
+                (double) atLastStep.value, released.getCountVariance(atLastStep.termCount))
+            && addHazard(measure.widths().get(index), firstRow, atRisk, removesCensored);
 
     boolean showsEvents = hasEvents && startsPool;
     boolean showsCensored = hasCensored && provesMinimum(later.plus(pooledCensored));
@@ -118,7 +122,7 @@ final class SurvivalEstimator {
     }
   }
 
-  /** Returns false if follow-up ends too long before the end of the interval. */
+  /** Returns false if the noise hides the units at risk in too many subintervals. */
   private boolean addHazard(List<Long> widths, int firstRow, long atRisk, boolean removesCensored) {
     double maxSurplus =
         pooledCensored.termCount == 0 ? 0 : released.getThreshold(pooledCensored.termCount);

@@ -15,6 +15,9 @@ final class Fits {
 
   private static final double MAX_CONDITION_NUMBER = 1e7;
 
+  /** The gradient of a log-likelihood, and its negative Hessian. */
+  record Derivatives(RealVector score, RealMatrix information) {}
+
   private Fits() {}
 
   /** Inverts a positive semidefinite matrix, unless it is nearly singular at unit diagonal. */

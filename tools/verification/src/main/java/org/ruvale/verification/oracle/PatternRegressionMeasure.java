@@ -3,6 +3,7 @@ package org.ruvale.verification.oracle;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.hipparchus.linear.ArrayRealVector;
 import org.hipparchus.linear.LUDecomposition;
@@ -14,10 +15,10 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * A logistic, Poisson or Cox model: maximum likelihood on the whole cohort, with exact values. The
- * keys are the event, the factors, the numbers, and the interval in which follow-up ends.
+ * keys are the event, the factors, the numbers, and a Cox model's time.
  *
  * @param terms the event, then the covariates
- * @param bins the intervals of constant baseline hazard; null for a logistic model
+ * @param bins their outer edges bound the follow-up; null for a logistic model
  */
 record PatternRegressionMeasure(
     List<Term> terms, String time, @Nullable Bins bins, boolean isCox, String ratioField)
@@ -27,13 +28,20 @@ record PatternRegressionMeasure(
 
   private static final double MAX_POISSON_DISPERSION = 10;
 
-  /** The most that a Cox model's error allows for its intervals, relative to the coefficient. */
+  /** The standard errors by which grouped times may move a Cox estimate in one sample. */
+  private static final double MAX_GROUPING_ERROR = 0.35;
+
+  /** The most that a Cox model's error allows for grouped times, relative to the coefficient. */
   private static final double MAX_BINNING_BIAS = 0.25;
+
+  /** Below this multiple of the minimum cell size, a standard error may be up to doubled. */
+  private static final double MARGINAL_SUPPORT_RATIO = 4.5;
 
   /** Keeps the fit finite where a level has no events or no units. */
   private static final double RIDGE = 1e-7;
 
-  private record Observation(RealVector design, double events, double exposure) {}
+  private record Observation(
+      RealVector design, long unitCount, boolean hasEvent, double exposure, double time) {}
 
   static PatternRegressionMeasure create(JsonNode definition, ExpressionTranslator expressions) {
     String time = expressions.translatePersonExpression(definition.path("time"));
@@ -73,9 +81,9 @@ record PatternRegressionMeasure(
           .forEach(term -> keys.add(term.sql()));
     }
     keys.add(
-        bins == null
+        bins == null || !isCox
             ? "0"
-            : "greatest(0, least(%s, %d))".formatted(bins.formatIndex(time), bins.getCount() - 1));
+            : "least(%s, %s)".formatted(time, bins.edges().getLast().toPlainString()));
     return keys;
   }
 
@@ -105,19 +113,18 @@ record PatternRegressionMeasure(
     cell.getField("count").expectCount(strata.countUnits(), termCount);
     List<DesignColumn> columns = DesignColumn.readColumns(cell, terms, strata, !isCox);
     List<Observation> observations = listObservations(columns, strata);
-    int size = observations.getFirst().design.getDimension();
+    int first = isCox ? 1 : 0;
+    int size = columns.size() - first;
+    Function<RealVector, Fits.Derivatives> likelihood = createLikelihood(observations);
     RealVector coefficients = new ArrayRealVector(size);
     RealMatrix information = MatrixUtils.createRealMatrix(size, size);
     for (int iteration = 0; iteration < ITERATION_COUNT; iteration++) {
-      RealVector score = coefficients.mapMultiply(-RIDGE);
-      information = MatrixUtils.createRealIdentityMatrix(size).scalarMultiply(RIDGE);
-      for (Observation next : observations) {
-        double rate = Math.exp(next.design.dotProduct(coefficients));
-        double mean = bins == null ? rate / (1 + rate) : rate;
-        double weight = next.exposure * (bins == null ? mean * (1 - mean) : mean);
-        score.combineToSelf(1, next.events - next.exposure * mean, next.design);
-        information = information.add(next.design.outerProduct(next.design.mapMultiply(weight)));
-      }
+      Fits.Derivatives derivatives = likelihood.apply(coefficients);
+      RealVector score = derivatives.score().combine(1, -RIDGE, coefficients);
+      information =
+          MatrixUtils.createRealIdentityMatrix(size)
+              .scalarMultiply(RIDGE)
+              .add(derivatives.information());
       RealVector step = new LUDecomposition(information, 0).getSolver().solve(score);
       double change =
           observations.stream()
@@ -129,9 +136,7 @@ record PatternRegressionMeasure(
         break;
       }
     }
-    int first = isCox ? 1 : 0;
-    int last = columns.size() - 1;
-    RealVector expected = coefficients.getSubVector(first, last + 1 - first);
+    RealVector expected = coefficients;
     Fits.checkCoverage(cell, expected);
     for (int index = 0; index < released.size(); index++) {
       if (released.get(index).isNumber()) {
@@ -139,17 +144,67 @@ record PatternRegressionMeasure(
         cell.getField(ratioField).getElement(index).expectEstimate(ratio, 1e-6 * ratio);
       }
     }
-    if (cell.noise().isExact(1e4) && hasOnlyCommonLevels(cell, columns, strata)) {
+    long levelSupport = countLevelSupport(columns, strata);
+    // No level is left out then, so the fit must be the exact one.
+    if (cell.noise().isExact(1e4)
+        && (!cell.node().has("warning") || terms.stream().noneMatch(Term::numeric))
+        && (double) levelSupport >= cell.noise().getCertainCount(1)) {
+      double maxWidening =
+          levelSupport < MARGINAL_SUPPORT_RATIO * CellCheck.MIN_CELL_SIZE * cell.noise().unitLimit()
+              ? 2
+              : 1;
       Fits.invertIfWellConditioned(information)
-          .ifPresent(inverse ->
-              Fits.checkEstimates(
-                  cell,
-                  expected,
-                  inverse.getSubMatrix(first, last, first, last),
-                  bins == null || bins.getCount() > 1 ? 1 : MAX_POISSON_DISPERSION,
-                  bins != null && bins.getCount() > 1 ? MAX_BINNING_BIAS : 0,
-                  getTolerance(columns)));
+          .ifPresent(inverse -> checkExactFit(cell, columns, expected, inverse, maxWidening));
     }
+  }
+
+  private void checkExactFit(
+      CellCheck cell,
+      List<DesignColumn> columns,
+      RealVector expected,
+      RealMatrix covariance,
+      double maxWidening) {
+    if (!isCox) {
+      double maxDispersion =
+          maxWidening * maxWidening * (bins == null ? 1 : MAX_POISSON_DISPERSION);
+      Fits.checkEstimates(cell, expected, covariance, maxDispersion, 0, getTolerance(columns));
+      return;
+    }
+    // What a standard error has beyond the sampling error must cover the distance from the truth.
+    for (int index = 0; index < expected.getDimension(); index++) {
+      double error = Math.sqrt(cell.noise().unitLimit() * covariance.getEntry(index, index));
+      double coefficient = expected.getEntry(index);
+      CellCheck releasedError = cell.getField("standard_errors").getElement(index);
+      releasedError.expectRange(
+          0.9 * error, maxWidening * Math.hypot(2 * error, MAX_BINNING_BIAS * coefficient));
+      double allowance =
+          Math.sqrt(Math.max(0, Math.pow(releasedError.node().asDouble(0), 2) - error * error));
+      cell.getField("coefficients")
+          .getElement(index)
+          .expectEstimate(coefficient, MAX_GROUPING_ERROR * error + 1.96 * allowance);
+    }
+  }
+
+  private Function<RealVector, Fits.Derivatives> createLikelihood(List<Observation> observations) {
+    if (isCox) {
+      var likelihood = new CoxLikelihood();
+      observations.forEach(x -> likelihood.addExit(x.time, x.design, x.unitCount, x.hasEvent));
+      return likelihood::computeDerivatives;
+    }
+    return coefficients -> {
+      int size = coefficients.getDimension();
+      RealVector score = new ArrayRealVector(size);
+      RealMatrix information = MatrixUtils.createRealMatrix(size, size);
+      for (Observation next : observations) {
+        double rate = Math.exp(next.design.dotProduct(coefficients));
+        double mean = bins == null ? rate / (1 + rate) : rate;
+        double weight = next.exposure * (bins == null ? mean * (1 - mean) : mean);
+        score.combineToSelf(
+            1, (next.hasEvent ? next.unitCount : 0) - next.exposure * mean, next.design);
+        information = information.add(next.design.outerProduct(next.design.mapMultiply(weight)));
+      }
+      return new Fits.Derivatives(score, information);
+    };
   }
 
   /** A model with a number or many patterns is fitted in fixed point, on rounded numbers. */
@@ -170,47 +225,35 @@ record PatternRegressionMeasure(
         : eventCount;
   }
 
-  /** Then no level is left out, so the fit must be the exact one. */
-  private boolean hasOnlyCommonLevels(CellCheck cell, List<DesignColumn> columns, Strata strata) {
-    var levels = new ArrayList<Strata>();
+  /** Returns the least support of any level of a factor, or of the cohort. */
+  private long countLevelSupport(List<DesignColumn> columns, Strata strata) {
+    var levels = new ArrayList<>(List.of(strata));
     for (int keyIndex = 1; keyIndex < terms.size(); keyIndex++) {
       DesignColumn.listLevels(keyIndex, columns).forEach(x -> levels.add(strata.selectStrata(x)));
     }
-    for (int interval = 0; bins != null && interval < bins.getCount(); interval++) {
-      levels.add(strata.selectKey(terms.size(), interval));
-    }
-    return (!cell.node().has("warning") || terms.stream().noneMatch(Term::numeric))
-        && levels.stream()
-            .allMatch(x -> (double) countSupport(x) >= cell.noise().getCertainCount(1));
+    return levels.stream().mapToLong(this::countSupport).min().orElseThrow();
   }
 
-  /** A stratum has one observation for each interval that its units enter. */
+  /** Returns one observation for each stratum. A Cox model's design has no intercept. */
   private List<Observation> listObservations(List<DesignColumn> columns, Strata strata) {
     int factorCount = (int) terms.stream().filter(term -> !term.numeric()).count();
     var observations = new ArrayList<Observation>();
     for (Stratum stratum : strata.elements()) {
-      int exit = (int) stratum.readNumber(terms.size());
-      double count = (double) stratum.unitCount();
-      for (int interval = 0; interval <= exit; interval++) {
-        RealVector design =
-            new ArrayRealVector(columns.size() + (bins == null ? 0 : bins.getCount() - 1));
-        for (int index = 0; index < columns.size(); index++) {
-          int number = columns.get(index).numberIndex();
-          design.setEntry(
-              index,
-              number > 0
-                  ? stratum.readNumber(factorCount + number - 1)
-                  : columns.get(index).isActive(stratum) ? 1 : 0);
-        }
-        design.setEntry(interval == 0 ? 0 : columns.size() + interval - 1, 1);
-        double exposure = count;
-        if (bins != null) {
-          double ends = interval < exit ? count * bins.getEdge(interval + 1) : stratum.sums()[0];
-          exposure = (ends - count * bins.getEdge(interval)) / DAYS_PER_YEAR;
-        }
-        observations.add(
-            new Observation(design, interval == exit && stratum.isTrue(0) ? count : 0, exposure));
-      }
+      double[] design =
+          columns.stream()
+              .skip(isCox ? 1 : 0)
+              .mapToDouble(column ->
+                  column.numberIndex() > 0
+                      ? stratum.readNumber(factorCount + column.numberIndex() - 1)
+                      : column.isActive(stratum) ? 1 : 0)
+              .toArray();
+      observations.add(
+          new Observation(
+              new ArrayRealVector(design),
+              stratum.unitCount(),
+              stratum.isTrue(0),
+              bins == null ? (double) stratum.unitCount() : stratum.sums()[0] / DAYS_PER_YEAR,
+              stratum.readNumber(terms.size())));
     }
     return observations;
   }

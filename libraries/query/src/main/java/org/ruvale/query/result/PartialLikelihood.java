@@ -1,0 +1,220 @@
+package org.ruvale.query.result;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.hipparchus.linear.ArrayRealVector;
+import org.hipparchus.linear.RealVector;
+import org.ruvale.query.fit.BinningBias;
+import org.ruvale.query.measure.FollowUp;
+import org.ruvale.query.result.GeneralizedLinearModel.Row;
+import org.ruvale.query.result.GeneralizedLinearModel.Solution;
+import org.ruvale.query.result.PatternTable.Cell;
+
+/**
+ * Cox's partial likelihood on a {@link PatternTable}. Each interval's events are compared with its
+ * own risk set, so the score is linear in the events, and an interval needs no minimum of them.
+ *
+ * <p>The risk set is the interval's exposure. If the hazard falls within the interval, the events
+ * are earlier than the exposure on average, and the units that leave were at risk for more of them.
+ * So each exit is shifted by the difference of the two mean times.
+ */
+final class PartialLikelihood {
+  /** The allowance for the error of a shift, relative to the shift. */
+  private static final double RELATIVE_SHIFT_ERROR = 0.5;
+
+  /**
+   * The allowance, in interval widths, for changes of the hazard that leave the mean time equal.
+   */
+  private static final double ABSOLUTE_SHIFT_ERROR = 0.015;
+
+  /** The same for the censorings' moment, which is 1.5 times as large if they are simultaneous. */
+  private static final double RELATIVE_MOMENT_ERROR = 0.5;
+
+  /** A larger shift would give an early exit a negative exposure. */
+  private static final double MAX_SHIFT = 0.2;
+
+  /** The mean time of an interval's events minus that of its exposure, in interval widths. */
+  private record Shift(double value, double error) {}
+
+  /**
+   * One interval at given coefficients.
+   *
+   * @param hazard the events divided by the shifted exposure, weighted by relative risk
+   * @param mean of the design rows, with the same weights
+   */
+  private record RiskSet(double events, Shift shift, double hazard, RealVector mean) {}
+
+  private final List<Row> rows;
+  private final FollowUp followUp;
+  private final int intervalCount;
+
+  PartialLikelihood(List<Row> rows, FollowUp followUp) {
+    this.rows = rows;
+    this.followUp = followUp;
+    intervalCount = followUp.widths().size();
+  }
+
+  /**
+   * Returns the Poisson model whose score and information at {@code coefficients} are those of the
+   * partial likelihood: its rows are centred, and its exposures include the baseline hazard.
+   */
+  GeneralizedLinearModel profileBaseline(double[] coefficients) {
+    List<RiskSet> riskSets = listRiskSets(coefficients);
+    var profiled = new ArrayList<Row>();
+    for (Row row : rows) {
+      RiskSet riskSet = riskSets.get(profiled.size() % intervalCount);
+      Cell cell = row.cell();
+      if (row.design()[0] == 0) {
+        profiled.add(row);
+        continue;
+      }
+      double[] centred = new ArrayRealVector(row.design()).subtract(riskSet.mean).toArray();
+      centred[0] = 1;
+      double factor =
+          riskSet.hazard
+              * computeRisk(row.design(), coefficients)
+              / computeRisk(centred, coefficients);
+      profiled.add(
+          new Row(
+              new Cell(
+                  cell.levels(),
+                  factor * cell.fullExposure(),
+                  factor * cell.exitExposure(),
+                  cell.exitCounts(),
+                  cell.completedRows(),
+                  factor * shiftExposure(cell, riskSet.shift)),
+              centred));
+    }
+    return new GeneralizedLinearModel(profiled, false);
+  }
+
+  /** Returns each coefficient's allowance for the unknown times within intervals and time steps. */
+  double[] estimateBias(Solution solution) {
+    double[] coefficients = solution.coefficients();
+    List<RiskSet> riskSets = listRiskSets(coefficients);
+    double[] biases = new double[coefficients.length];
+    double[] hazards = new double[intervalCount];
+    for (int interval = 0; interval < intervalCount; interval++) {
+      RiskSet riskSet = riskSets.get(interval);
+      RealVector gradient = new ArrayRealVector(coefficients.length);
+      double exposure = 0;
+      for (Row row : listRows(interval)) {
+        double weight =
+            riskSet.hazard * computeRisk(row.design(), coefficients) * getExitWeight(row.cell());
+        gradient.combineToSelf(1, weight, new ArrayRealVector(row.design()).subtract(riskSet.mean));
+        exposure += row.cell().exposure() / row.cell().fullExposure();
+      }
+      RealVector influence = solution.inverseInformation().operate(gradient);
+      Arrays.setAll(biases, i -> biases[i] + riskSet.shift.error * Math.abs(influence.getEntry(i)));
+      hazards[interval] = exposure > 0 ? riskSet.events / exposure : 0;
+    }
+    double tieBias =
+        BinningBias.estimateTieBias(
+            followUp.widths().stream().mapToDouble(x -> x).toArray(),
+            hazards,
+            riskSets.stream().mapToDouble(RiskSet::events).toArray());
+    Arrays.setAll(biases, i -> biases[i] + tieBias * Math.abs(coefficients[i]));
+    return biases;
+  }
+
+  private List<RiskSet> listRiskSets(double[] coefficients) {
+    return IntStream.range(0, intervalCount)
+        .mapToObj(interval -> createRiskSet(listRows(interval), coefficients))
+        .toList();
+  }
+
+  /** Returns the rows of {@code interval} that are not left out. */
+  private List<Row> listRows(int interval) {
+    return IntStream.iterate(interval, i -> i < rows.size(), i -> i + intervalCount)
+        .mapToObj(rows::get)
+        .filter(row -> row.design()[0] != 0)
+        .toList();
+  }
+
+  /** The hazard is NaN if the noise leaves {@code members} without a positive weight. */
+  private static RiskSet createRiskSet(List<Row> members, double[] coefficients) {
+    Shift shift = estimateShift(members, coefficients);
+    RealVector sum = new ArrayRealVector(coefficients.length);
+    double events = 0;
+    for (Row row : members) {
+      double weight = computeRisk(row.design(), coefficients) * shiftExposure(row.cell(), shift);
+      sum.combineToSelf(1, weight, new ArrayRealVector(row.design(), false));
+      events += row.cell().countUnits(1);
+    }
+    double total = sum.getEntry(0);
+    return new RiskSet(
+        events, shift, total > 0 ? events / total : Double.NaN, sum.mapDivide(total));
+  }
+
+  private static Shift estimateShift(List<Row> members, double[] coefficients) {
+    double events = 0;
+    double eventTime = 0;
+    double[] weightedEvents = new double[2];
+    double censoredMoment = 0;
+    double exposure = 0;
+    for (Row row : members) {
+      Cell cell = row.cell();
+      double risk = computeRisk(row.design(), coefficients);
+      events += cell.countUnits(1);
+      eventTime += cell.exitCounts()[1][1];
+      Arrays.setAll(weightedEvents, i -> weightedEvents[i] + risk * cell.exitCounts()[1][i]);
+      censoredMoment += risk * estimateCensoredMoment(cell);
+      exposure += risk * cell.exposure() / cell.fullExposure();
+    }
+    if (events < 1 || exposure <= 0) {
+      return new Shift(0, 0);
+    }
+    double moment = censoredMoment + estimateMoment(weightedEvents[0], weightedEvents[1]);
+    Cell first = members.getFirst().cell();
+    double shift =
+        Math.clamp(eventTime / events * first.exitExposure() / first.fullExposure(), 0, 1)
+            - Math.clamp(0.5 - moment / exposure, 0, 0.5);
+    double error =
+        Math.hypot(
+            Math.hypot(RELATIVE_SHIFT_ERROR * shift, ABSOLUTE_SHIFT_ERROR),
+            RELATIVE_MOMENT_ERROR * Math.clamp(censoredMoment / exposure, 0, 0.5));
+    return new Shift(Math.min(shift, MAX_SHIFT), error);
+  }
+
+  /**
+   * Returns the sum of t(1 - t) / 2 over exits at the fractions t of an interval, given the sums of
+   * 1 - t and of t, for a truncated exponential distribution. The function is odd, so noise does
+   * not bias it in an empty cell.
+   */
+  private static double estimateMoment(double remaining, double elapsed) {
+    if (remaining * elapsed <= 0) {
+      return 0;
+    }
+    double count = remaining + elapsed;
+    double spread = remaining * elapsed / (count * count);
+    return count * (spread - spread * spread / (1 - spread)) / 2;
+  }
+
+  private static double estimateCensoredMoment(Cell cell) {
+    double[] counts = cell.exitCounts()[0];
+    double elapsed = cell.countCompleted() * cell.fullExposure() / cell.exitExposure();
+    return estimateMoment(counts[0] - (cell.countCompleted() - elapsed), counts[1] - elapsed);
+  }
+
+  private static double shiftExposure(Cell cell, Shift shift) {
+    return cell.exposure() - shift.value * getExitWeight(cell);
+  }
+
+  /**
+   * Returns the exposure that {@code cell} loses to a shift of 1. A censoring counts as one event
+   * if it is uniform in the interval, where its moment is 1/12, and not at all at an edge.
+   */
+  private static double getExitWeight(Cell cell) {
+    return cell.fullExposure() * (cell.countUnits(1) + 12 * estimateCensoredMoment(cell));
+  }
+
+  private static double computeRisk(double[] design, double[] coefficients) {
+    double predictor = 0;
+    for (int i = 0; i < coefficients.length; i++) {
+      predictor += design[i] * coefficients[i];
+    }
+    return StrictMath.exp(predictor);
+  }
+}

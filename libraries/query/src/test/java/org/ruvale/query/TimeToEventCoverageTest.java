@@ -1,0 +1,270 @@
+package org.ruvale.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.ruvale.query.TestQueries.compileMeasure;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.hipparchus.distribution.discrete.BinomialDistribution;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.ruvale.query.SurvivalDesign.Person;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Draws cohorts from each {@link SurvivalDesign}, and checks that the released intervals cover the
+ * value that R computes from the population's exact times.
+ */
+@Execution(ExecutionMode.CONCURRENT)
+class TimeToEventCoverageTest {
+  private static final int DESIGN_COUNT = Integer.getInteger("coverage.designs", 30);
+  private static final List<Integer> COHORT_SIZES = List.of(1_000, 5_000, 50_000, 1_000_000);
+
+  private static final Map<String, String> MEASURE_FIELDS =
+      Map.of(
+          "survival", "type: survival",
+          "table", "type: cox_regression, covariates: {d1: d1, d2: d2}",
+          "newton",
+              "type: cox_regression, covariates: {d1: d1, d2: d2, age: {value: age, min: 40, max: 89}}");
+
+  private static JsonNode designValues;
+
+  /** The runs of one estimate. */
+  private record Outcome(String name, int releasedCount, int missCount) {
+    /** A coverage of 95% fails this with a probability below 1e-4. */
+    boolean isNominal() {
+      return releasedCount == 0
+          || missCount
+              <= new BinomialDistribution(releasedCount, 0.05).inverseCumulativeProbability(0.9999);
+    }
+  }
+
+  @BeforeAll
+  static void computeDesignValuesInR(@TempDir Path directory) throws Exception {
+    Path records = directory.resolve("records.csv");
+    Path values = directory.resolve("values.json");
+    Path log = directory.resolve("r.log");
+    var lines = new ArrayList<>(List.of("design,days,died,d1,d2,age,end"));
+    for (int seed = 0; seed < DESIGN_COUNT; seed++) {
+      SurvivalDesign design = SurvivalDesign.drawDesign(seed);
+      String suffix = "," + design.listEdges().getLast();
+      design.createPersons().forEach(x -> lines.add(design.seed() + "," + x.formatCsv() + suffix));
+    }
+    Files.write(records, lines);
+    ProcessBuilder command =
+        new ProcessBuilder(
+                "Rscript", "src/test/r/design_values.R", records.toString(), values.toString())
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile());
+    command.environment().putAll(Map.of("OMP_NUM_THREADS", "1", "OPENBLAS_NUM_THREADS", "1"));
+    assertThat(command.start().waitFor()).as(Files.readString(log)).isZero();
+    designValues = JsonMapper.shared().readTree(values);
+  }
+
+  /** A survival curve whose bins extend past the follow-up has no last estimate. */
+  @ParameterizedTest
+  @CsvSource({"table, 100, 0.99", "newton, 8, 0.9", "survival, 100, 0.6"})
+  void releasedIntervalsCoverInRandomDesigns(String kind, int runCount, double minReleasedShare) {
+    List<List<List<Outcome>>> designs =
+        IntStream.range(0, DESIGN_COUNT)
+            .parallel()
+            .mapToObj(seed -> simulateDesign(SurvivalDesign.drawDesign(seed), kind, runCount))
+            .toList();
+
+    for (int index = 0; index < COHORT_SIZES.size(); index++) {
+      int sizeIndex = index;
+      List<Outcome> outcomes = designs.stream().flatMap(x -> x.get(sizeIndex).stream()).toList();
+      var total =
+          new Outcome(
+              kind + " of " + COHORT_SIZES.get(index),
+              outcomes.stream().mapToInt(Outcome::releasedCount).sum(),
+              outcomes.stream().mapToInt(Outcome::missCount).sum());
+      double releasedShare = (double) total.releasedCount / runCount / outcomes.size();
+      System.out.printf("%s, %.0f%% released%n", total, 100 * releasedShare);
+      assertThat(outcomes.stream().filter(x -> !x.isNominal())).isEmpty();
+      assertThat(total).matches(Outcome::isNominal);
+      if (COHORT_SIZES.get(index) >= 50_000) {
+        assertThat(releasedShare).isGreaterThanOrEqualTo(minReleasedShare);
+      }
+    }
+  }
+
+  /** Nobody is followed beyond day 1,270 of the bins' 1,826. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"[0, 1826] | 0", "[0, 365, 1300] | 1", "[0, 365, 1180] | 2"})
+  void survivalNeedsPersonsAtRiskAtTheEdge(String bins, int expectedCount) {
+    var random = new SplittableRandom(1);
+    CompiledQuery query =
+        compileMeasure("{type: survival, time: days, event: died, bins: %s}".formatted(bins), 1);
+    TestPopulation population =
+        createPopulation(
+            query,
+            _ -> {
+              long eventDay = (long) (2000 * random.nextExponential());
+              long lastDay = random.nextLong(1180, 1271);
+              return new Person(Math.min(eventDay, lastDay), eventDay <= lastDay, false, false, 60);
+            });
+
+    JsonNode cell = population.releaseCell(query, _ -> 1, random);
+
+    assertThat(cell.findValues("survival")).filteredOn(JsonNode::isNumber).hasSize(expectedCount);
+  }
+
+  /** Nine tenths are censored on the first day, and a tenth of the others die on day 200. */
+  @Test
+  void survivalIntervalAllowsForCensoringBeforeTheEventsOfASubinterval() {
+    CompiledQuery query =
+        compileMeasure("{type: survival, time: days, event: died, bins: [0, 1826]}", 1);
+    TestPopulation population =
+        createPopulation(
+            query,
+            index ->
+                new Person(
+                    index % 10 > 0 ? 0 : index % 100 == 0 ? 200 : 2000,
+                    index % 100 == 0,
+                    false,
+                    false,
+                    60));
+
+    JsonNode bounds =
+        population
+            .releaseCell(query, _ -> 1, new SplittableRandom(1))
+            .at("/intervals/0/confidence_interval");
+
+    assertThat(0.9).isBetween(bounds.get(0).asDouble(), bounds.get(1).asDouble());
+  }
+
+  /** The reference level expects about as many events as its threshold, or fewer. */
+  @ParameterizedTest
+  @CsvSource({"1000", "1200", "1400", "1700", "2200"})
+  void logisticIntervalsCoverNearTheThreshold(int cohortSize) {
+    CompiledQuery query =
+        compileMeasure("{type: logistic_regression, outcome: died, covariates: {d1: d1}}", 1);
+    TestPopulation population =
+        createPopulation(
+            query,
+            index ->
+                new Person(
+                    1, index / 2 % (index % 2 == 0 ? 20 : 5) == 0, index % 2 == 1, false, 60));
+    List<Double> expected = List.of(Math.log(1 / 19.0), Math.log(19 / 4.0));
+
+    List<Outcome> outcomes =
+        simulateCohorts("logistic", query, population, expected, cohortSize, 3000);
+
+    assertThat(outcomes).allMatch(x -> x.releasedCount > 0).allMatch(Outcome::isNominal);
+  }
+
+  /** The covariates exclude each other, so the pattern with the highest risk is empty. */
+  @Test
+  void coxFitWithAnImpossiblePatternIsReleasedAndCovers() {
+    CompiledQuery query =
+        compileMeasure(
+            "{type: cox_regression, time: days, event: died, bins: [0, 365, 915],"
+                + " covariates: {d1: d1, d2: d2, old: age >= 65}}",
+            1);
+    var random = new SplittableRandom(1);
+    TestPopulation population =
+        createPopulation(
+            query,
+            index -> {
+              boolean d1 = index % 10 < 2;
+              boolean d2 = index % 10 == 2;
+              double risk = Math.exp(d1 ? 2 : d2 ? 3 : 0);
+              long eventDay = (long) (7000 * random.nextExponential() / risk);
+              long lastDay = random.nextLong(915);
+              return new Person(
+                  Math.min(eventDay, lastDay),
+                  eventDay <= lastDay,
+                  d1,
+                  d2,
+                  random.nextLong(40, 90));
+            });
+
+    List<Outcome> outcomes =
+        simulateCohorts("Cox", query, population, List.of(2.0, 3.0, 0.0), 3_000, 200);
+
+    assertThat(outcomes).allMatch(x -> x.releasedCount >= 198).allMatch(Outcome::isNominal);
+  }
+
+  private static TestPopulation createPopulation(CompiledQuery query, IntFunction<Person> persons) {
+    return new TestPopulation(
+        query.plan(),
+        IntStream.range(0, TestPopulation.SIZE).mapToObj(persons).map(Person::toRecord).toList());
+  }
+
+  /** Returns the outcomes of each of {@link #COHORT_SIZES}. */
+  private static List<List<Outcome>> simulateDesign(
+      SurvivalDesign design, String kind, int runCount) {
+    CompiledQuery query =
+        compileMeasure(
+            "{%s, time: days, event: died, bins: %s}"
+                .formatted(MEASURE_FIELDS.get(kind), design.listEdges()),
+            1);
+    TestPopulation population = createPopulation(query, design.createPersons()::get);
+    List<Double> expected =
+        designValues
+            .at("/%d/%s/values".formatted(design.seed(), kind))
+            .valueStream()
+            .map(JsonNode::asDouble)
+            .toList();
+    return COHORT_SIZES.stream()
+        .map(
+            size -> simulateCohorts(design.toString(), query, population, expected, size, runCount))
+        .toList();
+  }
+
+  private static List<Outcome> simulateCohorts(
+      String name,
+      CompiledQuery query,
+      TestPopulation population,
+      List<Double> expected,
+      int cohortSize,
+      int runCount) {
+    var random = new SplittableRandom(31L * name.hashCode() + cohortSize);
+    int[] releasedCounts = new int[expected.size()];
+    int[] missCounts = new int[expected.size()];
+    for (int run = 0; run < runCount; run++) {
+      JsonNode cell =
+          population.releaseCell(query, TestPopulation.sampleWeights(cohortSize, random), random);
+      for (int index = 0; index < expected.size(); index++) {
+        JsonNode bounds =
+            cell.has("intervals")
+                ? cell.get("intervals")
+                    .get(cell.get("intervals").size() - 1)
+                    .get("confidence_interval")
+                : cell.path("confidence_intervals").path(index);
+        if (bounds.path(0).isNumber()) {
+          double value = expected.get(index);
+          releasedCounts[index]++;
+          missCounts[index] +=
+              bounds.get(0).asDouble() <= value && value <= bounds.get(1).asDouble() ? 0 : 1;
+        } else {
+          assertThat(cell.get("suppressed").asBoolean() || cell.has("warning"))
+              .as("%s gives a reason", cell)
+              .isTrue();
+        }
+      }
+    }
+    return IntStream.range(0, expected.size())
+        .mapToObj(i ->
+            new Outcome(
+                "estimate %d of %d persons in %s".formatted(i, cohortSize, name),
+                releasedCounts[i],
+                missCounts[i]))
+        .toList();
+  }
+}
