@@ -7,6 +7,7 @@
 **Cause.** Readiness meant that the gateway had once seen control's state, and only admitted queries were counted.
 
 **Fix.** A gateway is ready only if control has answered its scan of the open queries within 15 s. Requests that fail to reach the ledger count as failed queries.
+Any node whose own certificate is revoked or removed has the health error `certificate_refused`.
 
 **Test.** `GatewayApiTest.gatewayIsNotReadyWhileControlDoesNotAnswer`.
 

@@ -19,7 +19,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.PortAllocator;
+import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NodeDescriptor;
 import tools.jackson.databind.JsonNode;
 
@@ -100,6 +102,11 @@ class IndependentOperatorsTest {
         authority.resolve("issued/" + worker + ".pem"));
     distributeNetwork();
     assertThat(fetchStates()).containsEntry(worker, "unreachable");
+    NodeDescriptor revoked = NetworkConfig.read(authority.resolve("network.yaml")).getNode(worker);
+    TestCluster.waitUntil(
+        "the worker reports its revocation",
+        Duration.ofMinutes(1),
+        () -> NodeMonitor.fetchHealth(revoked).toString().contains("certificate_refused"));
     ingestPatients("clinic", 45, 50);
     assertThat(countPersons(researcher)).isEqualTo(50);
 

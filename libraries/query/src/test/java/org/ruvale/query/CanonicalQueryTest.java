@@ -42,6 +42,26 @@ class CanonicalQueryTest {
   }
 
   @Test
+  void nestedConnectivesAndTheOrderOfMeasuresDifferOnlyInVersion2() {
+    for (List<String> fields :
+        List.of(
+            List.of("cohort: a AND b AND c", "cohort: (a AND b) AND c"),
+            List.of("cohort: NOT (a OR b OR c)", "cohort: NOT (a OR (b OR c))"),
+            List.of(
+                "measures: {n: {type: count}, r: {type: rate, event: a}}",
+                "measures: {r: {type: rate, event: a}, n: {type: count}}"))) {
+      CanonicalQuery first = CanonicalQuery.read(fields.getFirst(), SETTINGS);
+      CanonicalQuery second = CanonicalQuery.read(fields.getLast(), SETTINGS);
+      assertThat(second.text()).isEqualTo(first.text()).isEqualTo(first.version2Text());
+      assertThat(second.version2Text()).isNotEqualTo(first.version2Text());
+    }
+    assertThat(CanonicalQuery.read("cohort: (a AND b) AND c", SETTINGS).version2Text())
+        .isEqualTo("{\"cohort\":\"(a AND b) AND c\"}");
+    assertThat(CanonicalQuery.read("cohort: (a OR b) AND c", SETTINGS).text())
+        .isEqualTo("{\"cohort\":\"(a OR b) AND c\"}");
+  }
+
+  @Test
   void titleAndEpochAreNotPartOfTheIdentity() {
     CanonicalQuery query = CanonicalQuery.read(COUNT + "title: Table 1\nepoch: 4", SETTINGS);
 

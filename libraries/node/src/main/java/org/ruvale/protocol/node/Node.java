@@ -79,6 +79,12 @@ public final class Node implements AutoCloseable {
         context.tls().getCertificate().getNotAfter().toInstant(),
         context.tls().getAuthority().getNotAfter().toInstant());
     checks.addDiskChecks(context.dataDirectory().toFile()::getUsableSpace);
+    context
+        .getHealth()
+        .addCheck(
+            "certificate_refused",
+            NodeHealth.Severity.ERROR,
+            () -> !context.tls().isMember(context.tls().getCertificate()));
     String trustedAuthorities = context.network().caCertificate();
     context
         .getHealth()

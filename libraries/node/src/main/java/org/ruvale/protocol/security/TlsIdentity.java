@@ -164,7 +164,8 @@ public final class TlsIdentity {
     return network.get().revokedCertificates().contains(peer.getSerialNumber().toString(16));
   }
 
-  private boolean isMember(X509Certificate peer) {
+  /** Returns whether the network description accepts {@code peer}. */
+  public boolean isMember(X509Certificate peer) {
     Principal principal = Principal.fromCertificate(peer);
     return !isRevoked(peer)
         && (principal.role() == Role.ADMIN

@@ -25,16 +25,23 @@ import tools.jackson.databind.node.ObjectNode;
  * What identifies a query in the ledger. It needs no compiler, so it also exists for a query that
  * this release or the current limits would refuse.
  *
- * <p>{@code text} is a stored format: it must never change for a document that a release accepted.
- * A field without a rule here keeps its spelling and order, which can only separate two queries.
+ * <p>Each text is a stored format: it must never change for a document that a release accepted. A
+ * field without a rule here keeps its spelling and order, which can only separate two queries.
  *
  * @param text JSON without {@code title} and {@code epoch}, with the code lists that the query uses
+ * @param version2Text the identity in release 0.2.0, which kept the order of {@code measures} and
+ *     the parentheses in {@code (a AND b) AND c}
  * @param version1Text the identity in release 0.1.0, where {@code L01.x} equalled {@code L01X}
  * @param title empty if the document has none
  * @param namesSites whether the document has {@code sites}
  */
 public record CanonicalQuery(
-    String text, String version1Text, String title, OptionalLong epoch, boolean namesSites) {
+    String text,
+    String version2Text,
+    String version1Text,
+    String title,
+    OptionalLong epoch,
+    boolean namesSites) {
   private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
   private static final int MAX_TITLE_LENGTH = 1000;
 
@@ -49,14 +56,18 @@ public record CanonicalQuery(
     }
     DocumentNode epoch = fields.remove("epoch");
     DocumentNode definitions = fields.remove("code_lists");
-    Formatter formatter = new Formatter(settings);
+    Formatter formatter = new Formatter(settings, false);
     ObjectNode body = Formatter.formatMapping(fields, formatter::formatField);
+    ObjectNode version2Body =
+        Formatter.formatMapping(fields, new Formatter(settings, true)::formatField);
     Map<String, List<String>> codeLists =
         formatter.resolveCodeLists(
             definitions == null ? Map.of() : definitions.readOrderedFields());
     return new CanonicalQuery(
         formatText(body, codeLists),
-        formatText(body, Maps.transformValues(codeLists, CanonicalQuery::normalizeAsVersion1)),
+        formatText(version2Body, codeLists),
+        formatText(
+            version2Body, Maps.transformValues(codeLists, CanonicalQuery::normalizeAsVersion1)),
         title == null ? "" : title.readString(),
         epoch == null
             ? OptionalLong.empty()
@@ -89,7 +100,10 @@ public record CanonicalQuery(
     private final QuerySettings settings;
     private final Set<String> usedCodeLists = new TreeSet<>();
 
-    Formatter(QuerySettings settings) {
+    private final boolean isVersion2;
+
+    Formatter(QuerySettings settings, boolean isVersion2) {
+      this.isVersion2 = isVersion2;
       this.settings = settings;
     }
 
@@ -116,7 +130,11 @@ public record CanonicalQuery(
             formatDefinition(node);
         case "variables", "episodes" ->
             formatMapping(new TreeMap<>(node.readOrderedFields()), (_, x) -> formatDefinition(x));
-        case "group_by", "covariates", "attrition", "measures", "by" ->
+        case "measures" ->
+            formatMapping(
+                isVersion2 ? node.readOrderedFields() : new TreeMap<>(node.readOrderedFields()),
+                (_, x) -> formatDefinition(x));
+        case "group_by", "covariates", "attrition", "by" ->
             formatMapping(node.readOrderedFields(), (_, x) -> formatDefinition(x));
         case "select", "aggregate", "anchor", "type" ->
             JSON.stringNode(Ascii.toLowerCase(node.readString()));
@@ -133,7 +151,7 @@ public record CanonicalQuery(
       }
       Syntax expression = node.readExpression();
       collectCodeLists(expression);
-      return JSON.stringNode(expression.format());
+      return JSON.stringNode((isVersion2 ? expression : expression.flattenConnectives()).format());
     }
 
     private void collectCodeLists(Syntax expression) {

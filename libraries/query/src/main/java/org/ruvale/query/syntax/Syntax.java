@@ -3,6 +3,7 @@ package org.ruvale.query.syntax;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A node of a parsed SQL expression.
@@ -46,6 +47,18 @@ public record Syntax(Kind kind, String text, List<Syntax> children, int offset, 
 
   public Syntax getChild(int index) {
     return children.get(index);
+  }
+
+  /** Returns this tree without the parentheses around an AND in an AND, or an OR in an OR. */
+  Syntax flattenConnectives() {
+    boolean isConnective = kind == Kind.AND || kind == Kind.OR;
+    List<Syntax> operands =
+        children.stream()
+            .map(Syntax::flattenConnectives)
+            .flatMap(child ->
+                isConnective && child.kind == kind ? child.children.stream() : Stream.of(child))
+            .toList();
+    return new Syntax(kind, text, operands, offset, depth);
   }
 
   /** Returns a lower bound of the length of {@link #format}, without building that text. */

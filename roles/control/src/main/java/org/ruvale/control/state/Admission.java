@@ -46,7 +46,9 @@ record Admission(Transaction transaction, ControlLogEntry entry, long logIndex) 
     ByteString identity = QueryTable.getIdentityDigest(request.getQuery());
     List<ControlQuery> submissions =
         Stream.concat(
-                queries.listByIdentity(project.getName(), identity).stream(),
+                Stream.of(request.getVersion2IdentityDigest(), identity)
+                    .distinct()
+                    .flatMap(digest -> queries.listByIdentity(project.getName(), digest).stream()),
                 queries
                     .listByIdentity(project.getName(), request.getVersion1IdentityDigest())
                     .stream()

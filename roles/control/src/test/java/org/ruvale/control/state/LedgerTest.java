@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -230,6 +231,21 @@ class LedgerTest {
 
     assertThat(admitQuery("text", 0, "0.25").getId()).isEqualTo(last.getId());
     assertThat(getProject().getSpent().getEpsilon()).isEqualTo("0.5");
+  }
+
+  @Test
+  void version2IdentityFindsItsOwnEntryFirst() {
+    ControlQuery flat = admitQuery("a AND b AND c", 0, "0.1");
+    ControlQuery nested = admitQuery("(a AND b) AND c", 0, "0.1");
+    Function<String, String> findQueryId =
+        version2Text ->
+            admitQuery(
+                    createAdmission("a AND b AND c", 0, "0.1")
+                        .setVersion2IdentityDigest(ControlDigests.hashQueryText(version2Text)))
+                .getId();
+
+    assertThat(findQueryId.apply("(a AND b) AND c")).isEqualTo(nested.getId());
+    assertThat(findQueryId.apply("a AND (b AND c)")).isEqualTo(flat.getId());
   }
 
   @Test

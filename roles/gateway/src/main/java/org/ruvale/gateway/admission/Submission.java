@@ -26,6 +26,7 @@ public record Submission(
         ControlAdmitQuery.newBuilder()
             .setCredential(credential)
             .setTimeoutMillis(timeout.toMillis())
+            .setVersion2IdentityDigest(ControlDigests.hashQueryText(canonical.version2Text()))
             .setVersion1IdentityDigest(ControlDigests.hashQueryText(canonical.version1Text()))
             .setSitesNamed(canonical.namesSites())
             .setRequiresWholeBatches(true);
