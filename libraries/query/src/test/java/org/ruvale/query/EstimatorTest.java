@@ -193,7 +193,7 @@ class EstimatorTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 50000, true", "0.1, 500, false"})
+  @CsvSource({"1, 50000, true", "0.1, 500, false", "1, 200, false"})
   void standardDeviationIsNullWhereNoiseHidesIt(double epsilon, int cohortSize, boolean isShown) {
     CompiledQuery query =
         compileMeasure("{type: mean, value: pressure, min: 50, max: 300}", epsilon);
@@ -204,7 +204,7 @@ class EstimatorTest {
         Stream.generate(() ->
                 population.releaseCell(
                     query, TestPopulation.sampleWeights(cohortSize, random), random))
-            .limit(50)
+            .limit(500)
             .filter(cell -> cell.has("mean"))
             .toList();
 

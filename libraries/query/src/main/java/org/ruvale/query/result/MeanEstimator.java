@@ -18,8 +18,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The mean and standard deviation of a clamped value. */
 final class MeanEstimator {
-  /** At this ratio of the variance to its noise, a standard deviation is within 30%. */
-  private static final double MIN_SIGNAL_TO_NOISE = 4;
+  /** At this ratio of the variance to its noise, the noise almost never makes up most of it. */
+  private static final double MIN_SIGNAL_TO_NOISE = 8;
 
   private static final double MIN_REMAINING_SHARE = 1e-9;
 
