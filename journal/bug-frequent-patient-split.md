@@ -8,8 +8,9 @@ only that patient was released.
 **Cause.** The linkers treated over 32,768 identical entries, or over 5,000 patient numbers of one identity, as a
 placeholder; a row without `patient_id` counts as its own number. The site checked its limit within one file only.
 
-**Fix.** Identical entries are always compared. The limit of 5,000 counts addresses, which one patient does not have in
-such numbers. A cluster above 32,768 records is divided into the fewest parts. `PatientRecordLimit` counts a patient's
+**Fix.** Identical entries are always compared. The limit of 5,000 does not apply if 100 addresses have half of the
+records, as one patient's do. A first version counted addresses instead, and merged 3,000 patients with a default name and
+two rows each, as a later independent test showed. A cluster above 32,768 records is divided into the fewest parts. `PatientRecordLimit` counts a patient's
 live records at the site, with or without `patient_id`, again under the commit's compare-and-set. Rejection at the site
 alone would not do, since several sites together can pass either limit.
 

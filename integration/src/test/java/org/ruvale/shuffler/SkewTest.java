@@ -128,6 +128,33 @@ class SkewTest {
   }
 
   @Test
+  void keeps3000AddressesWithOneNameAndNoPatientIdApart() throws Exception {
+    List<Identity> identities = new ArrayList<>();
+    for (int person = 0; person < 3_000; person++) {
+      Identity namesake = createNamesake(person);
+      for (String prefix : List.of("a", "b")) {
+        identities.add(
+            new Identity(
+                prefix + person,
+                "",
+                namesake.givenName(),
+                namesake.familyName(),
+                namesake.birthDate(),
+                "F",
+                namesake.street(),
+                namesake.city(),
+                namesake.postalCode(),
+                List.of()));
+      }
+    }
+    appendIdentities(identities);
+    try (TestLinkage linkage = new TestLinkage(directory, sites, 3, 64_000, MergePolicy.DEFAULT)) {
+      linkage.publishDraft(linkage.linkNewRows());
+      assertThat(linkage.readPersons().size()).isEqualTo(3_000);
+    }
+  }
+
+  @Test
   void keeps100000PlaceholderIdentitiesApart() throws Exception {
     List<Identity> identities =
         IntStream.range(0, 100_000)

@@ -203,6 +203,21 @@ class LinkageScenarioTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"3000,2", "300,20"})
+  void separatesManyAddressesOfOneIdentityWithoutPatientNumbers(
+      int personCount, int rowsPerPerson) {
+    String[] lines = new String[personCount * rowsPerPerson];
+    Arrays.setAll(
+        lines,
+        row ->
+            "Vera|Lind|1975-05-19|F|%d High Street|Leeds|LS1 4AB|"
+                .formatted(1 + row / rowsPerPerson));
+    assertThat(clusterLines(LARGE_NETWORK, lines))
+        .isEqualTo(
+            IntStream.range(0, lines.length).map(row -> row - row % rowsPerPerson).toArray());
+  }
+
+  @ParameterizedTest
   @CsvSource({"5100,p1", "20000,p1", "400,", "5100,"})
   void linksAFrequentPatientWhoOftenMoves(int recordCount, @Nullable String patientId) {
     String[] lines = new String[recordCount];

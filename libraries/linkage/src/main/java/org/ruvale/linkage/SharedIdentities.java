@@ -3,6 +3,7 @@ package org.ruvale.linkage;
 import static org.ruvale.linkage.EncodingLayout.ENTRY_WORDS;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -20,11 +21,11 @@ import java.util.List;
  * far fewer groups. An identity is shared if nearly each of its patient numbers is a group.
  */
 public final class SharedIdentities {
-  /**
-   * With more addresses, an identity is shared whatever its patient numbers. Those prove nothing by
-   * themselves, since each record without one has its own.
-   */
-  public static final int MAX_ADDRESS_COUNT = 5_000;
+  /** With more patient numbers, an identity is shared unless they concentrate on few addresses. */
+  private static final int MAX_PATIENT_IDS = 5_000;
+
+  /** Despite moves and typos, this many addresses have most of one person's records. */
+  private static final int MAX_MAIN_ADDRESS_COUNT = 100;
 
   /** The key of an entry that lacks a name or the birth date, or whose block is an identifier's. */
   public static final long NO_IDENTITY = 0;
@@ -101,6 +102,21 @@ public final class SharedIdentities {
                 && !Arrays.equals(words, 0, ENTRY_WORDS, words, ENTRY_WORDS, 2 * ENTRY_WORDS));
   }
 
+  /**
+   * Returns whether an identity has too many patient numbers at too many addresses for one person.
+   * The numbers alone prove nothing, since each record without one has its own.
+   *
+   * @param patientIdCounts for each of the identity's addresses
+   */
+  public static boolean hasDispersedPatientIds(int[] patientIdCounts) {
+    int patientIdCount = Arrays.stream(patientIdCounts).sum();
+    int otherAddressCount = Math.max(0, patientIdCounts.length - MAX_MAIN_ADDRESS_COUNT);
+    return patientIdCount > MAX_PATIENT_IDS
+        && (otherAddressCount > MAX_PATIENT_IDS
+            || 2 * Arrays.stream(patientIdCounts).sorted().limit(otherAddressCount).sum()
+                > patientIdCount);
+  }
+
   BitSet getRecords() {
     return sharedRecords;
   }
@@ -150,10 +166,14 @@ public final class SharedIdentities {
     recordsByIdentity.remove(NO_IDENTITY);
     for (IntArrayList records : recordsByIdentity.values()) {
       if (records.size() >= MIN_GROUPS) {
-        int groupCount = IntOpenHashSet.toSet(records.intStream().map(this::findGroup)).size();
-        int patientIdCount =
-            IntOpenHashSet.toSet(records.intStream().map(record -> patientBlocks[record])).size();
-        if (groupCount > MAX_ADDRESS_COUNT
+        var patientIds = new IntOpenHashSet();
+        var patientIdCounts = new Int2IntOpenHashMap();
+        records.forEach((int record) ->
+            patientIdCounts.addTo(
+                findGroup(record), patientIds.add(patientBlocks[record]) ? 1 : 0));
+        int groupCount = patientIdCounts.size();
+        int patientIdCount = patientIds.size();
+        if (hasDispersedPatientIds(patientIdCounts.values().toIntArray())
             || groupCount >= Math.max(MIN_GROUPS, MIN_GROUPS_PER_PATIENT_ID * patientIdCount)) {
           records.forEach((int record) -> sharedRecords.set(record));
         }

@@ -150,10 +150,12 @@ final class SortedNeighbourhoods {
     recordCounts.remove(SharedIdentities.NO_IDENTITY);
     Long2ObjectMap<LongSet> patientTokens = new Long2ObjectOpenHashMap<>();
     var entryCounts = new Long2IntOpenHashMap();
+    Long2ObjectMap<IntArrayList> patientIdCounts = new Long2ObjectOpenHashMap<>();
     for (Group group : orders[0]) {
       if (recordCounts.get(group.identityKey()) > Block.MAX_WHOLE_BLOCK_RECORDS) {
         LongSet tokens =
             patientTokens.computeIfAbsent(group.identityKey(), _ -> new LongOpenHashSet());
+        int previousTokenCount = tokens.size();
         boolean isPresent = false;
         for (int index = 0; index < group.serials().length; index++) {
           if (isIncluded.test(group.serials()[index])) {
@@ -162,6 +164,11 @@ final class SortedNeighbourhoods {
           }
         }
         entryCounts.addTo(group.identityKey(), isPresent ? 1 : 0);
+        IntArrayList counts =
+            patientIdCounts.computeIfAbsent(group.identityKey(), _ -> new IntArrayList());
+        if (tokens.size() > previousTokenCount) {
+          counts.add(tokens.size() - previousTokenCount);
+        }
       }
     }
     return LongOpenHashSet.toSet(
@@ -170,8 +177,7 @@ final class SortedNeighbourhoods {
             .longStream()
             .filter(key -> {
               int patientIdCount = patientTokens.get(key).size();
-              return Math.min(patientIdCount, entryCounts.get(key))
-                      > SharedIdentities.MAX_ADDRESS_COUNT
+              return SharedIdentities.hasDispersedPatientIds(patientIdCounts.get(key).toIntArray())
                   || (patientIdCount > Block.MAX_WHOLE_BLOCK_RECORDS
                       && Range.closed(MIN_ENTRIES_PER_PATIENT_ID, 1 / MIN_ENTRIES_PER_PATIENT_ID)
                           .contains((double) entryCounts.get(key) / patientIdCount));
