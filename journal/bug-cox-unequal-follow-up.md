@@ -26,3 +26,7 @@ the product's constant hazards.
 relative to R's, is 1.5, 1.2, 1.5 and 3.8 at the four sizes, against 1.5, 1.3, 1.7 and 4.7. The shipped example needs 178 events, against 120. A Newton
 fit's threshold sums a life table: with over six coefficients it needs 728 events, against 446, and a smaller model moves 5.5% of its epsilon to keep the old minimum.
 With ten covariates on 1,000,000 persons its widest interval grows from 1.14 to about 1.4 times R's.
+
+**Open.** With ten covariates on 12,000 persons and very unequal follow-up, the exposure's interval from Newton steps misses in up to 28% of the runs
+(`coxFitOfTenCovariatesCoversWithVeryUnequalFollowUp`). The prior shrinks its noisy correlation with the periods, so the steps fall short. A wider prior
+brought that to 5 to 15%, but doubled the widths of an ordinary design and withheld a tenth of these fits. More steps or a larger allowance alone did little.

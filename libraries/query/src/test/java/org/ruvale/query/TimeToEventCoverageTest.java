@@ -19,7 +19,9 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.query.SurvivalDesign.Person;
+import org.ruvale.query.simulation.PlaintextRecord;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -198,6 +200,33 @@ class TimeToEventCoverageTest {
         simulateCohorts("Cox", query, population, List.of(2.0, 3.0, 0.0), 3_000, 200);
 
     assertThat(outcomes).allMatch(x -> x.releasedCount >= 198).allMatch(Outcome::isNominal);
+  }
+
+  /** The exposed are followed for under a third of the time; seven covariates have no effect. */
+  @Test
+  @ExpectedToFail("the noise hides part of the exposure's correlation with time")
+  void coxFitOfTenCovariatesCoversWithVeryUnequalFollowUp() {
+    SurvivalDesign design = SurvivalDesign.drawDesign(26);
+    CompiledQuery query =
+        compileMeasure(
+            ("{type: cox_regression, time: days, event: died, bins: %s, covariates: {d1: d1, d2: d2,"
+                    + " age: {value: age, min: 40, max: 89}, d3: d3, d4: d4, d5: d5, d6: d6, d7: d7,"
+                    + " p: d3 <> d4, q: d5 <> d6}}")
+                .formatted(design.listEdges()),
+            1);
+    var random = new SplittableRandom(1);
+    var records = new ArrayList<PlaintextRecord>();
+    for (Person person : design.createPersons()) {
+      PlaintextRecord record = person.toRecord();
+      var codes = new ArrayList<>(record.codes().get("diagnoses"));
+      IntStream.rangeClosed(3, 7).filter(_ -> random.nextBoolean()).forEach(x -> codes.add("D" + x));
+      records.add(new PlaintextRecord(record.values(), Map.of("diagnoses", codes)));
+    }
+    var population = new TestPopulation(query.plan(), records);
+    List<Double> expected = List.of(designValues.at("/26/newton/values/0").asDouble());
+
+    assertThat(simulateCohorts("Cox", query, population, expected, 12_000, 120))
+        .allMatch(Outcome::isNominal);
   }
 
   private static TestPopulation createPopulation(CompiledQuery query, IntFunction<Person> persons) {
