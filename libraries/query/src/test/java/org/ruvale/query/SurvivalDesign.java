@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.DoubleUnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -29,18 +28,22 @@ record SurvivalDesign(
     double cumulativeHazard,
     double logRatio,
     boolean reversesEffect) {
-  /** The cumulative hazard, from 0 to 1, at a fraction of the horizon. */
   enum Hazard {
-    CONSTANT(t -> t),
-    FALLING(Math::sqrt),
-    RISING(t -> t * t),
-    EARLY_PEAK(t -> 0.4 * Math.min(1, t / 0.03) + 0.6 * t),
-    DELAYED(t -> Math.max(0, t - 0.2) / 0.8);
+    CONSTANT,
+    FALLING,
+    RISING,
+    EARLY_PEAK,
+    DELAYED;
 
-    private final DoubleUnaryOperator cumulative;
-
-    Hazard(DoubleUnaryOperator cumulative) {
-      this.cumulative = cumulative;
+    /** Returns the cumulative hazard, from 0 to 1, at a {@code fraction} of the horizon. */
+    double computeCumulative(double fraction) {
+      return switch (this) {
+        case CONSTANT -> fraction;
+        case FALLING -> Math.sqrt(fraction);
+        case RISING -> fraction * fraction;
+        case EARLY_PEAK -> 0.4 * Math.min(1, fraction / 0.03) + 0.6 * fraction;
+        case DELAYED -> Math.max(0, fraction - 0.2) / 0.8;
+      };
     }
   }
 
@@ -140,8 +143,8 @@ record SurvivalDesign(
   }
 
   private double accumulateHazard(double fraction, boolean isExposed) {
-    double early = hazard.cumulative.applyAsDouble(Math.min(0.1, fraction));
-    double late = hazard.cumulative.applyAsDouble(fraction) - early;
+    double early = hazard.computeCumulative(Math.min(0.1, fraction));
+    double late = hazard.computeCumulative(fraction) - early;
     double ratio = isExposed ? Math.exp(logRatio) : 1;
     return cumulativeHazard * (early * ratio + late * (reversesEffect ? 1 / ratio : ratio));
   }

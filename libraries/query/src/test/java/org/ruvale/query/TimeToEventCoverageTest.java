@@ -219,7 +219,9 @@ class TimeToEventCoverageTest {
     for (Person person : design.createPersons()) {
       PlaintextRecord record = person.toRecord();
       var codes = new ArrayList<>(record.codes().get("diagnoses"));
-      IntStream.rangeClosed(3, 7).filter(_ -> random.nextBoolean()).forEach(x -> codes.add("D" + x));
+      IntStream.rangeClosed(3, 7)
+          .filter(_ -> random.nextBoolean())
+          .forEach(x -> codes.add("D" + x));
       records.add(new PlaintextRecord(record.values(), Map.of("diagnoses", codes)));
     }
     var population = new TestPopulation(query.plan(), records);
