@@ -1,5 +1,6 @@
 package org.ruvale.linker;
 
+import org.ruvale.protocol.node.DiskProbe;
 import com.google.crypto.tink.util.SecretBytes;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServiceDescriptor;
@@ -57,6 +58,7 @@ public final class LinkerNode implements RoleServer {
   @Override
   public void start() throws IOException {
     store.loadShards();
+ var _ = DiskProbe.startProbe(context);
     LinkWorker worker =
         new LinkWorker(
             context.getSettings(Settings.DEFAULT).workerCount(),

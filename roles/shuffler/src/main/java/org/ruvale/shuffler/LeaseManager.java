@@ -1,5 +1,6 @@
 package org.ruvale.shuffler;
 
+import org.ruvale.protocol.node.DiskProbe;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.control.ControlException;
@@ -18,11 +19,13 @@ final class LeaseManager {
   private static final int RENEWALS_PER_LEASE = 4;
 
   private final ShufflerContext context;
+ private final DiskProbe disk;
   private volatile @Nullable Thread publisherThread;
   private long publisherToken;
   private volatile boolean reachesControl;
 
-  LeaseManager(ShufflerContext context) {
+  LeaseManager(ShufflerContext context, DiskProbe disk) {
+ this.disk = disk;
     this.context = context;
   }
 
@@ -41,7 +44,10 @@ final class LeaseManager {
       while (true) {
         Duration duration = Duration.ofSeconds(context.getSettings().leaseSeconds());
         try {
-          renewLease(duration);
+          // With a stalled disk, the lease expires. The publisher is fenced when it wakes.
+          if (!disk.isStalled()) {
+            renewLease(duration);
+          }
           reachesControl = true;
         } catch (ControlException e) {
           reachesControl = false;

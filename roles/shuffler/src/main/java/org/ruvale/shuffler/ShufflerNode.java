@@ -1,5 +1,6 @@
 package org.ruvale.shuffler;
 
+import org.ruvale.protocol.node.DiskProbe;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
@@ -92,7 +93,7 @@ public final class ShufflerNode implements RoleServer {
     LedgerTasks.registerHandlers(files);
     SegmentTasks.registerHandlers(files);
     fileReconciler = new FileReconciler(context, new CiphertextTasks(files, sites));
-    leaseManager = new LeaseManager(context);
+    leaseManager = new LeaseManager(context, DiskProbe.startProbe(node));
     pool.registerHandler(ShufflerTaskServiceGrpc.getGetReportMethod(), this::createReport);
   }
 

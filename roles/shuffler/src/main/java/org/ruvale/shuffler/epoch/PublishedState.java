@@ -1,5 +1,8 @@
 package org.ruvale.shuffler.epoch;
 
+import org.ruvale.shuffler.files.ShufflerFiles;
+import org.ruvale.storage.DiskFullException;
+import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.time.Duration;
 import org.ruvale.protocol.config.Role;
@@ -61,6 +64,7 @@ record PublishedState(
         return new PublishedState(epoch, generation, editor, 0, true);
       } catch (IOException e) {
         LOGGER.warn("Loading epoch {} failed: {}", epoch.getNumber(), e.getMessage());
+ checkOwnDisk(context.files(), e);
       }
       if (context.isLost(Role.SHUFFLER, startNanos)) {
         return new PublishedState(
@@ -86,6 +90,15 @@ record PublishedState(
             : new LayoutEditor(context.files(), MergePolicy.DEFAULT, editor.getNextPersonId()),
         0,
         false);
+  }
+
+  /** Throws if this node cannot store what it fetches, so that {@code failure} proves no loss. */
+  static void checkOwnDisk(ShufflerFiles files, IOException failure) throws IOException {
+    if (Throwables.getCausalChain(failure).stream().anyMatch(DiskFullException.class::isInstance)) {
+      throw failure;
+    }
+    // No epoch references this file, so it is deleted after the grace period.
+    var _ = files.writeLocalFile(new byte[1]);
   }
 
   private static LayoutEditor createEditor(ShufflerContext context, ShufflerState state) {
