@@ -24,6 +24,7 @@ import org.ruvale.client.GatewayClient;
 import org.ruvale.client.IngestOptions;
 import org.ruvale.client.QueryResponse;
 import org.ruvale.client.RefusalException;
+import org.ruvale.cluster.AdminClient;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.NodeState;
 import org.ruvale.protocol.config.Role;
@@ -147,9 +148,11 @@ class RestoreTest {
     assertThat(result.at("/cells/0/count").asInt()).isEqualTo(24);
     assertThat(result.path("epoch").asLong()).isGreaterThan(lostEpoch);
     // No earlier epoch has followed the restore, without the recovered batches.
-    assertThat(cluster.admin.getControl().listEpochs())
-        .filteredOn(epoch -> epoch.getNumber() > lostEpoch)
-        .hasSize(1);
+    try (AdminClient admin = new AdminClient(cluster.local.getProfile())) {
+      assertThat(admin.getControl().listEpochs())
+          .filteredOn(epoch -> epoch.getNumber() > lostEpoch)
+          .hasSize(1);
+    }
   }
 
   @Test

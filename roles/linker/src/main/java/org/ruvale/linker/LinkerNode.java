@@ -1,6 +1,5 @@
 package org.ruvale.linker;
 
-import org.ruvale.protocol.node.DiskProbe;
 import com.google.crypto.tink.util.SecretBytes;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServiceDescriptor;
@@ -14,6 +13,7 @@ import org.ruvale.linker.shard.ShardStore;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.mix.TransportCipher;
+import org.ruvale.protocol.node.DiskProbe;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.node.RoleServer;
 import org.ruvale.protocol.rpc.AccessPolicy;
@@ -58,7 +58,7 @@ public final class LinkerNode implements RoleServer {
   @Override
   public void start() throws IOException {
     store.loadShards();
- var _ = DiskProbe.startProbe(context);
+    var _ = DiskProbe.startProbe(context);
     LinkWorker worker =
         new LinkWorker(
             context.getSettings(Settings.DEFAULT).workerCount(),

@@ -1,9 +1,9 @@
 package org.ruvale.shuffler;
 
-import org.ruvale.protocol.node.DiskProbe;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.node.DiskProbe;
 import org.ruvale.protocol.wire.ControlLease;
 import org.ruvale.shuffler.epoch.EpochPublisher;
 import org.ruvale.shuffler.epoch.ShufflerContext;
@@ -19,13 +19,13 @@ final class LeaseManager {
   private static final int RENEWALS_PER_LEASE = 4;
 
   private final ShufflerContext context;
- private final DiskProbe disk;
+  private final DiskProbe disk;
   private volatile @Nullable Thread publisherThread;
   private long publisherToken;
   private volatile boolean reachesControl;
 
   LeaseManager(ShufflerContext context, DiskProbe disk) {
- this.disk = disk;
+    this.disk = disk;
     this.context = context;
   }
 

@@ -1,6 +1,5 @@
 package org.ruvale.shuffler;
 
-import org.ruvale.protocol.node.DiskProbe;
 import com.google.common.base.Ticker;
 import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
@@ -16,6 +15,7 @@ import java.util.Optional;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.Restores;
+import org.ruvale.protocol.node.DiskProbe;
 import org.ruvale.protocol.node.Loops;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.node.RoleServer;

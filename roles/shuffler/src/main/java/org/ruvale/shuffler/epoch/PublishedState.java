@@ -1,7 +1,5 @@
 package org.ruvale.shuffler.epoch;
 
-import org.ruvale.shuffler.files.ShufflerFiles;
-import org.ruvale.storage.DiskFullException;
 import com.google.common.base.Throwables;
 import java.io.IOException;
 import java.time.Duration;
@@ -11,11 +9,13 @@ import org.ruvale.protocol.node.Backoff;
 import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.ShufflerState;
+import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.shuffler.layout.LayoutEditor;
 import org.ruvale.shuffler.layout.MergePolicy;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.LedgerFiles;
 import org.ruvale.shuffler.ledger.RecordLedger;
+import org.ruvale.storage.DiskFullException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,7 +64,7 @@ record PublishedState(
         return new PublishedState(epoch, generation, editor, 0, true);
       } catch (IOException e) {
         LOGGER.warn("Loading epoch {} failed: {}", epoch.getNumber(), e.getMessage());
- checkOwnDisk(context.files(), e);
+        checkOwnDisk(context.files(), e);
       }
       if (context.isLost(Role.SHUFFLER, startNanos)) {
         return new PublishedState(

@@ -20,7 +20,8 @@ class PublishedStateTest {
     IOException missing = new NoSuchFileException("segment");
     assertThatNoException().isThrownBy(() -> PublishedState.checkOwnDisk(files, missing));
     assertThatIOException()
-        .isThrownBy(() -> PublishedState.checkOwnDisk(files, new IOException(new DiskFullException("full"))));
+        .isThrownBy(() ->
+            PublishedState.checkOwnDisk(files, new IOException(new DiskFullException("full"))));
     MoreFiles.deleteRecursively(directory.resolve("files"));
     assertThatIOException().isThrownBy(() -> PublishedState.checkOwnDisk(files, missing));
   }
