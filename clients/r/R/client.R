@@ -1,7 +1,7 @@
 # The exported functions; man/ruvale.Rd documents them.
 
 # The fields that the format "rows" adds to a stored result.
-table_fields <- c("rows", "columns", "tables", "all_warnings", "query")
+table_fields <- c("rows", "columns", "tables", "attrition_table", "all_warnings", "query")
 
 create_client <- function(project, gateways, token, ca_certificate) {
   list2env(list(
@@ -32,15 +32,18 @@ run_query <- function(client, query, epoch = NULL, timeout = 60) {
 }
 
 run_on_dummy_data <- function(query, people = 100000, command = "ruvale") {
+  input <- tempfile()
   output <- tempfile()
   errors <- tempfile()
-  on.exit(unlink(c(output, errors)))
+  on.exit(unlink(c(input, output, errors)))
+  # The argument `input` of system2 would convert the text to the locale's encoding.
+  writeBin(charToRaw(enc2utf8(format_query(query))), input)
   arguments <- c(
     command[-1], "query", "--dummy-data", "--rows", "--people", sprintf("%.0f", people), "-"
   )
   status <- system2(
     command[1], shQuote(arguments),
-    stdout = output, stderr = errors, input = format_query(query)
+    stdout = output, stderr = errors, stdin = input
   )
   if (status != 0) {
     stop(errorCondition(paste(readLines(errors), collapse = "\n"), class = "ruvale_error"))
@@ -60,7 +63,7 @@ create_result <- function(document, newer_epoch) {
       lapply(document$tables, function(table) convert_to_frame(table$rows, table$columns))
     },
     attrition = if (!is.null(document[["attrition"]])) {
-      convert_to_frame(document$attrition, c("step", "count", "excluded"))
+      convert_to_frame(document$attrition_table$rows, document$attrition_table$columns)
     },
     epoch = document$epoch,
     newer_epoch = if (!is.null(newer_epoch)) as.integer(newer_epoch),
@@ -125,12 +128,35 @@ submit_query <- function(client, text, epoch, timeout) {
     client$project_path, sprintf("/queries?format=rows&timeout=%d", max(1, floor(timeout))),
     sprintf("&epoch=%d", epoch)
   )
-  response <- send_request(client, path, text, timeout)
-  while (response$status == 202) {
-    path <- paste0(response$headers$location, "?format=rows")
-    response <- send_request(client, path, timeout = max(0, deadline - get_time()))
+  query_id <- NULL
+  tryCatch(
+    {
+      response <- send_request(client, path, text, timeout)
+      while (response$status == 202) {
+        query_id <- response$document$query_id
+        path <- paste0(response$headers$location, "?format=rows")
+        response <- send_request(client, path, timeout = deadline - get_time())
+      }
+      response
+    },
+    ruvale_error = function(error) stop(mark_unknown_outcome(error, query_id, deadline))
+  )
+}
+
+# Adds to `error` that the query may be debited, unless a gateway has reported the outcome.
+# `query_id` is NULL until a gateway has answered 202.
+mark_unknown_outcome <- function(error, query_id, deadline) {
+  if (inherits(error, "ruvale_refusal")) {
+    may_be_admitted <- !is.null(query_id) || error$code %in% gateway_failure_codes
+    if (!may_be_admitted || !is.null(error$problem[["debited"]])) {
+      return(error)
+    }
+    error$problem[c("debited", "outcome_unknown")] <- TRUE
+  } else if (!is.null(query_id) && get_time() > deadline) {
+    error$message <- paste("query", query_id, "did not finish within its timeout")
   }
-  response
+  error$message <- paste0(error$message, ". The query may be debited; if so, repeating it is free")
+  error
 }
 
 format_query <- function(query) {

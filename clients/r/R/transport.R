@@ -12,18 +12,24 @@ gateway_failure_codes <- c("unavailable", "control_unavailable")
 get_time <- function() proc.time()[["elapsed"]]
 
 # By default POSTs `body`, or GETs without one. Signals the refusal unless the status is 2xx.
-# `timeout` is the query's remaining time in seconds, which extends the retries.
+# `timeout` is the query's remaining time in seconds, which extends the retries. It is negative
+# once the query's timeout has passed.
 send_request <- function(client, path, body = NULL, timeout = 0, method = NULL) {
   last_contact <- get_time()
   deadline <- last_contact + timeout + response_timeout_seconds
   attempt_timeout <- initial_timeout_seconds
+  outcome <- simpleError("timeout")
+  is_refusal <- FALSE
   repeat {
     delay <- retry_delay_seconds
     for (gateway in client$gateways) {
       start <- get_time()
-      seconds <- max(0.01, min(attempt_timeout, deadline - start))
+      if (start >= deadline) {
+        break
+      }
+      timeouts <- list(idle = attempt_timeout, total = deadline - start)
       url <- paste0(gateway, path)
-      outcome <- tryCatch(send_to_gateway(client, url, body, method, seconds), error = identity)
+      outcome <- tryCatch(send_to_gateway(client, url, body, method, timeouts), error = identity)
       if (!inherits(outcome, "error")) {
         return(outcome)
       }
@@ -52,9 +58,18 @@ send_request <- function(client, path, body = NULL, timeout = 0, method = NULL) 
   ))
 }
 
-send_to_gateway <- function(client, url, body, method, timeout) {
-  handle <- curl::new_handle(cainfo = client$ca_certificate, timeout_ms = ceiling(timeout * 1000))
-  curl::handle_setopt(handle, followlocation = FALSE)
+# `timeouts` has the seconds without progress, `idle`, and those of the whole transfer, `total`.
+send_to_gateway <- function(client, url, body, method, timeouts) {
+  handle <- curl::new_handle(
+    cainfo = client$ca_certificate,
+    followlocation = FALSE,
+    # A new connection detects a paused gateway sooner than libcurl's averaged speed does.
+    forbid_reuse = TRUE,
+    connecttimeout_ms = ceiling(timeouts$idle * 1000),
+    low_speed_limit = 1,
+    low_speed_time = ceiling(timeouts$idle),
+    timeout_ms = ceiling(timeouts$total * 1000)
+  )
   revocation_lists <- file.path(dirname(client$ca_certificate), "crl.pem")
   if (file.exists(revocation_lists)) {
     curl::handle_setopt(handle, crlfile = revocation_lists)

@@ -56,5 +56,6 @@ fetch_schema(client)
 
   A refusal is an error of the classes \code{ruvale_CODE} (such as \code{ruvale_budget_exceeded}),
   \code{ruvale_refusal} and \code{ruvale_error}, with the fields \code{code}, \code{retryable} and
-  \code{site}. When no gateway answers, the class is \code{ruvale_gateway_unreachable}.
+  \code{site}. When no gateway answers, or a query is still running 20 s after its timeout, the
+  class is \code{ruvale_gateway_unreachable}.
 }

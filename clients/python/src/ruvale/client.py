@@ -16,12 +16,20 @@ from urllib.parse import quote, urlencode
 
 import pandas as pd
 
-from ruvale.errors import OverloadedError, ResultWarning, RuvaleError
-from ruvale.transport import Response, Transport
+from ruvale.errors import (
+    GatewayUnreachableError,
+    OverloadedError,
+    RefusalError,
+    ResultWarning,
+    RuvaleError,
+)
+from ruvale.transport import GATEWAY_FAILURE_CODES, Response, Transport
 
 Query = str | os.PathLike[str] | Mapping[str, Any]
 """A query as YAML or JSON text, as the path of a file, or as a mapping."""
 
+_UNKNOWN_OUTCOME_SUFFIX = ". The query may be debited; if so, repeating it is free"
+_ATTRITION_COLUMNS = ["step", "count", "excluded", "warning"]
 _HISTORY_COLUMNS = [
     "query_id",
     "name",
@@ -53,11 +61,10 @@ class Result:
     measures: Mapping[str, pd.DataFrame] = field(default_factory=dict)
     """The frame of each entry of the query's `measures`; `frame` then has the rows of all."""
 
-    @property
-    def attrition(self) -> pd.DataFrame:
-        """The persons who remain after each step of the query's `attrition`."""
-        steps = self.document.get("attrition", [])
-        return pd.DataFrame(steps, columns=["step", "count", "excluded"])
+    attrition: pd.DataFrame = field(
+        default_factory=lambda: pd.DataFrame(columns=_ATTRITION_COLUMNS)
+    )
+    """The persons who remain after each step of the query's `attrition`."""
 
 
 class Client:
@@ -93,6 +100,7 @@ class Client:
         """Return the stored result of `query`, or run it on `epoch` (default: the newest).
 
         A query that waits longer than `timeout` seconds for a site or for capacity is refused.
+        One that is still running 20 s later raises `GatewayUnreachableError`.
         """
         response = self._retry_while_overloaded(_format_query(query), epoch, timeout)
         header = response.headers["Ruvale-Newer-Epoch"]
@@ -145,10 +153,24 @@ class Client:
         if epoch is not None:
             parameters["epoch"] = epoch
         path = f"{self._project_path}/queries?{urlencode(parameters)}"
-        response = self._transport.send_request(path, text, timeout)
-        while response.status == HTTPStatus.ACCEPTED:
-            path = f"{response.headers['Location']}?format=rows"
-            response = self._transport.send_request(path, None, max(0, deadline - time.monotonic()))
+        query_id = None
+        try:
+            response = self._transport.send_request(path, text, timeout)
+            while response.status == HTTPStatus.ACCEPTED:
+                query_id = response.document["query_id"]
+                path = f"{response.headers['Location']}?format=rows"
+                response = self._transport.send_request(path, None, deadline - time.monotonic())
+        except RefusalError as refusal:
+            # Such a refusal says nothing of an earlier attempt, which a gateway may have admitted.
+            problem = refusal.problem
+            if "debited" not in problem and (query_id or refusal.code in GATEWAY_FAILURE_CODES):
+                detail = problem.get("detail", "") + _UNKNOWN_OUTCOME_SUFFIX
+                problem.update(debited=True, outcome_unknown=True, detail=detail)
+            raise
+        except GatewayUnreachableError as error:
+            is_late = query_id and time.monotonic() > deadline
+            cause = f"query {query_id} did not finish within its timeout" if is_late else error
+            raise GatewayUnreachableError(f"{cause}{_UNKNOWN_OUTCOME_SUFFIX}") from error
         return response
 
 
@@ -171,11 +193,14 @@ def run_on_dummy_data(
 def _create_result(document: dict[str, Any], newer_epoch: int | None) -> Result:
     frame = _pop_frame(document)
     measures = {name: _pop_frame(table) for name, table in document.pop("tables", {}).items()}
+    attrition = _pop_frame(
+        document.pop("attrition_table", {"columns": _ATTRITION_COLUMNS, "rows": []})
+    )
     messages = tuple(document.pop("all_warnings", ()))
     document.pop("query", None)
     for message in messages:
         warnings.warn(message, ResultWarning, stacklevel=3)
-    return Result(frame, document, document["epoch"], newer_epoch, messages, measures)
+    return Result(frame, document, document["epoch"], newer_epoch, messages, measures, attrition)
 
 
 def _pop_frame(table: dict[str, Any]) -> pd.DataFrame:

@@ -12,7 +12,7 @@ class RuvaleError(Exception):
 
 
 class GatewayUnreachableError(RuvaleError):
-    """No gateway answered. Submitting the same query again never debits it twice."""
+    """No answer arrived in time. Submitting the same query again never debits it twice."""
 
 
 class RefusalError(RuvaleError):

@@ -20,7 +20,7 @@ _RETRY_DELAY_SECONDS = 0.2
 _RESPONSE_TIMEOUT_SECONDS = 20
 _MAX_OUTAGE_SECONDS = 10
 _MAX_IMMEDIATE_FAILURE_SECONDS = 0.5
-_GATEWAY_FAILURE_CODES = ("unavailable", "control_unavailable")
+GATEWAY_FAILURE_CODES = ("unavailable", "control_unavailable")
 
 
 @dataclass(frozen=True)
@@ -56,7 +56,8 @@ class Transport:
     ) -> Response:
         """By default POST `body`, or GET without one. Raise the refusal unless the status is 2xx.
 
-        `timeout` is the query's remaining time in seconds, which extends the retries.
+        `timeout` is the query's remaining time in seconds, which extends the retries. It is
+        negative once the query's timeout has passed.
         """
         last_contact = time.monotonic()
         deadline = last_contact + timeout + _RESPONSE_TIMEOUT_SECONDS
@@ -74,14 +75,20 @@ class Transport:
                         body,
                         method,
                         min(socket_timeout, deadline - start),
+                        deadline,
                     )
                 except RefusalError as refusal:
-                    if refusal.code not in _GATEWAY_FAILURE_CODES:
+                    if refusal.code not in GATEWAY_FAILURE_CODES:
                         raise
                     failure = refusal
                     delay = max(delay, refusal.retry_delay_seconds)
                     last_contact = time.monotonic()
-                except (OSError, http.client.HTTPException, json.JSONDecodeError) as error:
+                except (
+                    OSError,
+                    http.client.HTTPException,
+                    json.JSONDecodeError,
+                    UnicodeDecodeError,
+                ) as error:
                     failure = error
                     if time.monotonic() - start > _MAX_IMMEDIATE_FAILURE_SECONDS:
                         last_contact = time.monotonic()
@@ -96,12 +103,18 @@ class Transport:
         raise GatewayUnreachableError(f"no answer from {self._gateways}: {failure}") from failure
 
     def _send_to_gateway(
-        self, url: str, body: str | None, method: str | None, timeout: float
+        self, url: str, body: str | None, method: str | None, timeout: float, deadline: float
     ) -> Response:
         data = None if body is None else body.encode()
         request = urllib.request.Request(url, data, self._headers, method=method)
         with self._opener.open(request, timeout=timeout) as response:
-            document = json.load(response)
+            # `timeout` limits each read, not their sum.
+            content = bytearray()
+            while chunk := response.read1():
+                if time.monotonic() > deadline:
+                    raise TimeoutError("the response did not arrive completely")
+                content += chunk
+        document = json.loads(content)
         if response.status >= http.HTTPStatus.MULTIPLE_CHOICES:
             retry_after = response.headers.get("Retry-After", "")
             raise create_refusal(document, int(retry_after) if retry_after.isdecimal() else 0)

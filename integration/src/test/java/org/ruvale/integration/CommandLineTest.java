@@ -101,6 +101,8 @@ class CommandLineTest {
     assertThat(retry.errorOutput()).contains("A newer epoch exists");
     assertThat(fetchSpentEpsilon("retries")).isEqualTo(1);
 
+    JsonNode estimate = runQuery("retries", "--refresh", "--dry-run", "--json").parseOutput();
+    assertThat(estimate.required("free").asBoolean()).isFalse();
     assertThat(runQuery("retries", "--refresh").output()).contains("pneumonia");
     assertThat(fetchSpentEpsilon("retries")).isEqualTo(2);
 

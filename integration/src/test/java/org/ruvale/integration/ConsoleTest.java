@@ -24,6 +24,7 @@ import org.openqa.selenium.WebElement;
 import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.ruvale.client.GatewayClient;
+import org.ruvale.client.QueryOptions;
 import org.ruvale.protocol.security.PemFiles;
 import tools.jackson.databind.JsonNode;
 
@@ -247,7 +248,7 @@ class ConsoleTest {
     Path file = downloadDirectory.resolve("ruvale-dummy-data.csv");
     TestCluster.waitUntil(
         "the CSV file is downloaded", Duration.ofSeconds(75), () -> file.toFile().length() > 0);
-    assertThat(Files.readAllLines(file)).hasSize(4);
+    assertThat(Files.readAllLines(file)).hasSize(4).first().asString().contains(",dummy_data,");
     Files.delete(file);
     assertThat(client.fetchHistory().get("queries")).isEmpty();
 
@@ -359,6 +360,11 @@ class ConsoleTest {
     browser.waitForText("#run", "Run for free");
     assertThat(browser.findElement("#stale").isDisplayed()).isFalse();
     assertThat(fetchSpentEpsilon()).isEqualTo(0.25);
+    assertThat(browser.evaluate("ace.edit('editor').isFocused()").asBoolean()).isTrue();
+
+    browser.driver.navigate().refresh();
+    browser.waitForText("#run", "Run for");
+    assertThat(browser.getQueryText()).isEqualTo(draft);
   }
 
   @Test
@@ -426,8 +432,6 @@ class ConsoleTest {
       browser.findElement("#history .cancel").click();
       browser.waitForDialog().accept();
       browser.waitForText("#history", "cancelled");
-      // This alert moves the buttons, so a click during its arrival would miss.
-      browser.waitForText("#error", "The query was cancelled");
     } finally {
       for (var replica : replicas) {
         replica.resume();
@@ -444,6 +448,141 @@ class ConsoleTest {
     assertThat(browser.findElement("#older").isEnabled()).isFalse();
     browser.findElement("#newer").click();
     browser.waitForText("#history", "cancelled");
+    // A click hides the alert, but keeps its text.
+    browser.waitForText("#error", "The query was cancelled");
+  }
+
+  @Test
+  void keepsButtonsInPositionWhenAnErrorArrives() throws Exception {
+    browser.enterQuery(COUNT_QUERY + "\ncohort: sen");
+    browser.waitForText("#validation", "did you mean 'seen'");
+    Point location = browser.findElement("#run-dummy").getLocation();
+    browser.findElement("#run-dummy").click();
+    browser.waitUntilDisplayed("#error");
+    browser.waitForText("#validation", "did you mean 'seen'");
+
+    assertThat(browser.findElement("#run-dummy").getLocation()).isEqualTo(location);
+    browser.saveScreenshot("error");
+    browser.enterQuery(COUNT_QUERY);
+    assertThat(browser.findElement("#error").isDisplayed()).isFalse();
+  }
+
+  @Test
+  void loadsEveryTemplate() throws Exception {
+    List<Path> files;
+    try (Stream<Path> paths = Files.walk(Path.of("../examples"))) {
+      files = paths.filter(path -> path.toString().endsWith(".yaml")).toList();
+    }
+    assertThat(browser.listTexts("#template option")).hasSize(files.size() + 2);
+    for (Path file : files) {
+      browser.selectTemplate(file.getFileName().toString().replace(".yaml", ""));
+      String text = Files.readString(file);
+      browser.waitUntil(file + " is loaded", () -> browser.getQueryText().equals(text));
+    }
+  }
+
+  @Test
+  void keepsTheQueryIdAndADistinctNameOfEachHistoryEntry() throws Exception {
+    String prefix =
+        "variables: {bmi: {aggregate: index, value: bmi}, sex: {aggregate: index, value: sex}}\n"
+            + "measure: {type: count}\nepsilon: 0.250\nindex: {select: first";
+    String diagnosisQuery =
+        prefix
+            + ", where: \"record_type = 'inpatient' AND has_code(principal_diagnosis, '%s')\"}\n"
+            + "group_by: {sex: sex}";
+    List<String> queries =
+        List.of(
+            prefix + "}\ngroup_by: {decimal: {value: bmi, bins: [10.0, 18.5, 25.0, 80.0]}}",
+            prefix + "}\ngroup_by: {exponent: {value: bmi, bins: [0, 1e3]}}",
+            prefix + "}\ngroup_by: {obese: bmi >= 30, 2025: sex = 'male'}",
+            prefix + "}\ntitle: '$1 \"2.0\" \\'",
+            diagnosisQuery.formatted("I50"),
+            diagnosisQuery.formatted("I21"));
+    for (String query : queries) {
+      client.runQuery(query);
+    }
+    JsonNode entries = client.fetchHistory().get("queries");
+    assertThat(entries.valueStream().map(entry -> entry.get("name"))).doesNotHaveDuplicates();
+
+    for (int index = 0; index < queries.size(); index++) {
+      String queryId = entries.get(index).get("query_id").asString();
+      openHistoryEntry(index, queryId);
+      assertThat(estimateQueryId()).isEqualTo(queryId);
+    }
+  }
+
+  @Test
+  void keepsTheEpochOfAFreeRunAndOfAHistoryEntryUnderAPin() throws Exception {
+    browser.enterQuery(COUNT_QUERY);
+    runQuery();
+    JsonNode result = client.runQuery(COUNT_QUERY).parseBody();
+    String queryId = result.get("query_id").asString();
+    Path batch = cluster.directory.resolve("pin.csv");
+    List<String> lines = Files.readAllLines(cluster.directory.resolve("data/hospital-01.csv"));
+    Files.write(batch, List.of(lines.getFirst(), "pin-" + lines.get(1)));
+    cluster.createSiteClient("hospital-01").ingestFile(batch);
+    // A hidden page does not poll the budget, so the button keeps the cost from before the pin.
+    browser.driver.executeScript("Object.defineProperty(document, 'hidden', {value: true})");
+    cluster
+        .runCommand(
+            "project pin study-%d --json --days 1 --epoch %d"
+                .formatted(projectCount, client.fetchLatestEpoch()))
+        .parseOutput();
+
+    assertThat(browser.getText("#run")).isEqualTo("Run for free");
+    browser.findElement("#run").click();
+    browser.waitUntilDisplayed("#other-epoch");
+    assertThat(browser.getText("#other-epoch")).contains("is of epoch " + result.get("epoch"));
+    assertThat(fetchSpentEpsilon()).isEqualTo(0.25);
+
+    browser.openView("history");
+    browser.waitForText("#history", queryId);
+    browser.findElement("#history .link").click();
+    browser.waitForDialog().accept();
+    browser.waitForText("#run:enabled", "Run for free");
+    assertThat(estimateQueryId()).isEqualTo(queryId);
+  }
+
+  @Test
+  void plotsAGroupNamedWithDigitsUnderItsOwnName() throws Exception {
+    browser.enterQuery(COUNT_QUERY + "\ngroup_by: {present: seen, 2025: NOT seen}");
+    runQuery();
+
+    JsonNode chart = readChart(ConsoleBrowser.DESKTOP_WIDTH, "digit-group");
+    assertThat(chart.at("/y/title").asString()).isEqualTo("present · 2025");
+    List<String> labels = chart.at("/y/ticks").findValuesAsString("label");
+    int populatedIndex = labels.indexOf("present: true · 2025: false");
+    assertThat(chart.at("/datasets/0/data/" + populatedIndex).asLong()).isGreaterThan(100_000);
+    assertThat(chart.at("/datasets/2/data")).allMatch(mark -> mark.isNull() || mark.asInt() == 0);
+  }
+
+  @Test
+  void showsExactLabelsDistinctBoundsAndTheBoundsOfAnIsolatedEstimate() {
+    browser.driver.executeAsyncScript(
+        """
+        const columns = ["dose", "suppressed", "from", "to", "survival", "lower_95", "upper_95"];
+        const rows = [
+          {dose: 1234.56, from: 0, to: 10},
+          {dose: 1234.56, from: 10, to: 20, survival: 0.900012, lower_95: 0.900007, upper_95: 0.900017},
+          {dose: 1234.56, from: 20, to: 30}];
+        const query = {group_by: {dose: "dose"}, measure: {type: "survival", time: "days"}};
+        const result = {columns, rows, query, all_warnings: [], cells: [], sites: []};
+        import("/console/result-view.js").then(view => arguments[0](view.showResult(result, [])));
+        """);
+
+    assertThat(browser.listTexts(".cells tbody tr:nth-child(2) td"))
+        .containsExactly("1234.56", "", "10", "20", "0.900012", "0.900007", "0.900017");
+    JsonNode datasets = browser.evaluate(CHART_EXPRESSION).get("datasets");
+    assertThat(datasets.at("/1/pointRadius/2").asInt(0)).isPositive();
+    assertThat(datasets.at("/2/pointRadius/2").asInt(0)).isPositive();
+  }
+
+  @Test
+  void disablesRunAfterARevocation() throws Exception {
+    browser.driver.executeScript("sessionStorage.setItem('token', 'ruvale_revoked')");
+
+    browser.waitUntil("Run is disabled", () -> !browser.findElement("#run").isEnabled());
+    browser.waitForText("#validation.error", "token");
   }
 
   @Test
@@ -453,6 +592,8 @@ class ConsoleTest {
     browser.waitForText("#editor .error-line", "4");
     assertThat(browser.findElement("#run").isEnabled()).isFalse();
     browser.saveScreenshot("invalid-query");
+    browser.enterQuery(COUNT_QUERY + "\ngroup_by:\n\tseen: seen");
+    browser.waitForText("#editor .error-line", "5");
 
     browser.enterQuery(COUNT_QUERY.replace("0.25", "6"));
     runQuery();
@@ -485,6 +626,21 @@ class ConsoleTest {
     browser.waitForText("#run:enabled", "Run for free");
     assertThat(browser.findElement("#result").isDisplayed()).isTrue();
     assertThat(browser.findElement("#error").isDisplayed()).isFalse();
+  }
+
+  private static void openHistoryEntry(int index, String queryId) throws Exception {
+    browser.driver.executeScript("document.getElementById('history').replaceChildren()");
+    browser.openView("history");
+    browser.waitForText("#history", queryId);
+    browser.findElement("#history tr:nth-child(%d) .link".formatted(index + 1)).click();
+    browser.waitForText("#details", queryId);
+  }
+
+  /** Returns the id under which the editor's text would run. */
+  private String estimateQueryId() throws Exception {
+    var dryRun = new QueryOptions(null, true, Duration.ofSeconds(60));
+    JsonNode estimate = client.runQuery(browser.getQueryText(), dryRun, _ -> {}).parseBody();
+    return estimate.get("query_id").asString();
   }
 
   private static JsonNode readChart(int width, String screenshotName) throws Exception {

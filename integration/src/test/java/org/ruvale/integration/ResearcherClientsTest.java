@@ -9,6 +9,8 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -37,6 +39,8 @@ class ResearcherClientsTest {
   private static final Path CLIENTS = Path.of("../clients").toAbsolutePath().normalize();
   private static final String PROJECT = "shared";
   private static final int QUERY_TIMEOUT_SECONDS = 12;
+  private static final String POSSIBLE_DEBIT_MESSAGE =
+      "The query may be debited; if so, repeating it is free";
   private static TestCluster cluster;
 
   @TempDir static Path directory;
@@ -174,14 +178,14 @@ class ResearcherClientsTest {
         import pathlib, ruvale
         command = pathlib.Path("command.txt").read_text().splitlines()
         result = ruvale.run_on_dummy_data("dummy.yaml", people=3000, command=command)
-        print(result.attrition["count"][0], *result.measures, end="")
+        print(result.attrition["count"][0], *result.measures, *result.attrition, end="")
         """;
     String r =
         "library(ruvale); result <- attributes(suppressWarnings(run_on_dummy_data(read_query('dummy.yaml'),"
-            + " 3000, readLines('command.txt')))); cat(result$attrition$count, names(result$measures))";
+            + " 3000, readLines('command.txt')))); cat(result$attrition$count, names(result$measures), names(result$attrition))";
 
     assertThat(runProgram("python3", "-W", "ignore", "-c", python))
-        .matches("2\\d{3} admission hazard odds rates")
+        .matches("2\\d{3} admission hazard odds rates step count excluded dummy_data warning")
         .isEqualTo(runProgram("Rscript", "-e", r));
   }
 
@@ -303,6 +307,55 @@ class ResearcherClientsTest {
                 listRetryIntervals(client, "no answer from", DISCONNECT).stream()
                     .reduce(Duration.ZERO, Duration::plus))
             .isBetween(Duration.ofSeconds(9), Duration.ofSeconds(QUERY_TIMEOUT_SECONDS + 15)));
+  }
+
+  @Test
+  void clientsStopPollingAfterTheTimeoutAndReportAPossibleDebit() throws Exception {
+    // The refusal follows after at least 60 s, and ends a client that has no deadline.
+    String[] codes = new String[301];
+    Arrays.fill(codes, ScriptedGateway.RUNNING);
+    codes[300] = "site_unavailable";
+
+    checkEveryClient(client ->
+        assertThat(listRetryIntervals(client, POSSIBLE_DEBIT_MESSAGE, codes))
+            .hasSizeLessThan(codes.length - 1));
+  }
+
+  @Test
+  void clientsReportAPossibleDebitWhenAPollIsRefused() throws Exception {
+    checkEveryClient(client ->
+        listRetryIntervals(
+            client,
+            "unauthenticated: scripted. " + POSSIBLE_DEBIT_MESSAGE,
+            Stream.concat(
+                    Collections.nCopies(10, ScriptedGateway.RUNNING).stream(),
+                    Stream.of("unauthenticated"))
+                .toArray(String[]::new)));
+  }
+
+  @Test
+  void rPackageReceivesAResponseThatTakesFourteenSeconds() throws Exception {
+    listRetryIntervals(Client.R, "slow_transfer: scripted", ScriptedGateway.SLOW_TRANSFER);
+  }
+
+  @Test
+  void rPackageKeepsLabelsOnDummyDataInThePosixLocale() throws Exception {
+    Files.writeString(directory.resolve("labels.yaml"), QueryOutputTest.LABEL_QUERY);
+    ProcessBuilder builder = CommandResult.createProcessBuilder();
+    builder
+        .command()
+        .addAll(0, List.of("env", "CLASSPATH=" + builder.environment().get("CLASSPATH")));
+    Files.write(directory.resolve("labels-command.txt"), builder.command());
+
+    assertThat(
+            runProgram(
+                "env",
+                "LC_ALL=POSIX",
+                "Rscript",
+                "-e",
+                "library(ruvale); frame <- run_on_dummy_data(read_query('labels.yaml'), 3000,"
+                    + " readLines('labels-command.txt')); cat(sort(sapply(frame$visits, utf8ToInt)), frame$dummy_data)"))
+        .endsWith((int) '≤' + " " + (int) '≥' + " TRUE TRUE");
   }
 
   private static void checkEveryClient(ClientCheck check) throws Exception {

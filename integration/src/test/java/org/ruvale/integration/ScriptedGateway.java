@@ -1,5 +1,6 @@
 package org.ruvale.integration;
 
+import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -29,6 +30,12 @@ final class ScriptedGateway implements AutoCloseable {
 
   /** In place of a code: close the connection without a response. */
   static final String DISCONNECT = "disconnect";
+
+  /** In place of a code: answer 202 after 200 ms. */
+  static final String RUNNING = "running";
+
+  /** A code whose refusal takes 14 s to send. */
+  static final String SLOW_TRANSFER = "slow_transfer";
 
   private final List<Long> requestNanos = new CopyOnWriteArrayList<>();
   private final HttpsServer server;
@@ -76,8 +83,22 @@ final class ScriptedGateway implements AutoCloseable {
     }
     byte[] problem = "{\"code\": \"%s\", \"detail\": \"scripted\"}".formatted(code).getBytes(UTF_8);
     try (exchange) {
+      if (code.equals(RUNNING)) {
+        sleepUninterruptibly(Duration.ofMillis(200));
+        exchange.getResponseHeaders().set("Location", "/v1/projects/p/queries/q");
+        exchange.sendResponseHeaders(202, 0);
+        exchange.getResponseBody().write("{\"query_id\": \"q\"}".getBytes(UTF_8));
+        return;
+      }
+      int paddingCount = code.equals(SLOW_TRANSFER) ? 140 : 0;
       exchange.getResponseHeaders().set("Retry-After", Long.toString(RETRY_AFTER.toSeconds()));
-      exchange.sendResponseHeaders(code.equals("overloaded") ? 429 : 503, problem.length);
+      exchange.sendResponseHeaders(
+          code.equals("overloaded") ? 429 : 503, paddingCount + problem.length);
+      for (int index = 0; index < paddingCount; index++) {
+        exchange.getResponseBody().write(' ');
+        exchange.getResponseBody().flush();
+        sleepUninterruptibly(Duration.ofMillis(100));
+      }
       exchange.getResponseBody().write(problem);
     }
   }

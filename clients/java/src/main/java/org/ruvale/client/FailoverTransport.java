@@ -34,8 +34,7 @@ final class FailoverTransport {
   private static final Duration MAX_IMMEDIATE_FAILURE_TIME = Duration.ofMillis(500);
 
   /** Refusals that describe the server that sent them, not the request. */
-  private static final Set<String> SERVER_FAILURE_CODES =
-      Set.of("unavailable", "control_unavailable");
+  static final Set<String> SERVER_FAILURE_CODES = Set.of("unavailable", "control_unavailable");
 
   private final HttpClient http;
   private final List<URI> servers;

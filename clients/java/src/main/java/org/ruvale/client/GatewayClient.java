@@ -90,15 +90,37 @@ public final class GatewayClient {
                 "Content-Type",
                 query.stripLeading().startsWith("{") ? "application/json" : "application/yaml")
             .POST(HttpRequest.BodyPublishers.ofString(query));
-    HttpResponse<byte[]> response = transport.send(submitPath, submission, deadline);
-    while (response.statusCode() == 202) {
-      reportProgress.accept(JsonMapper.shared().readTree(response.body()));
-      response =
-          transport.send(
-              response.headers().firstValue("Location").orElseThrow(), createRequest(), deadline);
+    String queryId = null;
+    try {
+      HttpResponse<byte[]> response = transport.send(submitPath, submission, deadline);
+      while (response.statusCode() == 202) {
+        JsonNode progress = JsonMapper.shared().readTree(response.body());
+        queryId = progress.path("query_id").asString("");
+        reportProgress.accept(progress);
+        response =
+            transport.send(
+                response.headers().firstValue("Location").orElseThrow(), createRequest(), deadline);
+      }
+      return new QueryResponse(
+          response.body(), response.headers().firstValueAsLong("Ruvale-Newer-Epoch"));
+    } catch (RefusalException refusal) {
+      // Such a refusal says nothing of an earlier attempt, which a gateway may have admitted.
+      boolean isOutcomeUnknown =
+          !options.dryRun()
+              && !refusal.getProblem().has("debited")
+              && (queryId != null
+                  || FailoverTransport.SERVER_FAILURE_CODES.contains(refusal.getCode()));
+      throw isOutcomeUnknown ? refusal.markOutcomeUnknown() : refusal;
+    } catch (IOException failure) {
+      if (options.dryRun()) {
+        throw failure;
+      }
+      String cause =
+          queryId != null && Instant.now().isAfter(deadline)
+              ? "query " + queryId + " did not finish within its timeout"
+              : failure.getMessage();
+      throw new IOException(cause + RefusalException.UNKNOWN_OUTCOME_SUFFIX, failure);
     }
-    return new QueryResponse(
-        response.body(), response.headers().firstValueAsLong("Ruvale-Newer-Epoch"));
   }
 
   /**

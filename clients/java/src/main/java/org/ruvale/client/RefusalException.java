@@ -9,6 +9,9 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** An RFC 9457 problem document from a gateway or a site. */
 public final class RefusalException extends IOException {
+  static final String UNKNOWN_OUTCOME_SUFFIX =
+      ". The query may be debited; if so, repeating it is free";
+
   private final int httpStatus;
   private final Duration retryDelay;
   private final transient JsonNode problem;
@@ -37,6 +40,19 @@ public final class RefusalException extends IOException {
       return new IOException(
           response.uri() + " answered with HTTP status " + response.statusCode(), e);
     }
+  }
+
+  /** Returns this refusal with the fields that a gateway sends if it cannot reach the ledger. */
+  RefusalException markOutcomeUnknown() {
+    return new RefusalException(
+        httpStatus,
+        retryDelay,
+        problem
+            .deepCopy()
+            .asObject()
+            .put("debited", true)
+            .put("outcome_unknown", true)
+            .put("detail", problem.path("detail").asString("") + UNKNOWN_OUTCOME_SUFFIX));
   }
 
   public int getHttpStatus() {

@@ -16,8 +16,9 @@ import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
@@ -25,7 +26,13 @@ import org.junit.jupiter.api.io.TempDir;
 
 class GatewayClientTest {
   private final List<String> requests = new CopyOnWriteArrayList<>();
+  private final Set<Integer> debitedEpochs = ConcurrentHashMap.newKeySet();
+  private volatile int latestEpoch = 5;
+  private volatile String nextRefusal = "";
+  private volatile String projectDocument = "{}";
   private HttpServer server;
+
+  @TempDir Path directory;
 
   @AfterEach
   void stopServer() {
@@ -58,35 +65,93 @@ class GatewayClientTest {
   }
 
   @Test
-  void refreshKeepsItsEpochUntilItHasTheResult(@TempDir Path directory) throws Exception {
-    AtomicInteger latestEpoch = new AtomicInteger(4);
-    AtomicInteger submissionCount = new AtomicInteger();
+  void refreshKeepsADebitedEpochUntilItsResultIsDelivered() throws Exception {
+    EpochRefresher refresher = createRefresher();
+    nextRefusal = "{\"code\":\"aggregator_unavailable\",\"retryable\":true,\"debited\":true}";
+    assertThatThrownBy(() -> refreshQuery(refresher))
+        .hasMessageContaining("aggregator_unavailable");
+    latestEpoch = 6;
+    nextRefusal = "{\"code\":\"unauthenticated\"}";
+    assertThatThrownBy(() -> refreshQuery(refresher)).hasMessageContaining("unauthenticated");
+
+    assertThat(refreshQuery(refresher)).isEqualTo(5);
+    assertThat(refreshQuery(refresher)).isEqualTo(5);
+    assertThat(debitedEpochs).containsExactly(5);
+    refresher.confirmDelivery("{}", 5);
+    assertThat(refreshQuery(refresher)).isEqualTo(6);
+  }
+
+  @Test
+  void refreshUsesTheNewestEpochAfterARefusalWithoutADebit() throws Exception {
+    EpochRefresher refresher = createRefresher();
+    nextRefusal = "{\"code\":\"site_unavailable\",\"retryable\":true,\"debited\":false}";
+    assertThatThrownBy(() -> refreshQuery(refresher)).hasMessageContaining("site_unavailable");
+    latestEpoch = 6;
+
+    assertThat(refreshQuery(refresher)).isEqualTo(6);
+    assertThat(debitedEpochs).containsExactly(6);
+  }
+
+  @Test
+  void refreshRefusesToLeaveAPinnedEpoch() throws Exception {
+    EpochRefresher refresher = createRefresher();
+    projectDocument = "{\"pinned_epoch\":4}";
+
+    assertThatThrownBy(() -> refreshQuery(refresher)).hasMessageContaining("pinned to epoch 4");
+    assertThat(debitedEpochs).isEmpty();
+  }
+
+  @Test
+  void reportsAPossibleDebitWhenNoGatewayKnowsTheOutcome() throws Exception {
     URI gateway =
         startServer(exchange -> {
-          if (exchange.getRequestMethod().equals("GET")) {
-            sendResponse(exchange, 200, "{\"latest\":" + latestEpoch.incrementAndGet() + "}");
-          } else if (submissionCount.incrementAndGet() == 1) {
-            sendResponse(exchange, 503, "{\"code\":\"aggregator_unavailable\",\"retryable\":true}");
-          } else {
-            sendResponse(exchange, 200, "{}");
-          }
+          exchange.getResponseHeaders().set("Retry-After", "3600");
+          sendResponse(exchange, 503, "{\"code\":\"unavailable\"}");
         });
-    EpochRefresher refresher =
-        new EpochRefresher(
-            new Profile(directory, List.of(gateway), Map.of()), "p", createClient(gateway));
 
-    assertThatThrownBy(() -> refresher.runQuery("{}", QueryOptions.DEFAULT, _ -> {}))
+    assertThatThrownBy(() -> createClient(gateway).runQuery("{}"))
+        .hasMessageContaining("may be debited")
         .isInstanceOfSatisfying(
             RefusalException.class,
-            refusal -> assertThat(refusal.getCode()).isEqualTo("aggregator_unavailable"));
-    refresher.runQuery("{}", QueryOptions.DEFAULT, _ -> {});
-    refresher.runQuery("{}", QueryOptions.DEFAULT, _ -> {});
+            refusal ->
+                assertThat(refusal.getProblem().path("outcome_unknown").asBoolean()).isTrue());
+  }
 
-    assertThat(
-            requests.stream()
-                .filter(path -> path.contains("epoch="))
-                .map(path -> path.replaceAll(".*epoch=", "")))
-        .containsExactly("5", "5", "6");
+  private static int refreshQuery(EpochRefresher refresher) throws Exception {
+    return refresher.runQuery("{}", QueryOptions.DEFAULT, _ -> {}).parseBody().get("epoch").asInt();
+  }
+
+  private EpochRefresher createRefresher() throws IOException {
+    URI gateway = startServer(this::answerFromLedger);
+    return new EpochRefresher(
+        new Profile(directory, List.of(gateway), Map.of()), "p", createClient(gateway));
+  }
+
+  /** Debits each submission's epoch once, unless {@link #nextRefusal} has no debit. */
+  private void answerFromLedger(HttpExchange exchange) throws IOException {
+    String uri = exchange.getRequestURI().toString();
+    if (exchange.getRequestMethod().equals("GET")) {
+      sendResponse(
+          exchange,
+          200,
+          uri.equals("/v1/epochs") ? "{\"latest\":" + latestEpoch + "}" : projectDocument);
+      return;
+    }
+    int epoch = Integer.parseInt(uri.replaceAll(".*epoch=", ""));
+    if (uri.contains("dry_run=true")) {
+      sendResponse(exchange, 200, "{\"free\":" + debitedEpochs.contains(epoch) + "}");
+      return;
+    }
+    String refusal = nextRefusal;
+    nextRefusal = "";
+    if (refusal.isEmpty() || refusal.contains("\"debited\":true")) {
+      debitedEpochs.add(epoch);
+    }
+    if (refusal.isEmpty()) {
+      sendResponse(exchange, 200, "{\"epoch\":" + epoch + "}");
+    } else {
+      sendResponse(exchange, 503, refusal);
+    }
   }
 
   private URI startServer(HttpHandler handler) throws IOException {

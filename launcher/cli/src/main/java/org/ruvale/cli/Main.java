@@ -1,5 +1,10 @@
 package org.ruvale.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
@@ -30,7 +35,15 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine(arguments).execute(arguments));
+    // The locale's encoding, ASCII under cron, would replace other characters with "?".
+    System.setOut(new PrintStream(new FileOutputStream(FileDescriptor.out), true, UTF_8));
+    System.setErr(new PrintStream(new FileOutputStream(FileDescriptor.err), true, UTF_8));
+    int exitStatus = createCommandLine(arguments).execute(arguments);
+    if (System.out.checkError()) {
+      System.err.println("ruvale: cannot write to standard output");
+      exitStatus = Math.max(1, exitStatus);
+    }
+    System.exit(exitStatus);
   }
 
   /** Loads only the named subcommand, because reflection over all of them dominates start-up. */

@@ -95,10 +95,10 @@ final class QueryCommand implements Callable<Integer> {
     }
     GatewayClient client = profileOption.connectGateway(project);
     QueryOptions options = new QueryOptions(null, dryRun, Duration.ofSeconds(timeoutSeconds));
+    var refresher = new EpochRefresher(profileOption.readProfile(), project, client);
     QueryResponse response =
-        refresh && !dryRun
-            ? new EpochRefresher(profileOption.readProfile(), project, client)
-                .runQuery(query, options, QueryCommand::reportProgress)
+        refresh
+            ? refresher.runQuery(query, options, QueryCommand::reportProgress)
             : client.runQuery(query, options, QueryCommand::reportProgress);
     JsonNode document = response.parseBody();
     if (json) {
@@ -111,6 +111,9 @@ final class QueryCommand implements Callable<Integer> {
           ResultTable.flattenResult(document, fetchCanonicalQuery(client, document)).formatCsv());
     } else {
       System.out.println(ResultText.formatResult(document, fetchCanonicalQuery(client, document)));
+    }
+    if (!dryRun && !System.out.checkError()) {
+      refresher.confirmDelivery(query, document.path("epoch").asLong());
     }
     printWarnings(document);
     response
@@ -126,7 +129,11 @@ final class QueryCommand implements Callable<Integer> {
   /** The ledger has the query's canonical form, which determines the table's columns. */
   private static JsonNode fetchCanonicalQuery(GatewayClient client, JsonNode result)
       throws IOException, InterruptedException {
-    return client.fetchResultRows(result.path("query_id").asString()).path("query");
+    try {
+      return client.fetchResultRows(result.path("query_id").asString()).path("query");
+    } catch (IOException e) {
+      throw new IOException(e.getMessage() + ". The query is debited; repeating it is free", e);
+    }
   }
 
   private void checkOptions() {

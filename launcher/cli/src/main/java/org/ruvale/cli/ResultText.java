@@ -1,7 +1,12 @@
 package org.ruvale.cli;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.ruvale.query.result.ResultTable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -24,6 +29,9 @@ final class ResultText {
 
   /** The columns that are left out when they are empty. */
   private static final List<String> OPTIONAL_COLUMNS = List.of("missing", "warning");
+
+  /** The columns that identify a row within its cell. */
+  private static final List<String> LABEL_COLUMNS = List.of("from", "to", "probability");
 
   private ResultText() {}
 
@@ -64,10 +72,40 @@ final class ResultText {
                 !OPTIONAL_COLUMNS.contains(column)
                     || table.rows().stream().anyMatch(row -> row.has(column)))
             .toList();
+    List<String> groupColumns = columns.subList(0, columns.indexOf("suppressed"));
     return Tables.formatTable(
         columns,
         table.rows().stream()
-            .map(row -> row.has("warning") ? row.deepCopy().put("warning", "see below") : row)
+            .map(row -> roundEstimates(row, groupColumns))
+            .map(row -> row.has("warning") ? row.put("warning", "see below") : row)
             .toList());
+  }
+
+  /** Keeps labels exact, and rounds the other numbers of {@code row} so that they stay distinct. */
+  private static ObjectNode roundEstimates(ObjectNode row, List<String> groupColumns) {
+    ObjectNode rounded = row.deepCopy();
+    Map<String, BigDecimal> estimates = new HashMap<>();
+    row.forEachEntry((column, value) -> {
+      if (value.isFloatingPointNumber()) {
+        rounded.put(column, value.decimalValue());
+        if (!groupColumns.contains(column) && !LABEL_COLUMNS.contains(column)) {
+          estimates.put(column, value.decimalValue());
+        }
+      }
+    });
+    int distinctCount = new TreeSet<>(estimates.values()).size();
+    int digitCount =
+        IntStream.iterate(Tables.MIN_DIGIT_COUNT, count -> count + 1)
+            .filter(count ->
+                estimates.values().stream()
+                        .map(value -> Tables.roundFraction(value, count))
+                        .distinct()
+                        .count()
+                    == distinctCount)
+            .findFirst()
+            .orElseThrow();
+    estimates.forEach(
+        (column, value) -> rounded.put(column, Tables.roundFraction(value, digitCount)));
+    return rounded;
   }
 }

@@ -10,7 +10,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Formats JSON documents as aligned text for terminals. */
 public final class Tables {
-  private static final MathContext DISPLAY_PRECISION = new MathContext(5);
+  static final int MIN_DIGIT_COUNT = 5;
 
   private Tables() {}
 
@@ -68,6 +68,13 @@ public final class Tables {
     return text.replaceAll("\\p{Cc}", "\uFFFD");
   }
 
+  /** Rounds to {@code digitCount} significant digits, but keeps every digit of the integer part. */
+  static BigDecimal roundFraction(BigDecimal number, int digitCount) {
+    return number
+        .round(new MathContext(Math.max(digitCount, number.precision() - number.scale())))
+        .stripTrailingZeros();
+  }
+
   private static String formatValue(JsonNode value) {
     if (value.isArray()) {
       return value
@@ -77,7 +84,7 @@ public final class Tables {
     }
     if (value.isFloatingPointNumber()) {
       BigDecimal number = value.decimalValue();
-      return (value.isBigDecimal() ? number : number.round(DISPLAY_PRECISION))
+      return (value.isBigDecimal() ? number : roundFraction(number, MIN_DIGIT_COUNT))
           .stripTrailingZeros()
           .toPlainString();
     }

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
@@ -18,9 +20,13 @@ final class TextInput {
             .setInputStream(input)
             .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
             .get()) {
-      return new String(
-          text.readAllBytes(),
-          Charset.forName(requireNonNullElse(text.getBOMCharsetName(), "UTF-8")));
+      return Charset.forName(requireNonNullElse(text.getBOMCharsetName(), "UTF-8"))
+          .newDecoder()
+          .decode(ByteBuffer.wrap(text.readAllBytes()))
+          .toString();
+    } catch (CharacterCodingException e) {
+      throw new IOException(
+          "the input is neither UTF-8 nor UTF-16 with a byte-order mark; save it as UTF-8", e);
     }
   }
 }

@@ -4,6 +4,8 @@ import com.google.common.base.Ascii;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.wire.ControlProject;
 import org.ruvale.protocol.wire.ControlQuery;
@@ -15,7 +17,7 @@ import tools.jackson.databind.util.RawValue;
 
 /** The JSON forms of projects and ledger entries, as researchers and administrators see them. */
 public final class AuditEntries {
-  private static final int MAX_SUMMARY_LENGTH = 80;
+  private static final int MAX_SUMMARY_LENGTH = 240;
 
   private AuditEntries() {}
 
@@ -82,7 +84,11 @@ public final class AuditEntries {
   private static String summarizeQuery(ControlQuery query) {
     JsonNode document = JsonMapper.shared().readTree(query.getText());
     Collection<String> groups = document.path("group_by").propertyNames();
-    String condition = document.at("/index/where").asString(document.path("cohort").asString(""));
+    String condition =
+        Stream.of(document.at("/index/where"), document.path("cohort"))
+            .filter(JsonNode::isString)
+            .map(JsonNode::asString)
+            .collect(Collectors.joining("; "));
     String summary =
         document
                 .at("/measure/type")

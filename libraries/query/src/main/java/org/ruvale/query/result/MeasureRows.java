@@ -45,6 +45,9 @@ record MeasureRows(JsonNode result, JsonNode query, JsonNode measure) {
   private static final List<String> VECTOR_ELEMENTS =
       List.of("quantile", "coefficient", "standard_error", "confidence_interval");
 
+  /** The fields of a result that each row repeats. */
+  private static final List<String> RESULT_FIELDS = List.of("truncated_share", "dummy_data");
+
   /** Lists the columns that the query implies, whichever values are released. */
   List<String> listColumns() {
     var columns = new ArrayList<>(List.of(COLUMNS.getOrDefault(getType(), "count").split(" ", -1)));
@@ -61,9 +64,7 @@ record MeasureRows(JsonNode result, JsonNode query, JsonNode measure) {
     if (columns.contains("missing") || getType().matches("mean|.*_regression")) {
       columns.add("note");
     }
-    if (result.has("truncated_share")) {
-      columns.add("truncated_share");
-    }
+    RESULT_FIELDS.stream().filter(result::has).forEach(columns::add);
     return columns;
   }
 
@@ -89,9 +90,9 @@ record MeasureRows(JsonNode result, JsonNode query, JsonNode measure) {
     ObjectNode row = JsonNodeFactory.instance.objectNode();
     copyFields(cell, row);
     copyFields(part, row);
-    if (result.hasNonNull("truncated_share")) {
-      row.set("truncated_share", result.get("truncated_share"));
-    }
+    RESULT_FIELDS.stream()
+        .filter(result::hasNonNull)
+        .forEach(name -> row.set(name, result.get(name)));
     String warning =
         Stream.of(part, cell, result, result.path("incomplete"), result.path("linkage"))
             .filter(source -> source.hasNonNull("warning"))

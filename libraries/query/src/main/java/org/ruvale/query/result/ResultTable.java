@@ -51,6 +51,9 @@ public record ResultTable(List<String> columns, List<ObjectNode> rows) {
     if (result.has("measures")) {
       result.putPOJO("tables", flattenEachMeasure(result, query));
     }
+    if (result.has("attrition")) {
+      result.putPOJO("attrition_table", flattenAttrition(result, query));
+    }
     result.putPOJO("columns", table.columns).putArray("rows").addAll(table.rows);
     return result;
   }
@@ -65,6 +68,23 @@ public record ResultTable(List<String> columns, List<ObjectNode> rows) {
       }
     }
     return text.toString();
+  }
+
+  /** Each step repeats the result's warnings and its mark of dummy data, as a cell does. */
+  private static ResultTable flattenAttrition(JsonNode result, JsonNode query) {
+    var steps = new MeasureRows(result, query, JsonNodeFactory.instance.objectNode());
+    List<String> columns = new ArrayList<>(List.of("step", "count", "excluded"));
+    if (result.has("dummy_data")) {
+      columns.add("dummy_data");
+    }
+    columns.add("warning");
+    return new ResultTable(
+        columns,
+        result
+            .path("attrition")
+            .valueStream()
+            .map(step -> steps.listRows(step).getFirst().retain(columns))
+            .toList());
   }
 
   /** No {@code names} means the single {@code measure}. */

@@ -5,9 +5,12 @@ import static org.ruvale.query.QueryLimits.MAX_DOCUMENT_LENGTH;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.ruvale.query.InvalidQueryException;
+import org.snakeyaml.engine.v2.exceptions.Mark;
+import org.snakeyaml.engine.v2.exceptions.ScannerException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -35,14 +38,25 @@ public final class DocumentReader {
       try {
         return readDocument(YAML, content);
       } catch (JacksonException e) {
-        TokenStreamLocation location = e.getLocation();
         throw new InvalidQueryException(
-            location == null ? "query" : "line " + Math.max(1, location.getLineNr()),
+            describePosition(e),
             "not valid YAML or JSON; put an expression in double quotes if it starts with a quote"
                 + " or has a comma inside braces: "
                 + String.valueOf(e.getOriginalMessage()).strip());
       }
     }
+  }
+
+  /** Jackson reports the last valid token, which may be lines before a character such as a tab. */
+  private static String describePosition(JacksonException failure) {
+    if (failure.getCause() instanceof ScannerException scannerFailure) {
+      Optional<Mark> mark = scannerFailure.getContextMark().or(scannerFailure::getProblemMark);
+      if (mark.isPresent()) {
+        return "line " + (mark.get().getLine() + 1);
+      }
+    }
+    TokenStreamLocation location = failure.getLocation();
+    return location == null ? "query" : "line " + Math.max(1, location.getLineNr());
   }
 
   private static DocumentNode readDocument(ObjectMapper mapper, String text) {

@@ -33,6 +33,26 @@ class ResultTableTest {
   }
 
   @Test
+  void repeatsTheResultsWarningsInTheAttritionTable() {
+    String result =
+        """
+        {"cells": [{"group": {}, "suppressed": false, "count": 12}], "incomplete": {"warning": "i"},
+         "attrition": [{"step": "a", "count": 12}, {"step": "b", "count": null, "warning": "w"}]}
+        """;
+    JsonMapper json = JsonMapper.shared();
+
+    JsonNode document =
+        json.valueToTree(
+            ResultTable.appendRows(json.readTree(result).asObject(), json.createObjectNode()));
+
+    assertThat(
+            json.readTree(document.toString())
+                .at("/attrition_table/rows")
+                .findValuesAsString("warning"))
+        .containsExactly("i", "w; i");
+  }
+
+  @Test
   void givesOneRowForEachQuantile() throws Exception {
     String result =
         """

@@ -1,7 +1,6 @@
 package org.ruvale.gateway.http;
 
 import com.google.common.base.Suppliers;
-import com.google.common.io.Files;
 import com.google.common.io.Resources;
 import com.google.common.reflect.ClassPath;
 import io.javalin.config.JavalinConfig;
@@ -23,7 +22,8 @@ final class ConsoleRoutes {
   private static final String CONSOLE_DIRECTORY = "org/ruvale/gateway/console/";
   private static final String EXAMPLE_DIRECTORY = "org/ruvale/examples/";
   private static final Pattern FILE_PATH =
-      Pattern.compile("(?:lib/[a-z]+/)?[a-z0-9][a-z0-9.-]*\\.(html|css|js|md|png|svg|yaml)");
+      Pattern.compile(
+          "(?:lib/[a-z]+/|studies/)?[a-z0-9][a-z0-9.-]*\\.(html|css|js|md|png|svg|yaml)");
   private static final Map<String, String> MEDIA_TYPES =
       Map.of(
           "html", "text/html; charset=utf-8",
@@ -49,7 +49,7 @@ final class ConsoleRoutes {
             http.contentType(ContentType.APPLICATION_JSON)
                 .result(JsonMapper.shared().writeValueAsBytes(EXAMPLE_NAMES.get())));
     config.routes.get(
-        "/console/examples/{file}",
+        "/console/examples/<file>",
         http -> sendFile(http, EXAMPLE_DIRECTORY, http.pathParam("file")));
     config.routes.get(
         "/console/<path>", http -> sendFile(http, CONSOLE_DIRECTORY, http.pathParam("path")));
@@ -60,7 +60,7 @@ final class ConsoleRoutes {
       return ClassPath.from(ConsoleRoutes.class.getClassLoader()).getResources().stream()
           .map(ClassPath.ResourceInfo::getResourceName)
           .filter(name -> name.startsWith(EXAMPLE_DIRECTORY) && name.endsWith(".yaml"))
-          .map(Files::getNameWithoutExtension)
+          .map(name -> name.substring(EXAMPLE_DIRECTORY.length(), name.lastIndexOf('.')))
           .sorted()
           .toList();
     } catch (IOException e) {

@@ -67,7 +67,7 @@ export async function sendRequest(
     await new Promise((resolve) => setTimeout(resolve, 1000 * delaySeconds));
   } while (canRetry());
   throw new Error(
-    "The connection failed and the query was edited, so the earlier text was not sent again. History shows whether it ran.",
+    "The connection failed and the query was edited, so the earlier text was not sent again. It may be debited; if so, repeating it is free. History shows whether it ran.",
   );
 }
 

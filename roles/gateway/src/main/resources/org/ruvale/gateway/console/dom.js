@@ -1,10 +1,16 @@
 // Builds elements. Strings always become text nodes, so a user's label is never markup.
 
-const NUMBER_FORMAT = new Intl.NumberFormat("en", {
-  maximumSignificantDigits: 4,
-  maximumFractionDigits: 0,
-  roundingPriority: "morePrecision",
-});
+const MIN_DIGIT_COUNT = 4;
+/** The format of each number of significant digits up to 17, which identify any double. */
+const NUMBER_FORMATS = Array.from(
+  { length: 17 },
+  (_, index) =>
+    new Intl.NumberFormat("en", {
+      maximumSignificantDigits: index + 1,
+      maximumFractionDigits: 0,
+      roundingPriority: "morePrecision",
+    }),
+);
 
 export function getElement(id) {
   return document.getElementById(id);
@@ -26,22 +32,28 @@ export function runAction(action) {
 }
 
 export function showError(error) {
-  const message = getElement("error");
-  message.textContent = error.message;
-  if (message.hidden) {
-    message.hidden = false;
-    message.scrollIntoView();
-  }
+  getElement("error").textContent = error.message;
+  getElement("error").hidden = false;
 }
 
-export function formatValue(value) {
+/** Returns the number of significant digits at which the numbers in `values` stay distinct. */
+export function findDigitCount(values) {
+  const numbers = [...new Set(values.filter(Number.isFinite))];
+  let digitCount = MIN_DIGIT_COUNT;
+  while (new Set(numbers.map((number) => formatValue(number, digitCount))).size < numbers.length) {
+    digitCount++;
+  }
+  return digitCount;
+}
+
+export function formatValue(value, digitCount = MIN_DIGIT_COUNT) {
   if (typeof value === "number") {
     return value !== 0 && Math.abs(value) < 1e-4
-      ? value.toExponential(1)
-      : NUMBER_FORMAT.format(value);
+      ? Number(value.toPrecision(digitCount)).toExponential()
+      : NUMBER_FORMATS[digitCount - 1].format(value);
   }
   if (Array.isArray(value)) {
-    return value.map(formatValue).join(", ");
+    return value.map((element) => formatValue(element, digitCount)).join(", ");
   }
   return value === undefined ? "" : String(value);
 }
@@ -55,14 +67,21 @@ export function createTable(rows, columns = [...new Set(rows.flatMap(Object.keys
   const alignments = columns.map((column) =>
     rows.some((row) => typeof row[column] === "number") ? { class: "numeric" } : {},
   );
-  const createCell = (value, index) =>
-    createElement("td", alignments[index], value instanceof Node ? value : formatValue(value));
-  const createRow = (row) =>
-    createElement(
+  const createRow = (row) => {
+    const values = columns.map((column) => row[column]);
+    const digitCount = findDigitCount(values.flat());
+    const createCell = (value, index) =>
+      createElement(
+        "td",
+        alignments[index],
+        value instanceof Node ? value : formatValue(value, digitCount),
+      );
+    return createElement(
       "tr",
       row.suppressed ? { class: "suppressed" } : {},
-      ...columns.map((column, index) => createCell(row[column], index)),
+      ...values.map(createCell),
     );
+  };
   const headings = columns.map((column, index) =>
     createElement("th", alignments[index], formatName(column)),
   );
@@ -78,7 +97,9 @@ export function createTable(rows, columns = [...new Set(rows.flatMap(Object.keys
 export function createSummary(object) {
   const createContent = (value) => {
     if (Array.isArray(value)) {
-      return typeof value[0] === "object" ? createTable(value) : formatValue(value);
+      return typeof value[0] === "object"
+        ? createTable(value)
+        : formatValue(value, findDigitCount(value));
     }
     return typeof value === "object" ? createSummary(value) : formatValue(value);
   };

@@ -22,23 +22,29 @@ const editor = ace.edit("editor", {
 /** Whether the text has edits that neither a template nor the history can bring back. */
 let isEdited = false;
 let errorRow = null;
+let isReplacing = false;
 
 /** Restores the project's draft, if any. Calls `onChange` after each later change of the text. */
 export function initializeEditor(onChange) {
-  // The tab's own draft comes first, so that two tabs do not exchange their drafts on a reload.
-  const draft = JSON.parse(
-    sessionStorage.getItem(getDraftKey()) ?? localStorage.getItem(getDraftKey()),
-  );
+  // The tab's own edits come first, so that two tabs do not exchange their drafts on a reload.
+  const tabDraft = JSON.parse(sessionStorage.getItem(getDraftKey()));
+  const draft = tabDraft?.isEdited
+    ? tabDraft
+    : (JSON.parse(localStorage.getItem(getDraftKey())) ?? tabDraft);
   editor.session.setValue(draft?.text ?? "");
   isEdited = draft?.isEdited ?? false;
   editor.on("change", () => {
-    saveDraft(true);
+    saveDraft(!isReplacing);
     onChange();
   });
 }
 
 export function getQueryText() {
   return editor.getValue();
+}
+
+export function focusEditor() {
+  editor.focus();
 }
 
 /** Replaces the text, after a confirmation if that discards edits. Returns whether it did. */
@@ -53,7 +59,9 @@ export function replaceQueryText(text, isUserText = false) {
   ) {
     return false;
   }
+  isReplacing = true;
   editor.setValue(text, -1);
+  isReplacing = false;
   saveDraft(isUserText);
   return true;
 }

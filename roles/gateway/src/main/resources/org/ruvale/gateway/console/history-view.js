@@ -1,7 +1,8 @@
 // The project's queries, newest first, a page at a time.
 
-import { fetchDocument, getProjectPath, sendRequest } from "./api.js";
+import { getProjectPath, sendRequest } from "./api.js";
 import { createElement, createTable, getElement, runAction } from "./dom.js";
+import { listExactQueries } from "./query-text.js";
 import { openHistoryEntry } from "./query-view.js";
 
 const PAGE_SIZE = 25;
@@ -9,11 +10,13 @@ const PAGE_SIZE = 25;
 /** Shows a page. `cursors` has the `before` parameter of each page after the first, up to it. */
 export async function loadHistory(cursors = []) {
   const before = cursors.length > 0 ? `&before=${cursors.at(-1)}` : "";
-  const page = await fetchDocument(`${getProjectPath()}/queries?limit=${PAGE_SIZE}${before}`);
+  const { text } = await sendRequest(`${getProjectPath()}/queries?limit=${PAGE_SIZE}${before}`);
+  const page = JSON.parse(text);
+  const queries = listExactQueries(text);
   const emptyMessage = cursors.length > 0 ? "No older queries." : "No queries yet.";
   getElement("history").replaceChildren(
     page.queries.length > 0
-      ? createTable(page.queries.map((entry) => createRow(entry, cursors)))
+      ? createTable(page.queries.map((entry, index) => createRow(entry, queries[index], cursors)))
       : emptyMessage,
   );
   getElement("newer").disabled = cursors.length === 0;
@@ -22,9 +25,9 @@ export async function loadHistory(cursors = []) {
   getElement("older").onclick = () => runAction(() => loadHistory([...cursors, page.next_before]));
 }
 
-function createRow(entry, cursors) {
+function createRow(entry, exactQuery, cursors) {
   const openButton = createElement("button", { type: "button", class: "link" }, entry.name);
-  openButton.onclick = () => runAction(() => openHistoryEntry(entry));
+  openButton.onclick = () => runAction(() => openHistoryEntry(entry, exactQuery));
   const status = createElement(
     "span",
     { title: entry.detail ?? "" },

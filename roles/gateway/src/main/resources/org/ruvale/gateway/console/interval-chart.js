@@ -1,6 +1,6 @@
 // One row for each estimate, with its interval: the plot of summaries and the forest plot.
 
-import { formatValue } from "./dom.js";
+import { findDigitCount, formatValue } from "./dom.js";
 import { COLORS, createValueAxis, drawChart, MUTED_COLOR, wrapText } from "./figure.js";
 
 const MAX_ROW_COUNT = 80;
@@ -9,7 +9,8 @@ const MAX_LOG_TICK_COUNT = 7;
 
 /**
  * Draws `allPoints`, each a `{label, value, lower, upper, isSuppressed}` whose numbers may be null.
- * `axis` has `title` and `categoryTitle`, and may have `reference`, `includesZero`, `isLogarithmic`.
+ * `axis` has `title` and `categoryTitle`, and may have `reference`, `includesZero`, `isLogarithmic`,
+ * and `tableUnit` if the table below the chart has another unit.
  */
 export function drawIntervalChart(container, allPoints, axis) {
   const points = allPoints.slice(0, MAX_ROW_COUNT);
@@ -19,6 +20,7 @@ export function drawIntervalChart(container, allPoints, axis) {
     allPoints.length > points.length
       ? `; the first ${points.length} of ${allPoints.length} rows`
       : "",
+    axis.tableUnit ? `. The table has ${axis.tableUnit}.` : "",
   ].join("");
   drawChart(container, "bar", caption, (width) => {
     const labels = points.map((point) => wrapText(point.label, 0.33 * width, 5));
@@ -42,6 +44,7 @@ export function drawIntervalChart(container, allPoints, axis) {
           legend: {
             position: "bottom",
             labels: {
+              usePointStyle: true,
               filter: (item, data) =>
                 data.datasets[item.datasetIndex].data.some((value) => value !== null),
             },
@@ -50,10 +53,10 @@ export function drawIntervalChart(container, allPoints, axis) {
             filter: (item) => item.raw !== null,
             callbacks: {
               title: ([item]) => points[item?.dataIndex]?.label,
-              label: ({ dataset, raw }) =>
+              label: ({ dataset, dataIndex, raw }) =>
                 dataset.xAxisID === "rowSpan"
                   ? dataset.label
-                  : `${dataset.label}: ${formatValue(raw)}`,
+                  : `${dataset.label}: ${formatValue(raw, findDigitCount(Object.values(points[dataIndex])))}`,
             },
           },
         },
@@ -63,12 +66,18 @@ export function drawIntervalChart(container, allPoints, axis) {
 }
 
 function createDatasets(points) {
-  const shadeRows = (label, backgroundColor, isShaded) => ({
+  // A mark at the row's start has no length that could be read as a value.
+  const markRows = (label, borderColor, isMarked) => ({
     label,
-    data: points.map((point) => (isShaded(point) ? 1 : null)),
+    type: "line",
+    data: points.map((point) => (isMarked(point) ? 0 : null)),
     xAxisID: "rowSpan",
-    backgroundColor,
-    grouped: false,
+    showLine: false,
+    pointStyle: "crossRot",
+    pointRadius: 6,
+    borderWidth: 2,
+    borderColor,
+    clip: false,
   });
   return [
     {
@@ -87,14 +96,11 @@ function createDatasets(points) {
       ),
       backgroundColor: `${COLORS[0]}99`,
       barThickness: 3,
+      pointStyle: "rect",
       grouped: false,
     },
-    shadeRows("suppressed", `${MUTED_COLOR}44`, (point) => point.isSuppressed),
-    shadeRows(
-      "no estimate",
-      `${COLORS[4]}44`,
-      (point) => !point.isSuppressed && point.value === null,
-    ),
+    markRows("suppressed", MUTED_COLOR, (point) => point.isSuppressed),
+    markRows("no estimate", COLORS[4], (point) => !point.isSuppressed && point.value === null),
   ].map((dataset) => ({ xAxisID: "x", ...dataset }));
 }
 

@@ -1,7 +1,5 @@
 // Names of groups and units, derived from a query's canonical form.
 
-import { formatValue } from "./dom.js";
-
 const COLUMN_UNITS = new Map([
   ["age", "years"],
   ["bmi", "kg/m²"],
@@ -14,16 +12,17 @@ export function getCountUnit(query) {
   return query.index?.select === "all" ? "index records" : "persons";
 }
 
+/** Returns the group columns of a table. The keys of a parsed `group_by` may have another order. */
+export function listGroupColumns(columns = []) {
+  return columns.slice(0, columns.indexOf("suppressed"));
+}
+
 /** Returns a function that labels a row of a table of `columns` with its group, or with "" if it has none. */
-export function createGroupLabeler(query, columns) {
-  const names = Object.keys(query.group_by ?? {});
+export function createGroupLabeler(columns) {
   const isSelfDescriptive = (value) => typeof value === "string" && /^\p{L}/u.test(value);
   return (row) =>
-    names
-      .map((name, index) => {
-        const value = row[columns[index]];
-        return isSelfDescriptive(value) ? value : `${name}: ${formatValue(value)}`;
-      })
+    listGroupColumns(columns)
+      .map((name) => (isSelfDescriptive(row[name]) ? row[name] : `${name}: ${row[name]}`))
       .join(" · ");
 }
 

@@ -1,7 +1,7 @@
 // Sign-in, navigation and the site view.
 
 import { fetchDocument, getProject, saveCredentials } from "./api.js";
-import { loadBudget } from "./budget.js";
+import { budgetEvents, loadBudget } from "./budget.js";
 import { createSummary, getElement, runAction, showError } from "./dom.js";
 import { loadHistory } from "./history-view.js";
 import { initializeQueryView } from "./query-view.js";
@@ -33,7 +33,11 @@ async function showView() {
 
 async function pollBudget() {
   if (!document.hidden) {
-    await loadBudget().catch(showError);
+    await loadBudget().catch((error) => {
+      showError(error);
+      // After a revocation, the new dry run fails too and disables Run.
+      budgetEvents.dispatchEvent(new Event("change"));
+    });
   }
   setTimeout(pollBudget, BUDGET_POLL_INTERVAL_MILLISECONDS);
 }

@@ -1,7 +1,7 @@
 // Chooses the plot and the axis titles of a result by its measure.
 
 import { drawIntervalChart } from "./interval-chart.js";
-import { createGroupLabeler, formatUnit, getCountUnit } from "./labels.js";
+import { createGroupLabeler, formatUnit, getCountUnit, listGroupColumns } from "./labels.js";
 import { drawSurvivalCharts } from "./survival-chart.js";
 
 const RATIO_AXES = {
@@ -12,7 +12,7 @@ const RATIO_AXES = {
 
 /** Appends to `container` the plots of one `measure` of `query`, whose table is `columns` and `rows`. */
 export function drawPlots(container, { columns, rows }, measure, query, dictionary) {
-  const labelGroup = createGroupLabeler(query, columns);
+  const labelGroup = createGroupLabeler(columns);
   const getUnit = (expression) => formatUnit(expression, query, dictionary);
   if (measure.type === "survival") {
     const rowsByGroup = Map.groupBy(rows, (row) => labelGroup(row) || "All");
@@ -34,7 +34,7 @@ export function drawPlots(container, { columns, rows }, measure, query, dictiona
       upper: readValue(row, `${boundPrefix}upper_95`),
       isSuppressed: row.suppressed,
     }));
-  const categories = [...Object.keys(query.group_by ?? {}), ...(axis.part ? [axis.part] : [])];
+  const categories = [...listGroupColumns(columns), ...(axis.part ? [axis.part] : [])];
   drawIntervalChart(container, points, {
     ...axis,
     categoryTitle: categories.join(" · ") || "group",
@@ -62,6 +62,7 @@ function describeAxis(measure, countUnit, getUnit) {
         field: "rate",
         title: `${measure.standardize ? "Standardized rate" : "Rate"} of ${measure.event} (%)`,
         factor: 100,
+        tableUnit: "proportions",
         includesZero: true,
       };
     case "incidence":
@@ -69,6 +70,7 @@ function describeAxis(measure, countUnit, getUnit) {
         field: "rate",
         title: "Incidence (events per 1,000 person-years)",
         factor: 1000,
+        tableUnit: "events per person-year",
         includesZero: true,
       };
     case "mean":

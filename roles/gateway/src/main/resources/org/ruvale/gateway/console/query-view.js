@@ -11,7 +11,14 @@ import {
   runAction,
   showError,
 } from "./dom.js";
-import { getQueryText, initializeEditor, markErrorLine, replaceQueryText } from "./editor.js";
+import {
+  focusEditor,
+  getQueryText,
+  initializeEditor,
+  markErrorLine,
+  replaceQueryText,
+} from "./editor.js";
+import { formatQuery } from "./query-text.js";
 import { showResult } from "./result-view.js";
 
 const COUNT_TEMPLATE_PATH = "/console/count.yaml";
@@ -48,7 +55,10 @@ export async function initializeQueryView() {
   ]);
   dictionary = schema.columns;
   showDictionary();
-  initializeEditor(scheduleValidation);
+  initializeEditor(() => {
+    getElement("error").hidden = true;
+    scheduleValidation();
+  });
   budgetEvents.addEventListener("change", scheduleValidation);
 
   const selector = getElement("template");
@@ -62,9 +72,13 @@ export async function initializeQueryView() {
   selector.onchange = () => {
     const path = selector.value;
     selector.value = "";
-    runAction(() => loadTemplate(path));
+    runAction(() => loadTemplate(path).then(focusEditor));
   };
-  getElement("run").onclick = () => runAction(() => runQuery(""));
+  getElement("run").onclick = () => {
+    // A query is free only at the dry run's epoch, and a pin can change the default epoch.
+    const { free, epoch } = state.validation.estimate;
+    runAction(() => runQuery(free ? `&epoch=${epoch}` : ""));
+  };
   getElement("run-dummy").onclick = () =>
     runAction(() => runQuery("&dummy_data=true", DUMMY_DATA_OPTIONS));
   getElement("refresh").onclick = () =>
@@ -78,11 +92,19 @@ export async function initializeQueryView() {
 }
 
 /** Shows the query of the history's `entry`, with its result if it has one. This spends nothing. */
-export async function openHistoryEntry(entry) {
-  const text = JSON.stringify({ title: entry.title, ...entry.query }, null, 2);
+export async function openHistoryEntry(entry, exactQuery) {
+  let text = formatQuery(exactQuery, { title: entry.title });
+  if (entry.debited) {
+    const path = `${getProjectPath()}/queries?dry_run=true`;
+    const estimate = await fetchDocument(path, { body: text }).catch(() => null);
+    if (estimate?.epoch !== entry.epoch) {
+      text = formatQuery(exactQuery, { title: entry.title, epoch: entry.epoch });
+    }
+  }
   if (!replaceQueryText(text)) {
     return;
   }
+  addEventListener("hashchange", focusEditor, { once: true });
   location.hash = "query";
   if (entry.status === "released") {
     const path = `${getProjectPath()}/queries/${entry.query_id}?format=rows`;
@@ -196,6 +218,13 @@ function updateControls() {
   getElement("stale").hidden = !isStale;
   getElement("result-body").classList.toggle("stale", isStale);
   getElement("export").disabled = isStale;
+  const shownEpoch =
+    isStale || state.shown?.result.dummy_data ? undefined : state.shown?.result.epoch;
+  const isOtherEpoch = Boolean(shownEpoch && estimate && estimate.epoch !== shownEpoch);
+  getElement("other-epoch").hidden = !isOtherEpoch;
+  getElement("other-epoch").textContent = isOtherEpoch
+    ? `This result is of epoch ${shownEpoch}, but the query in the editor runs on epoch ${estimate.epoch}.`
+    : "";
   const refreshButton = getElement("refresh");
   refreshButton.hidden = isStale || refreshEstimate === undefined;
   refreshButton.disabled = refreshButton.hidden || !canRun(refreshEstimate);

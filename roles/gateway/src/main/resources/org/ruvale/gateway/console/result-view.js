@@ -2,12 +2,14 @@
 
 import { createElement, createSummary, createTable, getElement } from "./dom.js";
 import { removeCharts } from "./figure.js";
+import { listGroupColumns } from "./labels.js";
 import { drawPlots } from "./plots.js";
 
 /** The fields that have their own element; the details list every other field. */
 const SHOWN_FIELDS = [
   "all_warnings",
   "attrition",
+  "attrition_table",
   "cells",
   "columns",
   "delta",
@@ -25,6 +27,8 @@ const SHOWN_FIELDS = [
 ];
 /** The columns that are left out when they are empty. */
 const OPTIONAL_COLUMNS = ["clamped_mean", "missing", "note", "warning"];
+/** The columns that identify a row within its cell. Like groups, they are never rounded. */
+const LABEL_COLUMNS = ["from", "to", "probability"];
 
 /** Shows `result`, which has the `rows` format. `dictionary` lists the network's columns. */
 export function showResult(result, dictionary) {
@@ -69,8 +73,16 @@ export function showResult(result, dictionary) {
 
 function createMeasureTable({ columns, rows }) {
   const hasValue = (column) => rows.some((row) => row[column] !== undefined);
+  const labelColumns = [...listGroupColumns(columns), ...LABEL_COLUMNS];
+  const formatLabels = (row) =>
+    Object.fromEntries(
+      Object.entries(row).map(([column, value]) => [
+        column,
+        labelColumns.includes(column) ? String(value) : value,
+      ]),
+    );
   return createTable(
-    rows.map((row) => (row.warning ? { ...row, warning: "see above" } : row)),
+    rows.map(formatLabels).map((row) => (row.warning ? { ...row, warning: "see above" } : row)),
     columns.filter((column) => !OPTIONAL_COLUMNS.includes(column) || hasValue(column)),
   );
 }

@@ -75,7 +75,23 @@ function createDatasets({ label, rows }, index, width) {
     { x: rows[0].from, y: 100 },
     ...rows.map((row) => ({ x: row.to, y: Number.isFinite(row[field]) ? 100 * row[field] : null })),
   ];
-  const band = { yAxisID: "y", borderWidth: 0, pointRadius: 0, backgroundColor: `${color}30` };
+  // A band needs two adjacent points, so a bound between null ones gets a mark of its own.
+  const createBound = (name, field) => {
+    const data = listPoints(field);
+    const hasValue = (pointIndex) => Number.isFinite(data[pointIndex]?.y);
+    return {
+      label: `${label}, ${name} bound`,
+      data,
+      yAxisID: "y",
+      borderWidth: 0,
+      backgroundColor: `${color}30`,
+      pointRadius: data.map((_, i) => (i === 0 || hasValue(i - 1) || hasValue(i + 1) ? 0 : 7)),
+      pointStyle: "line",
+      pointBorderColor: color,
+      pointBorderWidth: 2,
+      clip: false,
+    };
+  };
   const incompleteRows = rows.filter(
     (row) => ![row.events, row.censored, row.survival].every(Number.isFinite),
   );
@@ -90,8 +106,8 @@ function createDatasets({ label, rows }, index, width) {
       borderWidth: 2,
       clip: false,
     },
-    { ...band, label: `${label}, lower bound`, data: listPoints("lower_95") },
-    { ...band, label: `${label}, upper bound`, data: listPoints("upper_95"), fill: "-1" },
+    createBound("lower", "lower_95"),
+    { ...createBound("upper", "upper_95"), fill: "-1" },
     {
       label: `${label}: suppressed count or no estimate`,
       data: incompleteRows.map((row) => ({ x: (row.from + row.to) / 2, y: 0.035 * (index + 1) })),
