@@ -202,6 +202,24 @@ class TimeToEventCoverageTest {
     assertThat(outcomes).allMatch(x -> x.releasedCount >= 198).allMatch(Outcome::isNominal);
   }
 
+  /** Nobody is 90 years old. */
+  @ParameterizedTest
+  @CsvSource({"1", "1e15"})
+  void emptyLevelOfACoxModelCostsOnlyItsOwnCoefficient(double epsilon) {
+    CompiledQuery query =
+        compileMeasure(
+            "{type: cox_regression, time: days, event: died, bins: [0, 730],"
+                + " covariates: {age: {value: age, bins: [20, 65, 90, 91]}, male: male}}",
+            epsilon);
+
+    JsonNode cell =
+        new TestPopulation(query.plan()).releaseCell(query, _ -> 1, new SplittableRandom(1));
+
+    assertThat(cell.get("coefficients"))
+        .extracting(JsonNode::isNull)
+        .containsExactly(false, true, false);
+  }
+
   /** The exposed are followed for under a third of the time; seven covariates have no effect. */
   @Test
   @ExpectedToFail("the noise hides part of the exposure's correlation with time")

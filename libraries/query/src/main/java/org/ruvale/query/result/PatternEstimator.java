@@ -175,7 +175,7 @@ final class PatternEstimator {
       for (int term = 0; term < measure.covariates().size(); term++) {
         for (int level = 0; level < levelCounts[term] && !isNumber(term); level++) {
           Support support = measureLevel(term, level);
-          if (support.termCount > 0 && !isEstimable(support)) {
+          if (!omittedLevels.get(term).get(level) && !isEstimable(support)) {
             omittedLevels.get(term).set(level);
             omittedCount += Math.max(0, support.count);
             keptCells = cells.stream().filter(x -> hasKeptLevels(x, levelCounts.length)).toList();
