@@ -12,6 +12,9 @@ later pin could not be created again, and the numbers of lost epochs were used t
 merges the versions in any order. With `--exhaust-budgets` it also revokes every token, since revocations may be missing too.
 Revoking all tokens in every restore would be simpler, but would lock out every researcher for no reason.
 
+The independent test of this fix found three gaps, now closed: a skipped node's late copy reopened a budget that `--exhaust-budgets`
+had closed; a recovered raise undid an exhaustion on the restored control; and projects of release 0.2.0 had no copy.
+
 A command that is given while no worker or gateway runs has no second copy until one starts.
 
 **Tests.** `RestoreStateTest.recoversRevocationsExhaustionsGrantsAndEndedPinsInAnyOrder`, the tests after it, and `RestoreTest`.

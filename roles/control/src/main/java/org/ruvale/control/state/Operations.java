@@ -16,6 +16,7 @@ import org.ruvale.protocol.wire.ControlWriteRegisters;
 record Operations(Transaction transaction) {
   ControlResponse.Builder executeCommand(ControlLogEntry entry, long logIndex) {
     new CommandOrder(transaction).checkAndRecord(entry.getRequest(), logIndex);
+    new ProjectCopies(transaction, entry, logIndex).createMissingCopies();
     ControlResponse.Builder response = dispatchCommand(entry, logIndex);
     ProjectCopies.findChangedProject(entry.getRequest())
         .ifPresent(new ProjectCopies(transaction, entry, logIndex)::updateCopy);

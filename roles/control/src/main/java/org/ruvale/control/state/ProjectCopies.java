@@ -1,5 +1,6 @@
 package org.ruvale.control.state;
 
+import com.google.protobuf.BoolValue;
 import java.util.Optional;
 import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.control.Restores;
@@ -30,8 +31,30 @@ record ProjectCopies(Transaction transaction, ControlLogEntry entry, long logInd
     };
   }
 
+  /** Gives each project of an earlier release its copy, at the first entry that may write one. */
+  void createMissingCopies() {
+    String key = "project-copies-created";
+    if (entry.getFormatVersion() >= FIRST_FORMAT_VERSION
+        && transaction.findMessage(key, BoolValue.parser()).isEmpty()) {
+      transaction.putMessage(key, BoolValue.of(true));
+      for (ControlProject project : new Projects(transaction).listProjects()) {
+        ControlProjectCopy.Builder copy = getCopy(project.getName()).toBuilder();
+        if (project.getSpent().equals(project.getTotal())) {
+          copy.setExhaustedTotal(project.getTotal());
+        }
+        putCopy(copy);
+      }
+    }
+  }
+
   void updateCopy(String name) {
     ControlProjectCopy.Builder copy = getCopy(name).toBuilder();
+    if (entry.getRequest().hasRaiseBudget()) {
+      copy.setRaisedAtMillis(entry.getTimeMillis());
+    }
+    if (entry.getRequest().hasExhaustBudget()) {
+      copy.setExhaustedAtMillis(entry.getTimeMillis());
+    }
     if (entry.getRequest().hasPinEpoch()) {
       copy.setPinChangedAtMillis(Math.max(entry.getTimeMillis(), copy.getPinChangedAtMillis() + 1));
     }
@@ -73,6 +96,18 @@ record ProjectCopies(Transaction transaction, ControlLogEntry entry, long logInd
     if (lost.getPinChangedAtMillis() > copy.getPinChangedAtMillis()) {
       new EpochPins(transaction).recoverPin(project, lost.getPin());
       copy = copy.toBuilder().setPinChangedAtMillis(lost.getPinChangedAtMillis()).build();
+    }
+
+    copy =
+        copy.toBuilder()
+            .setRaisedAtMillis(Math.max(copy.getRaisedAtMillis(), lost.getRaisedAtMillis()))
+            .build();
+    if (copy.getExhaustedAtMillis() > lost.getRaisedAtMillis()) {
+      // An exhaustion on the restored control also covers the grants that it had not recovered yet.
+      Budget covered =
+          Budget.fromMessage(copy.getExhaustedTotal())
+              .selectMaximum(Checks.parseBudget(lost.getTotal()));
+      copy = copy.toBuilder().setExhaustedTotal(covered.toMessage()).build();
     }
 
     Budget forfeited = Budget.fromMessage(copy.getForfeited());

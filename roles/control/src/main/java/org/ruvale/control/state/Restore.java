@@ -113,6 +113,10 @@ record Restore(Transaction transaction) {
   void recoverQuery(LedgerJournalEntry recovered, ControlLogEntry entry, long logIndex) {
     ControlRestore restore = getRestore();
     if (isLate(restore, entry)) {
+      // A lost grant must not reopen a budget whose debits are missing. All tokens are revoked.
+      if (recovered.hasProject() && restore.getBudgetsExhausted()) {
+        return;
+      }
       // A later epoch may have taken the number of a lost one that control does not know.
       if (!recovered.hasProject()
           && new QueryTable(transaction)

@@ -350,6 +350,67 @@ class RestoreStateTest {
   }
 
   @Test
+  void lateCopyDoesNotReopenABudgetThatTheRestoreExhausted() {
+    advancePhase(Phase.COLLECTING, false);
+    var advance =
+        ControlAdvanceRestore.newBuilder()
+            .setPhase(Phase.PUBLISHING)
+            .addSkippedNodes("worker")
+            .setExhaustBudgets(true);
+    driver.executeRequest(createRequest().setAdvanceRestore(advance));
+
+    driver.executeRequest("worker", createLostRaise());
+
+    assertThat(getProject().getSpent()).isEqualTo(getProject().getTotal());
+  }
+
+  @Test
+  void exhaustionOnTheRestoredControlCoversAnEarlierLostRaise() {
+    ControlRequest.Builder lostRaise = createLostRaise();
+    driver.timeMillis++;
+    driver.executeRequest(createRequest().setExhaustBudget("study"));
+    advancePhase(Phase.COLLECTING, false);
+    driver.executeRequest(lostRaise);
+    finishRestore(false);
+
+    assertThat(getProject().getSpent()).isEqualTo(createBudget("10", "0.5"));
+  }
+
+  @Test
+  void projectOfAnEarlierReleaseGetsItsCopyAtTheFirstNewEntry() throws IOException {
+    try (var old = new StateTestDriver(lostDirectory)) {
+      old.formatVersion = 2;
+      old.executeRequest(createRequest().setCreateProject(createRaise("3").getRaiseBudget()));
+      old.executeRequest(
+          createRequest()
+              .setAddToken(
+                  ControlAddToken.newBuilder().setCredential(CREDENTIAL).setMember("ada")));
+      old.executeRequest(createRevocation());
+      old.executeRequest(createRequest().setExhaustBudget("study"));
+      old.formatVersion = ControlState.FORMAT_VERSION;
+
+      old.acquireLease("shuffler-1");
+
+      assertThat(
+              Restores.parseProjectCopy(
+                  old.getNetwork().findRegister("project/study").orElseThrow()))
+          .returns(1, ControlProjectCopy::getRevokedTokensCount)
+          .returns(createBudget("3", "0.5"), ControlProjectCopy::getExhaustedTotal);
+    }
+  }
+
+  private ControlRequest.Builder createLostRaise() {
+    var copy =
+        ControlProjectCopy.newBuilder()
+            .setName("study")
+            .setTotal(createBudget("10", "0.5"))
+            .setForfeited(createBudget("0", "0"))
+            .setExhaustedTotal(createBudget("0", "0"))
+            .setRaisedAtMillis(driver.timeMillis);
+    return createRequest().setRecoverQuery(LedgerJournalEntry.newBuilder().setProject(copy));
+  }
+
+  @Test
   void skipsTheNumbersOfLostEpochsThatNoQueryUsed() {
     advancePhase(Phase.COLLECTING, false);
     driver.executeRequest(
