@@ -240,7 +240,7 @@ class IncrementalLinkageTest {
         settings.getEncodingBytes()
             + TransportCipher.OVERHEAD_BYTES
             + TransportCipher.RECORD_TOKEN_BYTES
-            + 2 * Long.BYTES;
+            + 2L * Long.BYTES;
     assertThat(rowSize * Mixer.DEFAULT_MAX_MIX_ROWS).isLessThan(RpcChannels.MAX_MESSAGE_BYTES);
   }
 
