@@ -15,3 +15,6 @@ batch order is not ready while a segment is in no log, so an older backup fails 
 
 **Cost.** One small synced file for each batch. A failed upload in a backup has to be moved away by hand after a restore
 of control.
+
+A later test started the replicas before `restore begin`, which skipped that check. It now always applies to a directory that has
+committed segments, but neither an order nor log entries.

@@ -97,7 +97,6 @@ class SiteRestoreTest {
       for (NodeProcess node : replicas) {
         deleteDirectory(getDataDirectory(node));
       }
-      assertThat(cluster.runCommand("restore begin").exitStatus()).isZero();
 
       // A backup of release 0.2.0 has only the batches' files.
       Files.createDirectories(segments);
@@ -119,6 +118,7 @@ class SiteRestoreTest {
       assertThat(NodeState.fetch(replicas.getFirst()).isReady()).isFalse();
 
       replicas.getFirst().kill();
+      assertThat(cluster.runCommand("restore begin").exitStatus()).isZero();
       for (Path file : otherFiles) {
         Files.copy(file, segments.resolve(file.getFileName()));
       }

@@ -38,6 +38,7 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.client.SiteClient;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.NodeState;
@@ -202,6 +203,22 @@ class SiteTest extends SiteFixture {
     assertThat(retry.get("replayed").asBoolean()).isTrue();
     assertThat(retry.get("batch_id")).isEqualTo(correction.get("batch_id"));
     cluster.admin.waitUntilPublished(TIMEOUT);
+  }
+
+  @ExpectedToFail("The first file is refused, because the second one has changed its record")
+  @Test
+  void rerunOfSeveralFilesIsARetry() throws Exception {
+    Object[] command = {
+      "ingest",
+      "--cluster",
+      cluster.local.getDirectory(),
+      "--site",
+      SITE,
+      writeFile("monday.csv", "record_id,bmi\nrerun,25\n", UTF_8),
+      writeFile("tuesday.csv", "record_id,bmi\nrerun,26\n", UTF_8)
+    };
+    runSuccessfully(command);
+    runSuccessfully(command);
   }
 
   @Test

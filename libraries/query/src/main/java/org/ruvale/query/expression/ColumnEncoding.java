@@ -132,6 +132,9 @@ public final class ColumnEncoding {
   }
 
   private static long encodeLevel(List<String> levels, String text) {
+    if (levels.contains(text)) {
+      return levels.indexOf(text);
+    }
     for (int index = 0; index < levels.size(); index++) {
       if (levels.get(index).equalsIgnoreCase(text)) {
         return index;

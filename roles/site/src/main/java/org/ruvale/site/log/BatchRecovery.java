@@ -60,8 +60,18 @@ public record BatchRecovery(
                 .formatted(sequence, directory.getOrderFile(), BatchEntries.BACKUP_PREFIX));
       }
     }
-    // Unless control has been restored, a segment that its log lacks is a failed upload.
-    if (!hasOwnOrder && Restores.getRestore(control.readState()).getBeginIndex() > 0) {
+    // Unless control has been restored, a segment that its log lacks is a failed upload. A backup
+    // without log entries is always checked, because control can be on its backup before `restore
+    // begin`.
+    boolean isBackupWithoutEntries =
+        names.isEmpty()
+            && committed.stream()
+                .anyMatch(batch ->
+                    store
+                        .getLocalStore()
+                        .contains(SiteDirectory.getSegmentName(batch.getDigest())));
+    if (isBackupWithoutEntries
+        || (!hasOwnOrder && Restores.getRestore(control.readState()).getBeginIndex() > 0)) {
       checkSegmentsAreCommitted();
     }
   }
@@ -73,7 +83,7 @@ public record BatchRecovery(
         .forEach(batch -> names.remove(SiteDirectory.getSegmentName(batch.getDigest())));
     if (!names.isEmpty()) {
       throw new IOException(
-          ("Control has been restored, and no log entry names these files in %s: %s. They are"
+          ("Control may have been restored, and no log entry names these files in %s: %s. They are"
                   + " batches that control lost, or failed uploads. Restore batch-order.v1 and"
                   + " batch-entries/ too; or move the files away, and upload again, in their order,"
                   + " all files since control's backup")

@@ -25,6 +25,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.ruvale.query.expression.ColumnEncoding;
+import org.ruvale.query.schema.DataDictionary.Column;
+import org.ruvale.query.schema.DataDictionary.Kind;
 import org.ruvale.site.input.InputFormat;
 import org.ruvale.site.input.InvalidBatchException;
 import org.ruvale.site.segment.RowGroup;
@@ -187,6 +191,26 @@ class FormatSettingsTest {
         .hasMessageContaining("UTF8");
     site.ingestFile(file, new InputFormat(Map.of(), List.of("city"), null, "UTF-8", null, null));
     assertThat(site.readRecordIds()).containsExactly("r1");
+  }
+
+  @ExpectedToFail("Up to 29 complete rows above the header are skipped as title lines")
+  @Test
+  void rejectsCompleteRowsAboveTheHeader() {
+    assertThatThrownBy(() -> site.ingestText("r1,25\nrecord_id,bmi\nr2,26"))
+        .isInstanceOf(InvalidBatchException.class);
+  }
+
+  @ExpectedToFail("A code's fraction of zeros is taken for that of an exported float")
+  @Test
+  void keepsTheZeroFractionOfACodeBesideOtherFractions() throws Exception {
+    site.ingestText("record_id,procedures\nr1,5820.00\nr2,5820.01");
+    assertThat(site.readTexts("procedures")).containsExactly("582000", "582001");
+  }
+
+  @Test
+  void levelsThatDifferInCaseStayDistinct() {
+    var column = new Column("genotype", Kind.CATEGORY, List.of("AA", "Aa", "aa"), null, null);
+    assertThat(ColumnEncoding.encodeValue(column, "aa")).isEqualTo(2);
   }
 
   private void assertDateNeedsTimeZone(byte[] file, String pattern) throws Exception {
