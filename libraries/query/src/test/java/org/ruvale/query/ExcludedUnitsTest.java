@@ -11,13 +11,18 @@ import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.result.ResultBuilder;
 import org.ruvale.query.simulation.PlaintextRecord;
+import org.ruvale.query.simulation.PlaintextRelease;
 import org.ruvale.query.simulation.PlaintextTally;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -138,6 +143,36 @@ class ExcludedUnitsTest {
                 createRecord("registry", "2026-01-05", "E11"),
                 createRecord("death", "2026-02-01", "I21")))
         .containsOnly(0);
+  }
+
+  @ExpectedToFail(
+      value = "Only the query's text shows the compiler which units lack a time",
+      withExceptions = AssertionError.class)
+  @Test
+  void timeThatOnlyTheDataLeavesNullForCensoredUnitsIsReported() {
+    CompiledQuery query =
+        TestQueries.COMPILER.compile(
+            """
+            index: {select: first}
+            variables:
+              days: {aggregate: index, value: end_date - start_date}
+              died: {aggregate: index, value: cost > 0}
+            measure: {type: incidence, time: days, event: died, max: 365}
+            epsilon: 1e15
+            """);
+    List<List<long[]>> persons =
+        IntStream.range(0, 1000)
+            .mapToObj(index ->
+                index < 200
+                    ? Map.of("start_date", 0L, "end_date", 100L, "cost", 1L)
+                    : Map.of("start_date", 0L, "cost", 0L))
+            .map(record -> PlanSimulator.evaluateColumns(query.plan(), List.of(record)))
+            .toList();
+
+    long[] output = PlaintextRelease.releasePersons(query.plan(), persons, new SplittableRandom(1));
+
+    assertThat(PlanSimulator.buildResult(query, output).toString())
+        .containsAnyOf("missing", "warning");
   }
 
   private static PlaintextRecord createRecord(String type, String date, String diagnosis) {

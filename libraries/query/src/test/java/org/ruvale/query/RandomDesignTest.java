@@ -13,10 +13,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hipparchus.linear.MatrixUtils;
 import org.hipparchus.linear.RealMatrix;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.query.simulation.PlaintextRecord;
 import tools.jackson.databind.JsonNode;
 
@@ -157,6 +159,26 @@ class RandomDesignTest {
 
     assertThat(coverages).allMatch(Coverage::isNominal);
     assertThat(coverages.getLast().releasedCount()).isGreaterThan(RUN_COUNT * 9 / 10);
+  }
+
+  @ExpectedToFail(
+      value = "The noise hides a few values beyond max, however large they are",
+      withExceptions = AssertionError.class)
+  @Test
+  void meanCoversBesideAFewExtremeValues() {
+    List<PlaintextRecord> records =
+        createRecords(
+            new SplittableRandom(1),
+            x -> Map.of("cost", x.nextInt(500) == 0 ? 1_000_000L : x.nextLong(4000, 6000)));
+
+    assertThat(
+            simulateCohorts(
+                compileMeasure("{type: mean, value: cost, min: 0, max: 8000}", 1),
+                records,
+                new int[] {5_000},
+                "/confidence_interval",
+                computeMean(records.stream())))
+        .allMatch(Coverage::isNominal);
   }
 
   private static List<PlaintextRecord> createRecords(

@@ -1,6 +1,9 @@
 package org.ruvale.aggregator.session;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
@@ -14,6 +17,8 @@ import org.ruvale.protocol.wire.ControlQuery;
 
 /** Checks a query's debit, before a worker opens anything or computes an output share. */
 public record DebitVerifier(String workerName, ControlClient control, LedgerJournal debits) {
+  private static final Duration JOURNAL_TIMEOUT = Duration.ofSeconds(10);
+
   /** Returns once a linearizable read has shown the debit of exactly {@code task}. */
   void verifyDebit(Task task) {
     ControlQuery debit;
@@ -35,8 +40,25 @@ public record DebitVerifier(String workerName, ControlClient control, LedgerJour
     if (!debit.getProject().equals(task.request().getProject())) {
       throw new SessionFailure(Kind.NOT_DEBITED, "The debit belongs to another project");
     }
-    debits.appendQuery(debit, ByteString.EMPTY);
-    Failpoints.hit("aggregator.debit-confirmed");
-    debits.awaitDurable();
+    awaitWrite(
+        workerName,
+        JOURNAL_TIMEOUT,
+        () -> {
+          debits.appendQuery(debit, ByteString.EMPTY);
+          Failpoints.hit("aggregator.debit-confirmed");
+          debits.awaitDurable();
+        });
+  }
+
+  /** A worker whose disk hangs still sends heartbeats, so it must fail its sessions itself. */
+  static void awaitWrite(String workerName, Duration timeout, Runnable write) {
+    boolean isWritten =
+        CompletableFuture.runAsync(write, Thread::startVirtualThread)
+            .thenApply(_ -> true)
+            .completeOnTimeout(false, timeout.toMillis(), TimeUnit.MILLISECONDS)
+            .join();
+    if (!isWritten) {
+      throw SessionFailure.forWorker(workerName, "its disk has not stored a debit in " + timeout);
+    }
   }
 }
