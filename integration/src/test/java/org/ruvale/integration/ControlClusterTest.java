@@ -289,8 +289,11 @@ class ControlClusterTest {
     editor.revokeCertificate(PemFiles.readCertificate(revoked.getDirectory().getCertificateFile()));
     ConfigFiles.write(cluster.local.getDirectory().resolve("network.yaml"), editor.build());
 
+    // Its health fails as soon as it reads its own revocation, before the others have acted.
     TestCluster.waitUntil(
-        "the revoked member loses its quorum", TIMEOUT, () -> !NodeState.fetch(revoked).isReady());
+        "the revoked member loses its quorum",
+        TIMEOUT,
+        () -> NodeState.fetch(revoked).details().path("leader").asString("").isEmpty());
     List<NodeProcess> others =
         cluster.local.getNodes(Role.CONTROL).stream()
             .filter(node -> !node.getDescriptor().equals(revoked.getDescriptor()))
