@@ -7,7 +7,8 @@
 **Cause.** An abbreviation was suspected only if both ends were digits, and the end had at most two.
 
 **Fix.** An end is refused if it is shorter than the start, and has letters and digits where the start's last characters have them.
-A full diagnosis category, and an end that only lacks the start's last character, remain prefixes.
+A full diagnosis category, and an end that only lacks the start's last character, remain prefixes. A first fix also exempted an end
+that is a prefix of the start; an independent review showed that `C03A-C` then matched the rest of group C.
 
 **Test.** `CodePatternsTest`.
 

@@ -7,7 +7,7 @@ without an age, for good.
 
 **Cause.** The file and the site's stored rows were counted separately, and a record never regained an age.
 
-**Fix.** `BirthDateIndex` counts both together, without sampling. An age of 0 is always kept, and a resent row follows
+**Fix.** `BirthDateIndex` counts both together, without sampling. A newborn keeps its age, and a resent row follows
 the current counts in both directions. Still open: the few rows stored before the counts show a default keep their age
 until they are sent again.
 

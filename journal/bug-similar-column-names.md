@@ -9,7 +9,8 @@
 text.
 
 **Fix.** A setting selects the most similar names of the header, and symbols such as `%` are significant in it. An
-option removes the configured entries with a similar name.
+option removes the configured entries with a similar name. A first fix made the symbols significant in the header too; an
+independent review showed that `Cost $` was then stored although `cost` was ignored.
 
 **Test.** `FormatSettingsTest`; `SiteTest.columnParameterOverridesAConfiguredNameInAnotherCase`.
 

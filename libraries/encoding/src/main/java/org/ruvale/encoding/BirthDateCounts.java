@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.LocalDate;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,9 +17,14 @@ import java.util.stream.Stream;
 
 /**
  * How many of a site's persons have each birth date. A row is a new person if it shares neither
- * name with an earlier row of its date. Not thread-safe.
+ * name with an earlier row of its date, so a misspelled name adds nobody. That count saturates at
+ * the number of distinct names, so on a frequent date each new pair of names is a person. Not
+ * thread-safe.
  */
 public final class BirthDateCounts {
+  /** From this many persons on a date, different persons often share one name. */
+  private static final int MIN_FREQUENT_DATE_PERSONS = 32;
+
   private final IntSet nameKeys = new IntOpenHashSet();
   private final Map<BirthDate, Integer> personCounts = new HashMap<>();
 
@@ -30,6 +36,11 @@ public final class BirthDateCounts {
     private Entry(BirthDate date, int[] nameKeys) {
       this.date = date;
       this.nameKeys = nameKeys;
+    }
+
+    /** Hashes the date with both names, in either order. */
+    private int computePairKey() {
+      return murmurHash3(Arrays.stream(nameKeys).sum());
     }
   }
 
@@ -81,12 +92,18 @@ public final class BirthDateCounts {
   }
 
   private void countEntry(Entry entry, IntSet addedKeys, Map<BirthDate, Integer> counts) {
-    boolean isNewPerson = true;
-    for (int key : entry.nameKeys) {
-      isNewPerson &= !nameKeys.contains(key) && addedKeys.add(key);
+    boolean isNewPerson = addKey(entry.computePairKey(), addedKeys);
+    if (isNewPerson && counts.getOrDefault(entry.date, 0) < MIN_FREQUENT_DATE_PERSONS) {
+      for (int key : entry.nameKeys) {
+        isNewPerson &= addKey(key, addedKeys);
+      }
     }
     if (isNewPerson) {
       counts.merge(entry.date, 1, Integer::sum);
     }
+  }
+
+  private boolean addKey(int key, IntSet addedKeys) {
+    return !nameKeys.contains(key) && addedKeys.add(key);
   }
 }

@@ -71,7 +71,6 @@ public final class CodePatterns {
   private static boolean canReplaceSuffix(String first, String last, String column) {
     int omittedCount = first.length() - last.length();
     if (omittedCount <= 0
-        || first.startsWith(last)
         || (isDiagnosis(column) && last.length() >= DIAGNOSIS_CATEGORY_LENGTH)
         || (omittedCount == 1 && first.charAt(0) == last.charAt(0))) {
       return false;

@@ -52,6 +52,8 @@ class CodePatternsTest {
     "diagnoses, I5*0, letters and digits",
     "diagnoses, I60-69, write both ends in full",
     "medications, C09A-D, write both ends in full",
+    "medications, C03A-C, write both ends in full",
+    "medications, B01AA-B, write both ends in full",
     "medications, B01AA-F, write both ends in full",
     "procedures, 5-820-829, write both ends in full",
     "procedures, 33510-536, write both ends in full",

@@ -1,11 +1,11 @@
 package org.ruvale.site.ingest;
 
-import static java.util.stream.Collectors.toSet;
+import static java.util.stream.Collectors.toMap;
 
 import java.time.LocalDate;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.ruvale.site.ingest.RecordSchema.StoredColumn;
 import org.ruvale.site.linkage.Identities;
@@ -15,21 +15,25 @@ import org.ruvale.site.linkage.Identities;
  * list has such a date: {@link BirthDateIndex} finds it.
  */
 final class DefaultBirthDates {
+  private static final int NEONATAL_PERIOD_DAYS = 28;
+
   private final BitSet rowIndexes;
   private final List<String> notes;
 
   DefaultBirthDates(SortedRows rows, RecordSchema schema, BirthDateIndex birthDates) {
     int birthDateIndex = schema.listIdentifiers().indexOf(Identities.BIRTH_DATE);
     List<StoredColumn> columns = schema.listStoredColumns();
-    Set<String> dates =
-        birthDates.findDefaultDates(rows).stream().map(LocalDate::toString).collect(toSet());
+    Map<String, Long> dates =
+        birthDates.findDefaultDates(rows).stream()
+            .collect(toMap(LocalDate::toString, LocalDate::toEpochDay));
     rowIndexes =
         IntStream.range(0, dates.isEmpty() ? 0 : rows.getRowCount())
             .parallel()
             .filter(index -> {
               EncodedRow row = rows.getRow(index);
-              // In a site's first days, and in those of a year, few dates have all its infants.
-              return dates.contains(row.getIdentifier(birthDateIndex)) && row.getAge(columns) != 0;
+              Long birthDay = dates.get(row.getIdentifier(birthDateIndex));
+              // In a site's first days, and in those of a year, few dates have all its newborns.
+              return birthDay != null && !isNewborn(birthDay, row.getValue(columns, "start_date"));
             })
             .collect(BitSet::new, BitSet::set, BitSet::or);
     notes =
@@ -40,6 +44,10 @@ final class DefaultBirthDates {
                         + " their ages")
                     .formatted(rowIndexes.cardinality(), line))
             .toList();
+  }
+
+  private static boolean isNewborn(long birthDay, long startDay) {
+    return startDay >= birthDay && startDay <= birthDay + NEONATAL_PERIOD_DAYS;
   }
 
   boolean containsRow(int index) {

@@ -19,11 +19,11 @@ record EncodedRow(byte[] bytes) {
     return readValue(0);
   }
 
-  /** Returns the last of the row's {@code columns}. */
-  long getAge(List<StoredColumn> columns) {
+  /** Returns the value of the numeric column {@code name}, one of the row's {@code columns}. */
+  long getValue(List<StoredColumn> columns, String name) {
     int offset = getRecordIdOffset();
-    for (StoredColumn column : columns.subList(0, columns.size() - 1)) {
-      offset = CellBuffer.skipCell(bytes, offset, column.isText());
+    for (int index = 0; !columns.get(index).name().equals(name); index++) {
+      offset = CellBuffer.skipCell(bytes, offset, columns.get(index).isText());
     }
     return readValue(offset);
   }

@@ -46,7 +46,13 @@ public final class CodeListParser {
   /** The normalized ICD-10-CM codes that have that form too. */
   private static final Pattern LETTERED_DIAGNOSIS =
       Pattern.compile(
-          "(C8[1-8]\\d?|E11|F32|G35|L033[12]|M0[568]\\d?|N0[0-7]|R108|Z368|Z84|Z854)A|C(84|9[1236])[AZ]");
+          "(C8[1-8]\\d?|D75|E11|E88|F32|G35|L033[12]|M0[568]\\d?|N0[0-7]|R108|Z368|Z84|Z854)A|C(84|9[1236])[AZ]");
+
+  /** A letter directly after the dot is an ICD-10-CM subcategory; a marker never follows a dot. */
+  private static final Pattern LETTERED_SUBCATEGORY = Pattern.compile("(?i)[A-Z]\\d\\d\\.[AZ]");
+
+  /** The OPS code 5-820.00 without its hyphen. An exported float has only one zero. */
+  private static final Pattern OPS_CODE_WITH_ZEROS = Pattern.compile("\\d{4}\\.00");
 
   private static final String UNCONFIRMED_CAUSE =
       "A, V and Z mark an excluded, suspected or former diagnosis, which queries would count as"
@@ -65,7 +71,7 @@ public final class CodeListParser {
       int firstIndex = codes.size();
       for (String part : DIAGNOSIS_PARTS.split(entry)) {
         if (DIAGNOSIS.matcher(part).matches() && !DIAGNOSIS_RANGE.matcher(part).matches()) {
-          codes.add(removeAttachedMarker(CodeRange.normalizeCode(part)));
+          codes.add(removeAttachedMarker(part));
         } else if (!NullMarkers.isNull(part)) {
           checkArgument(!UNCONFIRMED_MARKER.matcher(part).matches(), UNCONFIRMED_CAUSE);
           checkArgument(
@@ -108,9 +114,12 @@ public final class CodeListParser {
     return codes;
   }
 
-  private static String removeAttachedMarker(String code) {
+  private static String removeAttachedMarker(String text) {
+    String code = CodeRange.normalizeCode(text);
     Matcher marked = MARKED_DIAGNOSIS.matcher(code);
-    if (!marked.matches() || LETTERED_DIAGNOSIS.matcher(code).matches()) {
+    if (!marked.matches()
+        || LETTERED_SUBCATEGORY.matcher(text).matches()
+        || LETTERED_DIAGNOSIS.matcher(code).matches()) {
       return code;
     }
     checkArgument(marked.group("certainty").equals("G"), UNCONFIRMED_CAUSE);
@@ -119,7 +128,9 @@ public final class CodeListParser {
 
   private static String removeZeroFraction(String code) {
     String integer = NumericText.removeZeroFraction(code);
-    return integer.length() >= MIN_FLOAT_CODE_DIGITS ? integer : code;
+    return integer.length() >= MIN_FLOAT_CODE_DIGITS && !OPS_CODE_WITH_ZEROS.matcher(code).matches()
+        ? integer
+        : code;
   }
 
   private static Splitter createSplitter(CharMatcher separators) {

@@ -20,6 +20,7 @@ import java.nio.charset.CodingErrorAction;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.IOUtils;
 import org.apache.commons.io.input.BOMInputStream;
@@ -38,6 +39,9 @@ public final class CsvSource implements RowSource {
   private static final int MAX_RECORD_CHARS = 1 << 18;
   private static final Splitter LINES = Splitter.onPattern("\\r\\n?|\\n");
   private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
+
+  /** One word with a digit, unlike a title or a column's label. */
+  private static final Pattern TYPICAL_RECORD_ID = Pattern.compile("(?=.*\\d)\\S+");
 
   private final Iterator<CsvRecord> records;
   private final CharMatcher separator;
@@ -72,11 +76,29 @@ public final class CsvSource implements RowSource {
           for (int skippedCount = 0; skippedCount < index; skippedCount++) {
             reader.readLine();
           }
-          return new CsvSource(reader, separator, index);
+          var source = new CsvSource(reader, separator, index);
+          source.checkTitleLines(lines.subList(0, index), separator, format);
+          return source;
         }
       }
     }
     throw new InvalidBatchException(1, describeMissingHeader(text));
+  }
+
+  /** Rejects a data row above the header, as sorting a file with its header line causes. */
+  private void checkTitleLines(List<String> lines, char fieldSeparator, InputFormat format) {
+    int idIndex = Header.findRecordIdIndex(header, format).orElse(0);
+    for (int index = 0; index < lines.size(); index++) {
+      Row row = parseLine(lines.get(index), fieldSeparator);
+      if (row.cells().size() == header.cells().size()
+          && TYPICAL_RECORD_ID.matcher(row.getCell(idIndex)).matches()
+          && row.cells().stream().filter(cell -> !cell.isBlank()).count() > 1) {
+        throw new InvalidBatchException(
+            index + 1,
+            "the line has the shape of a row, but is above the header on line %d; move it below the header, or remove it"
+                .formatted(header.line()));
+      }
+    }
   }
 
   private static String describeMissingHeader(String text) {
@@ -108,11 +130,20 @@ public final class CsvSource implements RowSource {
   }
 
   private static boolean isHeader(String line, char separator, InputFormat format) {
+    return Header.hasRecordId(parseLine(line, separator), format);
+  }
+
+  /** Returns a row without cells if {@code line} is empty or malformed. */
+  private static Row parseLine(String line, char separator) {
     try {
-      return createReader(new StringReader(line), separator).stream()
-          .anyMatch(record -> Header.hasRecordId(new Row(0, record.getFields()), format));
+      return new Row(
+          0,
+          createReader(new StringReader(line), separator).stream()
+              .findFirst()
+              .map(CsvRecord::getFields)
+              .orElse(List.of()));
     } catch (CsvParseException e) {
-      return false;
+      return new Row(0, List.of());
     }
   }
 
@@ -160,7 +191,7 @@ public final class CsvSource implements RowSource {
       if (cell.indexOf('\n') >= 0 || cell.indexOf('\r') >= 0) {
         List<String> lines = LINES.splitToList(cell);
         if (separator.countIn(lines.getFirst()) >= row.cells().size() - 1 - index
-            && separator.countIn(lines.getLast()) >= index) {
+            && separator.countIn(lines.getLast()) == index) {
           throw new InvalidBatchException(
               row.line(),
               ("the quotes on lines %d and %d make one cell of text that has the shape of rows;"

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -82,17 +83,23 @@ public record Header(
   }
 
   static boolean hasRecordId(Row row, InputFormat format) {
+    return findRecordIdIndex(row, format).isPresent();
+  }
+
+  static OptionalInt findRecordIdIndex(Row row, InputFormat format) {
     return IntStream.range(0, row.cells().size())
-        .anyMatch(index -> mapName(row, index, format).equals(normalizeName(RECORD_ID)));
+        .filter(index -> mapName(row, index, format).equals(normalizeName(RECORD_ID)))
+        .findFirst();
   }
 
   private static String getName(Row row, int index) {
     return row.getCell(index).isEmpty() ? "#" + (index + 1) : row.getCell(index);
   }
 
-  /** Returns whether two settings with these names could select the same column. */
+  /** Returns whether each of two settings' names would select a column with the other name. */
   public static boolean isSimilarName(String first, String second) {
-    return compareNames(first, second) != Similarity.DIFFERENT;
+    return compareNames(first, second) != Similarity.DIFFERENT
+        && compareNames(second, first) != Similarity.DIFFERENT;
   }
 
   static boolean isIgnored(Row row, int index, InputFormat format) {
@@ -118,13 +125,16 @@ public record Header(
         .max(Comparator.comparing(setting -> compareNames(setting, name)));
   }
 
-  /** {@code BMI %} in a setting does not select {@code BMI}, which is another quantity. */
+  /**
+   * {@code BMI %} in a setting does not select {@code BMI}, which is another quantity. {@code cost}
+   * does select {@code Cost $}, which would otherwise be read as {@code cost}.
+   */
   private static Similarity compareNames(String setting, String name) {
     if (setting.equalsIgnoreCase(name)) {
       return setting.equals(name) ? Similarity.EQUAL : Similarity.IGNORING_CASE;
     }
     return normalizeName(setting).equals(normalizeName(name))
-            && QUANTITY_SYMBOLS.matchesAnyOf(setting) == QUANTITY_SYMBOLS.matchesAnyOf(name)
+            && (QUANTITY_SYMBOLS.matchesNoneOf(setting) || QUANTITY_SYMBOLS.matchesAnyOf(name))
         ? Similarity.NORMALIZED
         : Similarity.DIFFERENT;
   }

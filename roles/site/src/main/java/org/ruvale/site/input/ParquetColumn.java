@@ -1,5 +1,8 @@
 package org.ruvale.site.input;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Utf8;
 import java.math.BigDecimal;
 import java.nio.charset.Charset;
 import java.sql.Array;
@@ -86,10 +89,7 @@ record ParquetColumn(Kind kind, boolean isList) {
       case Double number -> formatFloat(number, MAX_EXACT_DOUBLE);
       case Float number -> formatFloat(number, MAX_EXACT_FLOAT);
       case Blob bytes ->
-          bytes.length() == 0
-              ? ""
-              : new String(bytes.getBytes(1, (int) bytes.length()), charset)
-                  .replace(REPLACEMENT_CHARACTER, CsvSource.UNDECODABLE);
+          bytes.length() == 0 ? "" : decodeText(bytes.getBytes(1, (int) bytes.length()), charset);
       case Array list -> {
         StringJoiner elements = new StringJoiner("|");
         for (Object element : (Object[]) list.getArray()) {
@@ -99,6 +99,12 @@ record ParquetColumn(Kind kind, boolean isList) {
       }
       default -> value.toString();
     };
+  }
+
+  /** Parquet writers use UTF-8 even at a site whose CSV files have another {@code charset}. */
+  private static String decodeText(byte[] bytes, Charset charset) {
+    return new String(bytes, Utf8.isWellFormed(bytes) ? UTF_8 : charset)
+        .replace(REPLACEMENT_CHARACTER, CsvSource.UNDECODABLE);
   }
 
   /**

@@ -75,6 +75,15 @@ class DefaultBirthDatesTest {
   }
 
   @Test
+  void removesTheAgesOfARecentDefaultDate() throws Exception {
+    ingestPersons(replaceBirthDates(PERSONS.subList(100, 200), "2024-07-15"));
+    assertThat(site.readValues("age"))
+        .doesNotContain(0L)
+        .filteredOn(age -> age == NULL)
+        .hasSize(15);
+  }
+
+  @Test
   void resentRowsRegainTheirAgeOnceTheirDateIsNotUnusual() throws Exception {
     List<Identity> firstFile = replaceBirthDates(PERSONS.subList(100, 200), "2019-05-10");
     ingestPersons(firstFile);

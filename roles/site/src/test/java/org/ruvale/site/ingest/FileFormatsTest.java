@@ -326,6 +326,7 @@ class FileFormatsTest {
           medications = A10B A02 C09A A05 B01 = A10BA02|C09AA05|B01
           diagnoses = I50.9G|S72.01GL = I509|S7201
           diagnoses = F32.A|C91.Z|M06.0A|C7A.1|I21.A1 = F32A|C91Z|M060A|C7A1|I21A1
+          diagnoses = D75.A|E88.A|D75A|E88A|G43.A|d47.z = D75A|E88A|D75A|E88A|G43A|D47Z
           medications = NULL = ''
           medications = A10BA02|\\N|nan = A10BA02
           diagnoses = NA = ''

@@ -25,7 +25,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.schema.DataDictionary.Column;
 import org.ruvale.query.schema.DataDictionary.Kind;
@@ -193,14 +192,41 @@ class FormatSettingsTest {
     assertThat(site.readRecordIds()).containsExactly("r1");
   }
 
-  @ExpectedToFail("Up to 29 complete rows above the header are skipped as title lines")
+  @Test
+  void ignoredNameSelectsAColumnWithASymbol() throws Exception {
+    var format = new InputFormat(Map.of(), List.of("cost", "deleted"), null, "UTF-8", null, null);
+    site.ingestFile("record_id,Cost $,Deleted?\nr1,7,true".getBytes(UTF_8), format);
+    assertThat(site.readValues("cost")).containsExactly(RowGroup.NULL);
+  }
+
+  @Test
+  void readsAMultilineCellWithMoreSeparatorsThanARow() throws Exception {
+    site.ingestText("record_id,city,street\nr1,Ely,\"Flat 2\nRose Cottage, Mill, Lane, Fen\"");
+    assertThat(site.readRecordIds()).containsExactly("r1");
+  }
+
+  @Test
+  void readsUtf8InABinaryColumnWhateverTheCharset() throws Exception {
+    site.ingestFile(
+        writeParquet("SELECT 'r1' record_id, encode('Köln') city"),
+        new InputFormat(Map.of(), List.of(), null, "windows-1252", null, null));
+    assertThat(site.ingestText("record_id,city\nr1,Köln").changes().unchanged()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Q1,", "Export 2025,Ward 3", "Case,Body mass index", "Q1,2025,Ward 3"})
+  void skipsATitleLineWithSeparators(String title) throws Exception {
+    site.ingestText(title + "\nrecord_id,bmi\nr2,26");
+    assertThat(site.readRecordIds()).containsExactly("r2");
+  }
+
   @Test
   void rejectsCompleteRowsAboveTheHeader() {
     assertThatThrownBy(() -> site.ingestText("r1,25\nrecord_id,bmi\nr2,26"))
-        .isInstanceOf(InvalidBatchException.class);
+        .isInstanceOf(InvalidBatchException.class)
+        .hasMessageContaining("above the header");
   }
 
-  @ExpectedToFail("A code's fraction of zeros is taken for that of an exported float")
   @Test
   void keepsTheZeroFractionOfACodeBesideOtherFractions() throws Exception {
     site.ingestText("record_id,procedures\nr1,5820.00\nr2,5820.01");

@@ -1,0 +1,54 @@
+package org.ruvale.encoding;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class BirthDateCountsTest {
+  private static final LocalDate DEFAULT_DATE = LocalDate.of(1955, 5, 5);
+
+  private final Random random = new Random(1);
+  private final BirthDateCounts counts = new BirthDateCounts();
+
+  /** 100 persons for each date is the density of a site with 3 million persons. */
+  @Test
+  void findsADefaultDateWithMorePersonsThanTheSiteHasNames() {
+    List<String> givenNames = Stream.generate(this::createName).limit(200).toList();
+    List<String> familyNames = Stream.generate(this::createName).limit(200).toList();
+    for (LocalDate date : listDatesOfYear()) {
+      for (int index = 0; index < (date.equals(DEFAULT_DATE) ? 2_000 : 100); index++) {
+        addRow(givenNames.get(random.nextInt(200)), familyNames.get(random.nextInt(200)), date);
+      }
+    }
+    assertThat(counts.findDefaultDates(Stream.empty())).containsExactly(DEFAULT_DATE);
+  }
+
+  @Test
+  void countsAPersonWithManyMisspelledNamesOnce() {
+    listDatesOfYear().forEach(date -> addRow(createName(), createName(), date));
+    for (int index = 0; index < 100; index++) {
+      addRow("Margaret", createName(), DEFAULT_DATE);
+      addRow(createName(), "Okafor", DEFAULT_DATE);
+    }
+    assertThat(counts.findDefaultDates(Stream.empty())).isEmpty();
+  }
+
+  private static List<LocalDate> listDatesOfYear() {
+    return LocalDate.of(1955, 1, 1).datesUntil(LocalDate.of(1956, 1, 1)).toList();
+  }
+
+  private void addRow(String givenName, String familyName, LocalDate date) {
+    var identity =
+        new Identity("r", "", givenName, familyName, date.toString(), "", "", "", "", List.of());
+    counts.addEntry(BirthDateCounts.parseEntry(identity).orElseThrow());
+  }
+
+  private String createName() {
+    return random.ints(7, 'a', 'y').mapToObj(Character::toString).collect(joining());
+  }
+}
