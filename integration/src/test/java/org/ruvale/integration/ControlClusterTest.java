@@ -293,7 +293,11 @@ class ControlClusterTest {
     TestCluster.waitUntil(
         "the revoked member loses its quorum",
         TIMEOUT,
-        () -> NodeState.fetch(revoked).details().path("leader").asString("").isEmpty());
+        () -> {
+          JsonNode details = NodeState.fetch(revoked).details();
+          return details != null && details.path("leader").asString("").isEmpty();
+        });
+    assertThat(NodeState.fetch(revoked).isReady()).isFalse();
     List<NodeProcess> others =
         cluster.local.getNodes(Role.CONTROL).stream()
             .filter(node -> !node.getDescriptor().equals(revoked.getDescriptor()))
