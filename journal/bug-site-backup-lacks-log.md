@@ -18,3 +18,7 @@ of control.
 
 A later test started the replicas before `restore begin`, which skipped that check. It now always applies to a directory that has
 committed segments, but neither an order nor log entries.
+
+That missed a site of which control's backup has no batch, whose segments look like a failed first upload. A replica that
+starts with segments, but without an order or a position in control's log, now records that in `segments-restored` until the check
+passes. By reading, the scrub also deleted such segments, and now deletes nothing while the log is empty.

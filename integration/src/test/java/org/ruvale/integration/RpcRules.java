@@ -20,6 +20,7 @@ import org.ruvale.protocol.wire.LayoutServiceGrpc;
 import org.ruvale.protocol.wire.LinkerPeerServiceGrpc;
 import org.ruvale.protocol.wire.LinkerServiceGrpc;
 import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
+import org.ruvale.protocol.wire.SitePeerServiceGrpc;
 import org.ruvale.protocol.wire.SiteServiceGrpc;
 import org.ruvale.protocol.wire.StandbyChunkServiceGrpc;
 import org.ruvale.protocol.wire.StandbyStoreServiceGrpc;
@@ -45,6 +46,7 @@ final class RpcRules {
           new Rule(
               Role.SITE, List.of(SiteServiceGrpc.getPullColumnSharesMethod()), Role.AGGREGATOR),
           new Rule(Role.SITE, StandbyChunkServiceGrpc.getServiceDescriptor(), Role.AGGREGATOR),
+          new Rule(Role.SITE, SitePeerServiceGrpc.getServiceDescriptor(), Role.SITE),
           new Rule(Role.SITE, StorageServiceGrpc.getServiceDescriptor(), Role.SITE),
           new Rule(Role.SHUFFLER, LayoutServiceGrpc.getServiceDescriptor(), Role.AGGREGATOR),
           new Rule(Role.SHUFFLER, StorageServiceGrpc.getServiceDescriptor(), Role.SHUFFLER),

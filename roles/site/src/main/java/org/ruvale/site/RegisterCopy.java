@@ -1,7 +1,5 @@
 package org.ruvale.site;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.io.IOException;
@@ -10,20 +8,22 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BinaryOperator;
 import java.util.function.ToLongFunction;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.control.SitePolicies;
 import org.ruvale.protocol.file.AtomicFiles;
 import org.ruvale.protocol.wire.ControlRegister;
+import org.ruvale.protocol.wire.SitePolicy;
 import org.ruvale.protocol.wire.SiteUnchangedUploads;
 import org.ruvale.site.ingest.UnchangedUploads;
 import org.ruvale.site.log.BackupFiles;
 
 /**
  * Keeps one of the site's registers equal in control and in a file of the replica, with a copy in
- * {@link BackupFiles}. The newer value wins, so a restore of control cannot revert it. One thread
- * synchronizes.
+ * {@link BackupFiles}. The newer value wins, or two policies are merged, so a restore of control
+ * cannot revert it. One thread synchronizes.
  */
 final class RegisterCopy {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -34,6 +34,8 @@ final class RegisterCopy {
   private final BackupFiles backupFiles;
   private final String backupPrefix;
   private final ToLongFunction<ByteString> readUpdateTime;
+  private BinaryOperator<ByteString> mergeValues =
+      (stored, current) -> isNewer(stored, current) ? stored : current;
   private volatile boolean isSynchronized;
   private ByteString backupValue = ByteString.EMPTY;
   private ByteString configuredValue = ByteString.EMPTY;
@@ -76,15 +78,18 @@ final class RegisterCopy {
             backupFiles,
             IngestTokens::parseVersion);
     tokenCopy.configuredValue = IngestTokens.formatVersion(tokenVersion);
-    return List.of(
-        tokenCopy,
+    var policyCopy =
         new RegisterCopy(
             control,
             SitePolicies.getRegisterKey(site),
             dataDirectory,
             "policy",
             backupFiles,
-            value -> SitePolicies.parsePolicy(value).getUpdatedAtMillis()),
+            value -> SitePolicies.parsePolicy(value).getUpdatedAtMillis());
+    policyCopy.mergeValues = RegisterCopy::mergePolicies;
+    return List.of(
+        tokenCopy,
+        policyCopy,
         new RegisterCopy(
             control,
             UnchangedUploads.getRegisterKey(site),
@@ -105,16 +110,18 @@ final class RegisterCopy {
 
   /** Copies the newer value, and then waits briefly for a change. */
   void synchronizeValue() throws IOException {
-    ByteString current = getValue(control.getState());
     if (!isSynchronized) {
-      restoreValue(configuredValue, current);
-      backupValue = backupFiles.readLatestValue(backupPrefix);
+      restoreValue(configuredValue);
+      // A backup that was copied into a used directory can add a lost value below the newest one.
+      List<ByteString> values = backupFiles.readValues(backupPrefix);
+      values.forEach(this::restoreValue);
+      backupValue = values.isEmpty() ? ByteString.EMPTY : values.getFirst();
       // The file has no checksum, so it counts only without a backup, as after an upgrade.
       if (backupValue.isEmpty() && Files.exists(file)) {
-        restoreValue(ByteString.copyFrom(Files.readAllBytes(file)), current);
+        restoreValue(ByteString.copyFrom(Files.readAllBytes(file)));
       }
     }
-    restoreValue(backupValue, current);
+    ByteString current = restoreValue(backupValue);
     isSynchronized = true;
     if (isNewer(current, backupValue)) {
       backupFiles.replaceValue(backupPrefix, readUpdateTime.applyAsLong(current), current);
@@ -127,18 +134,33 @@ final class RegisterCopy {
     control.awaitState(state -> !getValue(state).equals(current), POLL_INTERVAL);
   }
 
-  private void restoreValue(ByteString stored, ByteString current) {
-    if (isNewer(stored, current)) {
-      ControlRegister register = control.readRegister(key);
-      if (isNewer(stored, register.getValue())) {
-        control.writeRegister(key, register.getVersion(), stored);
-      }
-      // Requests are checked against the cached state.
-      checkState(
-          control.awaitState(state -> !isNewer(stored, getValue(state)), POLL_INTERVAL).isPresent(),
-          "The cached state still has an older value of %s",
-          key);
+  /** Merges {@code stored} into the register, and returns a value of it that includes the merge. */
+  private ByteString restoreValue(ByteString stored) {
+    ByteString current = getValue(control.getState());
+    if (isMerged(stored, current)) {
+      return current;
     }
+    ControlRegister register = control.readRegister(key);
+    if (!isMerged(stored, register.getValue())) {
+      control.writeRegister(
+          key, register.getVersion(), mergeValues.apply(stored, register.getValue()));
+    }
+    // Requests are checked against the cached state.
+    return control
+        .awaitState(state -> isMerged(stored, getValue(state)), POLL_INTERVAL)
+        .map(this::getValue)
+        .orElseThrow(
+            () -> new IllegalStateException("The cached state still has an older value of " + key));
+  }
+
+  private boolean isMerged(ByteString stored, ByteString current) {
+    return mergeValues.apply(stored, current).equals(current);
+  }
+
+  private static ByteString mergePolicies(ByteString stored, ByteString current) {
+    SitePolicy currentPolicy = SitePolicies.parsePolicy(current);
+    SitePolicy merged = SitePolicies.mergePolicies(SitePolicies.parsePolicy(stored), currentPolicy);
+    return merged.equals(currentPolicy) ? current : merged.toByteString();
   }
 
   private boolean isNewer(ByteString value, ByteString other) {

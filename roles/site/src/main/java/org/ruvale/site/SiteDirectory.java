@@ -117,6 +117,11 @@ public record SiteDirectory(Path root) {
     return segments;
   }
 
+  /** Returns the empty file that exists until restored segments have been checked. */
+  public Path getRestoreMarkerFile() {
+    return root.resolve("segments-restored");
+  }
+
   public Path getOrderFile() {
     return root.resolve("batch-order.v1");
   }

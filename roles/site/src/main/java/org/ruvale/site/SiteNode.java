@@ -1,5 +1,6 @@
 package org.ruvale.site;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.toMap;
 
 import io.grpc.Channel;
@@ -35,6 +36,7 @@ import org.ruvale.protocol.node.RoleServer;
 import org.ruvale.protocol.rpc.AccessPolicy;
 import org.ruvale.protocol.rpc.RpcServer;
 import org.ruvale.protocol.wire.ControlRestoreReport;
+import org.ruvale.protocol.wire.SitePeerServiceGrpc;
 import org.ruvale.protocol.wire.SiteServiceGrpc;
 import org.ruvale.protocol.wire.StandbyChunkServiceGrpc;
 import org.ruvale.protocol.wire.StorageServiceGrpc;
@@ -90,6 +92,7 @@ public final class SiteNode implements RoleServer {
   private final ShareAuthorizer authorizer;
   private final List<RegisterCopy> registerCopies;
   private final Javalin httpsServer;
+  private final PeerHistoryCheck peerCheck = new PeerHistoryCheck(this::getPeers);
   private final ShareWarmUp warmUp = new ShareWarmUp();
   private final BackgroundTasks tasks = new BackgroundTasks();
   private final ExecutorService streamExecutor =
@@ -106,6 +109,7 @@ public final class SiteNode implements RoleServer {
     store =
         new ReplicatedStore(
             openFileStore(directory.getSegmentDirectory()), context.self().name(), this::getPeers);
+    BatchRecovery.markRestoredSegments(directory, store.getLocalStore());
     control = ControlClient.create(context);
     BackupFiles backupFiles = openBackupFiles(directory);
     var entries = new BatchEntries(context.dataDirectory(), backupFiles, context.clock());
@@ -129,6 +133,7 @@ public final class SiteNode implements RoleServer {
             format,
             this::areRegistersSynchronized,
             this::isReady,
+            peerCheck,
             createIngester(),
             keys,
             context::network,
@@ -245,11 +250,22 @@ public final class SiteNode implements RoleServer {
         new AccessPolicy()
             .allowPeers(StorageServiceGrpc.getReadFileMethod(), context.principal())
             .allowPeers(StorageServiceGrpc.getCopyFileMethod(), context.principal()));
+    server.register(
+        PeerHistoryCheck.createService(this::checkControlHasHistory),
+        new AccessPolicy()
+            .allowPeers(SitePeerServiceGrpc.getCheckHistoryMethod(), context.principal()));
+  }
+
+  private void checkControlHasHistory() {
+    checkState(areRegistersSynchronized(), "Control may lack register values of this replica");
+    follower.checkControlHasBatches();
   }
 
   private void scrubSegments() throws IOException {
     log.verifySegments();
-    if (control.readState().getHead(site).getBatchCount() == log.getBatchCount()) {
+    // With an empty log, the segments can be batches that a backup of control lacks.
+    if (log.getBatchCount() > 0
+        && control.readState().getHead(site).getBatchCount() == log.getBatchCount()) {
       log.deleteUncommittedSegments(context.clock().instant().minus(UNCOMMITTED_SEGMENT_LIFETIME));
     }
   }
@@ -295,7 +311,8 @@ public final class SiteNode implements RoleServer {
             store.getLocalStore(),
             directory.getSegmentDirectory(),
             settings.threadCount());
-    var committer = new BatchCommitter(environment, store, control, log, recordIndex, follower);
+    var committer =
+        new BatchCommitter(environment, store, control, log, recordIndex, follower, peerCheck);
     return new Ingester(environment, control, committer);
   }
 

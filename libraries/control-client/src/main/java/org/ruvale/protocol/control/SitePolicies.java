@@ -45,21 +45,21 @@ public final class SitePolicies {
    *
    * @param expectedVersion the version from which {@code policy} was derived; if it is null, {@code
    *     policy} must allow no project that the stored policy declines
+   * @param isHistoryConfirmed whether a peer has confirmed that control has the site's history; if
+   *     not, {@code policy} may only add restrictions
    */
   public static SitePolicy writePolicy(
       ControlClient control,
       String site,
       SitePolicy policy,
       @Nullable String expectedVersion,
+      boolean isHistoryConfirmed,
       Instant now) {
     while (true) {
       ControlRegister register = control.readRegister(getRegisterKey(site));
       SitePolicy current = parsePolicy(register.getValue());
       checkReplacement(current, policy, expectedVersion);
-      SitePolicy updated =
-          policy.toBuilder()
-              .setUpdatedAtMillis(Math.max(now.toEpochMilli(), current.getUpdatedAtMillis() + 1))
-              .build();
+      SitePolicy updated = createSuccessor(current, policy, isHistoryConfirmed, now);
       try {
         control.writeRegister(register.getKey(), register.getVersion(), updated.toByteString());
         return updated;
@@ -69,6 +69,68 @@ public final class SitePolicies {
         }
       }
     }
+  }
+
+  static SitePolicy createSuccessor(
+      SitePolicy current, SitePolicy policy, boolean isHistoryConfirmed, Instant now) {
+    SitePolicy.Builder successor =
+        policy.toBuilder()
+            .setUpdatedAtMillis(Math.max(now.toEpochMilli(), current.getUpdatedAtMillis() + 1));
+    if (isHistoryConfirmed) {
+      return successor.clearBaseVersion().build();
+    }
+    if (removesRestriction(current, policy)) {
+      throw new RefusedException(
+          ErrorCode.UNAVAILABLE,
+          "No other replica confirms that control has the site's history. Until one does, the"
+              + " policy can neither allow a declined project nor set a shorter mix delay");
+    }
+    return successor.setBaseVersion(getBaseVersion(current)).build();
+  }
+
+  /**
+   * Returns the newer policy. If that was derived from a backup of control that lacks the older
+   * one, returns a new version with the restrictions of both.
+   */
+  public static SitePolicy mergePolicies(SitePolicy stored, SitePolicy current) {
+    boolean isStoredNewer = stored.getUpdatedAtMillis() > current.getUpdatedAtMillis();
+    SitePolicy newer = isStoredNewer ? stored : current;
+    SitePolicy older = isStoredNewer ? current : stored;
+    boolean isLost =
+        getBaseVersion(older) > getBaseVersion(newer)
+            || (older.getUpdatedAtMillis() > getBaseVersion(newer)
+                && removesRestriction(older, newer));
+    if (!isLost) {
+      return newer;
+    }
+    SitePolicy.Builder merged =
+        SitePolicy.newBuilder()
+            .setUpdatedAtMillis(newer.getUpdatedAtMillis() + 1)
+            .setBaseVersion(Math.max(getBaseVersion(older), getBaseVersion(newer)))
+            .setRestricted(older.getRestricted() || newer.getRestricted());
+    Stream.concat(older.getDeniedProjectsList().stream(), newer.getDeniedProjectsList().stream())
+        .distinct()
+        .forEach(merged::addDeniedProjects);
+    Stream.concat(older.getAllowedProjectsList().stream(), newer.getAllowedProjectsList().stream())
+        .distinct()
+        .filter(project -> allowsProject(older, project) && allowsProject(newer, project))
+        .forEach(merged::addAllowedProjects);
+    if (older.hasMixDelayMillis() && newer.hasMixDelayMillis()) {
+      merged.setMixDelayMillis(Math.max(older.getMixDelayMillis(), newer.getMixDelayMillis()));
+    }
+    return merged.build();
+  }
+
+  /** Returns the newest version that {@code policy} is known to supersede, or to be. */
+  private static long getBaseVersion(SitePolicy policy) {
+    return policy.hasBaseVersion() ? policy.getBaseVersion() : policy.getUpdatedAtMillis();
+  }
+
+  private static boolean removesRestriction(SitePolicy current, SitePolicy policy) {
+    return allowsDeclinedProject(current, policy)
+        || (policy.hasMixDelayMillis()
+            && (!current.hasMixDelayMillis()
+                || policy.getMixDelayMillis() < current.getMixDelayMillis()));
   }
 
   static void checkReplacement(
@@ -84,7 +146,10 @@ public final class SitePolicies {
     }
     // The retry of a request that has taken effect has the previous version and an equal policy.
     boolean isEqual =
-        policy.toBuilder().setUpdatedAtMillis(current.getUpdatedAtMillis()).build().equals(current);
+        policy.toBuilder()
+            .setUpdatedAtMillis(current.getUpdatedAtMillis())
+            .build()
+            .equals(current.toBuilder().clearBaseVersion().build());
     if (!expectedVersion.equals(getVersion(current)) && !isEqual) {
       throw new RefusedException(
           ErrorCode.POLICY_CHANGED,

@@ -35,6 +35,7 @@ import org.ruvale.protocol.error.RefusedException;
 import org.ruvale.protocol.node.QueryParameters;
 import org.ruvale.protocol.node.RequestBodies;
 import org.ruvale.protocol.wire.SitePolicy;
+import org.ruvale.site.PeerHistoryCheck;
 import org.ruvale.site.ingest.BatchProgress;
 import org.ruvale.site.ingest.BatchReceipt;
 import org.ruvale.site.ingest.Ingester;
@@ -60,6 +61,7 @@ public record SiteApi(
     InputFormat defaultFormat,
     BooleanSupplier isTokenCurrent,
     BooleanSupplier isReady,
+    PeerHistoryCheck peerCheck,
     Ingester ingester,
     LinkageKeys keys,
     Supplier<NetworkConfig> network,
@@ -157,7 +159,7 @@ public record SiteApi(
     sendPolicy(request, SitePolicies.getPolicy(control.readState(), site));
   }
 
-  private void putPolicy(Context request) {
+  private void putPolicy(Context request) throws InterruptedException {
     QueryParameters.parseRequest(request).checkNames(List.of());
     PolicyDocument document;
     SitePolicy policy;
@@ -170,7 +172,13 @@ public record SiteApi(
     }
     sendPolicy(
         request,
-        SitePolicies.writePolicy(control, site, policy, document.version(), clock.instant()));
+        SitePolicies.writePolicy(
+            control,
+            site,
+            policy,
+            document.version(),
+            peerCheck.confirmHistory(),
+            clock.instant()));
   }
 
   private void sendPolicy(Context request, SitePolicy policy) {

@@ -28,6 +28,7 @@ import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.protocol.wire.ControlRestore;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.SiteUnchangedUpload;
+import org.ruvale.site.PeerHistoryCheck;
 import org.ruvale.site.SiteDirectory;
 import org.ruvale.site.SiteSecrets;
 import org.ruvale.site.log.BatchLog;
@@ -56,6 +57,7 @@ public final class BatchCommitter {
   private final BatchLog log;
   private final RecordIndex index;
   private final LogFollower follower;
+  private final PeerHistoryCheck peerCheck;
   private final int threadCount;
   private final UnchangedUploads unchangedUploads;
   private final PatientRecordLimit recordLimit;
@@ -79,7 +81,8 @@ public final class BatchCommitter {
       ControlClient control,
       BatchLog log,
       RecordIndex index,
-      LogFollower follower) {
+      LogFollower follower,
+      PeerHistoryCheck peerCheck) {
     site = environment.site();
     secrets = environment.secrets();
     threadCount = environment.threadCount();
@@ -88,6 +91,7 @@ public final class BatchCommitter {
     this.log = log;
     this.index = index;
     this.follower = follower;
+    this.peerCheck = peerCheck;
     unchangedUploads = new UnchangedUploads(site, control, environment.clock());
     recordLimit = new PatientRecordLimit(log, index, threadCount);
   }
@@ -125,6 +129,10 @@ public final class BatchCommitter {
       checkRestoreIsCollected();
       ChangeSet changes = findChanges(batch, endRow);
       if (changes.getRowCount() == 0) {
+        checkPeerConfirmsHistory();
+        if (hasRecordOf(batch, endRow, catchUpWithLog())) {
+          continue;
+        }
         unchangedUploads.addUpload(batchId, uploadDigest, endRow, changes.countChanges());
         return new Outcome(batchId, findLastEntry(endRow), false, changes.summarizeBatch());
       }
@@ -187,6 +195,15 @@ public final class BatchCommitter {
       });
     }
     return new Outcome(entry.getIdempotencyKey(), entry, true, changes.summarizeBatch());
+  }
+
+  /** A file with changes needs no such call, since the peer checks before it stores the copy. */
+  private void checkPeerConfirmsHistory() throws InterruptedException {
+    if (!peerCheck.confirmHistory()) {
+      throw new RefusedException(
+          UNAVAILABLE,
+          "No other replica confirms that control has the site's history; nothing was committed");
+    }
   }
 
   /** While a restore collects the lost batches, this replica's log may lack some of them. */

@@ -3,6 +3,7 @@ package org.ruvale.site.log;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.ruvale.site.SiteDirectory;
@@ -48,15 +49,13 @@ public final class BackupFiles {
     }
   }
 
-  /** Returns the intact value of {@code prefix} with the highest number, or no bytes. */
-  public ByteString readLatestValue(String prefix) throws IOException {
+  /** Returns the intact values of {@code prefix}, from the highest number to the lowest. */
+  public List<ByteString> readValues(String prefix) throws IOException {
+    List<ByteString> values = new ArrayList<>();
     for (String name : listNames(prefix).reversed()) {
-      Optional<ByteString> value = readFile(name);
-      if (value.isPresent()) {
-        return value.get();
-      }
+      readFile(name).ifPresent(values::add);
     }
-    return ByteString.EMPTY;
+    return values;
   }
 
   private List<String> listNames(String prefix) throws IOException {

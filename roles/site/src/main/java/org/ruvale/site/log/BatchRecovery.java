@@ -2,6 +2,8 @@ package org.ruvale.site.log;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -10,10 +12,12 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.Restores;
+import org.ruvale.protocol.file.AtomicFiles;
 import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.site.SiteDirectory;
 import org.ruvale.site.SiteSecrets;
 import org.ruvale.site.segment.Segment;
+import org.ruvale.storage.FileStore;
 import org.ruvale.storage.MappedFile;
 import org.ruvale.storage.ReplicatedStore;
 import org.slf4j.Logger;
@@ -31,6 +35,22 @@ public record BatchRecovery(
     ReplicatedStore store,
     ControlClient control) {
   private static final Logger LOGGER = LoggerFactory.getLogger(BatchRecovery.class);
+
+  /**
+   * Records that the directory has only a backup of {@code segments/}. Call it before the first
+   * contact with control, after which such segments would look like failed uploads.
+   */
+  public static void markRestoredSegments(SiteDirectory directory, FileStore segments) {
+    try {
+      if (Files.notExists(directory.root().resolve(ControlClient.POSITION_FILE))
+          && directory.readBatchOrder().isEmpty()
+          && !SiteDirectory.listSegmentNames(segments).isEmpty()) {
+        AtomicFiles.write(directory.getRestoreMarkerFile(), new byte[0]);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
 
   /**
    * Commits the lost batches in their order. Replicas may do so concurrently.
@@ -65,15 +85,17 @@ public record BatchRecovery(
     // begin`.
     boolean isBackupWithoutEntries =
         names.isEmpty()
-            && committed.stream()
-                .anyMatch(batch ->
-                    store
-                        .getLocalStore()
-                        .contains(SiteDirectory.getSegmentName(batch.getDigest())));
+            && (Files.exists(directory.getRestoreMarkerFile())
+                || committed.stream()
+                    .anyMatch(batch ->
+                        store
+                            .getLocalStore()
+                            .contains(SiteDirectory.getSegmentName(batch.getDigest()))));
     if (isBackupWithoutEntries
         || (!hasOwnOrder && Restores.getRestore(control.readState()).getBeginIndex() > 0)) {
       checkSegmentsAreCommitted();
     }
+    Files.deleteIfExists(directory.getRestoreMarkerFile());
   }
 
   private void checkSegmentsAreCommitted() throws IOException {
