@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.IngestOptions;
 import org.ruvale.client.QueryResponse;
@@ -27,7 +28,9 @@ import org.ruvale.client.RefusalException;
 import org.ruvale.cluster.AdminClient;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.NodeState;
+import org.ruvale.protocol.config.ConfigFiles;
 import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.control.StandbySites;
 import org.ruvale.site.SiteDirectory;
 import tools.jackson.databind.JsonNode;
 
@@ -199,6 +202,27 @@ class RestoreTest {
     Files.delete(orderFile);
 
     cluster.local.waitUntilReady(List.of(replica), TIMEOUT, _ -> {});
+  }
+
+  @ExpectedToFail(
+      value = "An absent standby_shares opts the whole site out",
+      withExceptions = AssertionError.class)
+  @Test
+  void newReplicaWithDefaultSettingsKeepsTheStandbyShares() throws Exception {
+    NodeProcess replica = cluster.local.getNode("north-2");
+    Path configFile = replica.getDirectory().getConfigFile();
+    String config = Files.readString(configFile);
+    cluster.local.stop(List.of(replica));
+    try {
+      deleteDirectory(getDataDirectory(replica));
+      ConfigFiles.write(configFile, ConfigFiles.parseTree(config).asObject().without("settings"));
+      cluster.startNodes("north-2");
+      assertThat(StandbySites.findState(cluster.admin.getControl().readState(), SITE)).isPresent();
+    } finally {
+      cluster.local.stop(List.of(replica));
+      Files.writeString(configFile, config);
+      cluster.startNodes("north-2");
+    }
   }
 
   /** Ingests records without identifiers, so that each is one person. */

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.site.segment.RowChanges;
 import org.ruvale.site.segment.RowGroup;
 
@@ -143,6 +144,16 @@ class RecordChangesTest {
     }
     site.ingestText("record_id,cost\n" + stored + ",1\n" + exported + ",2");
     assertThat(readCosts()).isEqualTo(Map.of(stored, 1, exported.replace("\"", ""), 2));
+  }
+
+  @ExpectedToFail(
+      value = "Only record_id is compared with the stored ids",
+      withExceptions = AssertionError.class)
+  @Test
+  void refusesAPatientIdThatLostItsLeadingZeros() throws Exception {
+    site.ingestText("record_id,patient_id\nr1,000123");
+    assertThatThrownBy(() -> site.ingestText("record_id,patient_id\nr2,123"))
+        .hasMessageContainingAll("line 2", "patient_id");
   }
 
   @Test
