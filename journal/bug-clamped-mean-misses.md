@@ -16,3 +16,7 @@ the tail factor still missed in up to 30% of runs.
 It now counts them among the released intervals, against the 99.9% quantile of a coverage of 95%.
 
 **Cost.** No epsilon. At 1,000 persons an interval is about 1.4 times as wide, and at 5,000 1.1 to 1.4 times. Those of the accuracy table's blood pressure now cover in 97 to 99% of runs.
+
+**Completion.** A bound of 0 was exempt below the detection limit, on the assumption that the value is a duration or a count. The independent test of this fix clamped
+`systolic_bp - 120` at 0, and 18 of 19 intervals missed. `ExcessBound` now treats 0 like any bound, in means and regressions; only the lognormal prediction is omitted there
+(`RandomDesignTest.meanThatIsClampedAtZeroCovers`). A value that is never negative, but whose type does not prove it, such as `end_date - start_date`, now pays that allowance too.

@@ -13,3 +13,8 @@ need a kind of record that neither `cohort` nor the index record guarantees. The
 **Test.** `ExcludedUnitsTest.timeThatIsNullForCensoredUnitsIsRefused`.
 
 **Cost.** A query that drops persons without such a record on purpose must say so in `cohort`.
+
+**Completion.** The independent test of this fix got 0.58 for 0.857 from filters that only overlap, such as a date bound on the time and a window on the event, and from
+`LEAST(death_date, stroke_date)` with `died OR had_stroke`. `NullTimes` now also removes, all at once, the records whose filters share a condition other than a date bound
+between the time and the event, and refuses if both are then false for a unit of the cohort. Removing every record but the index record would also have refused
+`COALESCE(death_date, last_visit)`, which censored persons do have. The same test has these cases.

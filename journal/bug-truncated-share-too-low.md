@@ -14,3 +14,7 @@ add to rows of their own, with a cap of 256K, and the interval is open if many m
 
 **Cost.** No epsilon. The share's interval is wider, so small cohorts get the warning "up to" more often. A query with `select: all` has twice the histogram
 cells if its cohort depends on the index record, and such a condition no longer compacts the cohort.
+
+**Regression.** The independent test of this fix found that, without noise, the interval's upper bound gave the size of a suppressed cohort: 1, 0.98, 0.95 and 0.92
+for 1, 3, 6 and 9 persons. The section's threshold counted all units once the cohort's conditions had left the filter. `TruncatedShare` now also requires the qualifying
+units to pass a threshold, and otherwise gives 0 to 1 (`SmallCountTest.truncatedShareIsTheSameForAllSizesOfASuppressedCohort`).

@@ -44,6 +44,13 @@ class ExcludedUnitsTest {
         died_early: {aggregate: exists, where: record_type = 'death', window: {anchor: start_date, from: 0, to: 90}}
         death_date: {aggregate: min, value: start_date, where: record_type = 'death'}
         later_death_date: {aggregate: first, value: end_date, where: record_type = 'death', window: {anchor: start_date, from: 0}}
+        bounded_death_date: {aggregate: min, value: start_date, where: "record_type = 'death' AND start_date <= '2025-12-31'"}
+        bounded_last_visit: {aggregate: max, value: start_date, where: "record_type = 'outpatient' AND start_date <= '2025-12-31'"}
+        bounded_last_admission: {aggregate: max, value: start_date, where: "record_type = 'inpatient' AND start_date <= '2025-12-31'"}
+        bounded_readmission_date: {aggregate: min, value: start_date, where: "record_type = 'inpatient' AND start_date <= '2025-12-31'", exclude_index: true}
+        readmitted_early: {aggregate: exists, where: record_type = 'inpatient', window: {anchor: start_date, from: 1, to: 90}}
+        had_stroke: {aggregate: exists, where: "has_code(diagnoses, 'I63')"}
+        stroke_date: {aggregate: min, value: start_date, where: "has_code(diagnoses, 'I63')"}
         readmitted: {aggregate: exists, where: record_type = 'inpatient', exclude_index: true}
         last_admission: {aggregate: max, value: start_date, where: record_type = 'inpatient'}
         last_contact: {aggregate: max, value: start_date}
@@ -71,6 +78,11 @@ class ExcludedUnitsTest {
         "death_date | died_of_cancer",
         "death_date | died_early",
         "death_date | died OR readmitted",
+        "bounded_death_date | died_early",
+        "bounded_death_date | died_of_cancer",
+        "bounded_readmission_date | readmitted_early",
+        "LEAST(death_date, stroke_date) | died OR had_stroke",
+        "COALESCE(bounded_death_date, stroke_date) | died_of_cancer OR had_stroke",
         "later_death_date | died",
         "later_death_date | died_early"
       })
@@ -88,6 +100,10 @@ class ExcludedUnitsTest {
       value = {
         "COALESCE(death_date, last_contact) | died | TRUE",
         "COALESCE(death_date, last_visit) | death_date IS NOT NULL | TRUE",
+        "COALESCE(bounded_death_date, bounded_last_visit) | bounded_death_date IS NOT NULL | TRUE",
+        "LEAST(death_date, stroke_date, last_contact) | died OR had_stroke | TRUE",
+        "LEAST(death_date, stroke_date) | died | died OR had_stroke",
+        "bounded_last_admission | readmitted | TRUE",
         "last_contact | died_early | TRUE",
         "last_admission | readmitted | TRUE",
         "death_date | died_of_cancer | died"

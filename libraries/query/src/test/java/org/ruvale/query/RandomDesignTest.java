@@ -161,6 +161,24 @@ class RandomDesignTest {
     assertThat(coverages.getLast().releasedCount()).isGreaterThan(RUN_COUNT * 9 / 10);
   }
 
+  /** A sixth of the values are below {@code min}. */
+  @Test
+  void meanThatIsClampedAtZeroCovers() {
+    List<PlaintextRecord> records =
+        createRecords(
+            new SplittableRandom(1), x -> Map.of("cost", Math.round(x.nextGaussian(135, 15))));
+
+    assertThat(
+            simulateCohorts(
+                compileMeasure("{type: mean, value: cost - 120, min: 0, max: 80}", 1),
+                records,
+                new int[] {500, 1_000},
+                "/confidence_interval",
+                computeMean(records.stream()) - 120))
+        .allMatch(x -> x.releasedCount() > 0)
+        .allMatch(Coverage::isNominal);
+  }
+
   @ExpectedToFail(
       value = "The noise hides a few values beyond max, however large they are",
       withExceptions = AssertionError.class)

@@ -158,6 +158,20 @@ class SmallCountTest {
     assertThat(few.at("/truncated_share_interval/1").asDouble()).isBetween(16.0 / 3024, 0.05);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void truncatedShareIsTheSameForAllSizesOfASuppressedCohort(int rareRecordCount) {
+    String query =
+        """
+        index: {select: all, limit: 2}
+        variables: {rare: {aggregate: index, value: age = 1}}
+        cohort: rare
+        measure: {type: count}""";
+
+    assertThat(releaseResult(query, 9, rareRecordCount))
+        .isEqualTo(releaseResult(query, 1, rareRecordCount));
+  }
+
   /** The rare persons are female, and one in 70 of the others has the age 20. */
   @ParameterizedTest
   @ValueSource(

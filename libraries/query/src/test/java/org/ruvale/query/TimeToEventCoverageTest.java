@@ -220,6 +220,73 @@ class TimeToEventCoverageTest {
         .containsExactly(false, true, false);
   }
 
+  /** Times are lognormal, and nobody is censored. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "278 | 272 | 0.043 | [0, 330] | false",
+        "278 | 272 | 0.043 | [0, 240, 250, 260, 270, 280, 290, 300, 330] | true",
+        "6 | 4.2 | 0.5 | [0, 1825] | false",
+        "6 | 4.2 | 0.5 | [0, 60] | true"
+      })
+  void coxTableHasNoFitIfOneIntervalExhaustsTheRiskSet(
+      double median, double exposedMedian, double logDeviation, String bins, boolean expectsFit) {
+    CompiledQuery query =
+        compileMeasure(
+            "{type: cox_regression, time: days, event: died, bins: %s, covariates: {d1: d1}}"
+                .formatted(bins),
+            1);
+    var random = new SplittableRandom(1);
+    TestPopulation population =
+        createPopulation(
+            query,
+            index -> {
+              boolean d1 = index % 2 == 1;
+              double factor = Math.exp(logDeviation * random.nextGaussian());
+              return new Person(
+                  (long) ((d1 ? exposedMedian : median) * factor), true, d1, false, 60);
+            });
+
+    JsonNode cell =
+        population.releaseCell(query, TestPopulation.sampleWeights(10_000, random), random);
+
+    assertThat(cell.at("/coefficients/0").isNumber()).as("%s", cell).isEqualTo(expectsFit);
+    assertThat(cell.path("warning").asString("").contains("narrower bins")).isEqualTo(!expectsFit);
+  }
+
+  /** Both levels have one Weibull hazard, and the exposed are followed for at most 30 days. */
+  @ParameterizedTest
+  @CsvSource({"2", "3"})
+  void newtonCoxFitCoversIfTheHazardFallsInTheFirstInterval(int inverseShape) {
+    CompiledQuery query =
+        compileMeasure(
+            "{%s, time: days, event: died, bins: [0, 1825]}"
+                .formatted(MEASURE_FIELDS.get("newton")),
+            1);
+    var random = new SplittableRandom(1);
+    TestPopulation population =
+        createPopulation(
+            query,
+            index -> {
+              boolean d1 = index % 2 == 1;
+              // Both levels have the same quantiles, so the population's coefficient is 0.
+              double quantile = (index / 2 + 0.5) / (TestPopulation.SIZE / 2.0);
+              long eventDay = (long) (3000 * Math.pow(-Math.log(quantile), inverseShape));
+              long lastDay = d1 ? random.nextLong(1, 31) : random.nextLong(30, 1825);
+              return new Person(
+                  Math.min(eventDay, lastDay),
+                  eventDay <= lastDay,
+                  d1,
+                  random.nextBoolean(),
+                  random.nextLong(40, 90));
+            });
+
+    List<Outcome> outcomes = simulateCohorts("Cox", query, population, List.of(0.0), 16_000, 40);
+
+    assertThat(outcomes).allMatch(x -> x.releasedCount >= 36).allMatch(Outcome::isNominal);
+  }
+
   /** The exposed are followed for under a third of the time; seven covariates have no effect. */
   @Test
   @ExpectedToFail("the noise hides part of the exposure's correlation with time")

@@ -6,6 +6,7 @@ import static org.ruvale.query.expression.Expressions.replace;
 import static org.ruvale.query.expression.Expressions.splitOperands;
 import static org.ruvale.query.expression.Implications.provesImplication;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.ruvale.query.compiler.Variables.Reduction;
@@ -26,8 +27,7 @@ record NullTimes(Variables variables, Expression cohort) {
    */
   boolean excludesCensoredUnits(Expression hasTime, Expression event) {
     List<Reduction> requiredRecords =
-        Expression.listInputs(List.of(hasTime, event)).stream()
-            .flatMap(input -> variables.findReduction(input).stream())
+        listReductions(List.of(hasTime, event)).stream()
             .filter(records ->
                 requiresRecord(hasTime, records)
                     && !requiresRecord(cohort, records)
@@ -43,19 +43,61 @@ record NullTimes(Variables variables, Expression cohort) {
                     .map(_ -> TRUE));
     return !event.isConstant()
         && (provesImplication(hasTime, eventGivenTime)
-            || requiredRecords.stream().anyMatch(records -> requiresRecord(event, records)));
+            || requiredRecords.stream().anyMatch(records -> requiresRecord(event, records))
+            || requiresOverlappingRecords(hasTime, event));
+  }
+
+  /**
+   * Returns whether {@code hasTime} and {@code event} are both false for a unit of the cohort that
+   * has none of the records whose filters overlap between them. This covers filters of which
+   * neither implies the other, and composite events.
+   */
+  private boolean requiresOverlappingRecords(Expression hasTime, Expression event) {
+    var absentRecords = new ArrayList<Reduction>();
+    for (Reduction timeRecords : listReductions(List.of(hasTime))) {
+      for (Reduction eventRecords : listReductions(List.of(event))) {
+        if (sharesCondition(timeRecords, eventRecords)) {
+          absentRecords.addAll(List.of(timeRecords, eventRecords));
+        }
+      }
+    }
+    absentRecords.removeIf(x -> requiresRecord(cohort, x) || selectsIndexRecord(x));
+    return requiresAnyRecord(hasTime, absentRecords)
+        && requiresAnyRecord(event, absentRecords)
+        && !requiresAnyRecord(cohort, absentRecords);
+  }
+
+  /**
+   * Returns whether both filters have a conjunct that selects a kind of record. Date bounds do not
+   * count, nor does a conjunct that the index record meets if {@code timeRecords} may include it.
+   */
+  private boolean sharesCondition(Reduction timeRecords, Reduction eventRecords) {
+    return splitOperands(Operator.AND, timeRecords.filter()).stream()
+        .filter(x -> !x.equals(TRUE) && !variables.readsDate(x))
+        .filter(x -> !(allowsIndexRecord(timeRecords) && provesImplication(cohort, x)))
+        .anyMatch(conjunct -> provesImplication(eventRecords.filter(), conjunct));
+  }
+
+  private List<Reduction> listReductions(List<Expression> roots) {
+    return Expression.listInputs(roots).stream()
+        .flatMap(input -> variables.findReduction(input).stream())
+        .toList();
   }
 
   /** Returns whether {@code condition} is false for a unit without any of {@code records}. */
   private boolean requiresRecord(Expression condition, Reduction records) {
+    return requiresAnyRecord(condition, List.of(records));
+  }
+
+  private boolean requiresAnyRecord(Expression condition, List<Reduction> records) {
     return replace(condition, node -> substituteEmptyReduction(node, records)).equals(FALSE);
   }
 
-  private Optional<Expression> substituteEmptyReduction(Expression node, Reduction records) {
+  private Optional<Expression> substituteEmptyReduction(Expression node, List<Reduction> records) {
     return variables
         .findReduction(node)
         .filter(x -> x.aggregate() == Aggregate.EXISTS || x.aggregate() == Aggregate.COUNT)
-        .filter(x -> selectsSubset(x, records))
+        .filter(x -> records.stream().anyMatch(superset -> selectsSubset(x, superset)))
         .map(_ -> FALSE);
   }
 
@@ -67,8 +109,11 @@ record NullTimes(Variables variables, Expression cohort) {
   }
 
   private boolean selectsIndexRecord(Reduction records) {
-    return impliesFilter(cohort, records)
-        && !records.excludeIndex()
+    return impliesFilter(cohort, records) && allowsIndexRecord(records);
+  }
+
+  private static boolean allowsIndexRecord(Reduction records) {
+    return !records.excludeIndex()
         && records.window().stream().allMatch(window -> window.from() <= 0 && window.to() >= 0);
   }
 

@@ -110,6 +110,15 @@ final class Variables {
         || condition.equals(recordScope.resolveName("end_date").present());
   }
 
+  /** Returns whether {@code condition} depends on a record's start or end date. */
+  boolean readsDate(Expression condition) {
+    List<Expression> dates =
+        Expression.listInputs(
+            List.of(startDate.value(), recordScope.resolveName("end_date").value()));
+    return isDatePresence(condition)
+        || Expression.listInputs(List.of(condition)).stream().anyMatch(dates::contains);
+  }
+
   /** Returns whether all variables are {@code exists} without a window, which cost one gate. */
   boolean areOnlyFlags() {
     return !hasIndexVariable

@@ -108,6 +108,9 @@ record BaselineHazard(
               / (widths.get(interval) + (widths.get(before) + widths.get(after)) / 2.0);
       double change =
           Math.abs(slope) * widths.get(interval) * widths.get(interval) / hazards[interval];
+      if (interval == 0 && after > 0) {
+        change = Math.max(change, estimateInitialChange(widths, hazards));
+      }
       // After an interval without events, the hazard may start anywhere in this one.
       double onset =
           StrictMath.log(
@@ -120,6 +123,18 @@ record BaselineHazard(
               / 12;
     }
     return bias;
+  }
+
+  /**
+   * Returns the linear change of the hazard in the first interval that gives its events the mean
+   * time of a Weibull hazard through the first two intervals. Such a hazard is unbounded at the
+   * first edge if its shape is below 1, so the slope between the two intervals understates it.
+   */
+  private static double estimateInitialChange(List<Long> widths, double[] hazards) {
+    double shape =
+        StrictMath.log1p(hazards[1] / hazards[0])
+            / StrictMath.log1p((double) widths.get(1) / widths.get(0));
+    return MAX_RELATIVE_HAZARD_CHANGE * (1 - shape) / (1 + shape);
   }
 
   /** Subtracts a negative count from the following ones, so that noise adds few events. */

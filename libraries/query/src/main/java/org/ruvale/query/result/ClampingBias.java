@@ -51,9 +51,10 @@ final class ClampingBias {
         Estimates.appendNote(
             cell, "standard_deviation is null: it is biased by " + bound.describeCause("values"));
       }
-      if (!bound.isSuspected() && allowance > 0) {
+      if (!bound.isSuspected()) {
+        // The moments of a duration or a count would predict a tail beyond 0 that it does not have.
         double predicted =
-            ExcessBound.TAIL_FACTOR
+            excess.bound() == 0 ? 0 : ExcessBound.TAIL_FACTOR
                 * Math.min(
                     bound.detectionLimit() / count,
                     predictExcess(span - distance, deviation, span));

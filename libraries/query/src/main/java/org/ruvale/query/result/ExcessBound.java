@@ -75,10 +75,7 @@ record ExcessBound(
     }
     factor = Math.min(factor, maxFactor);
     boolean isDetected = hasLongTail || total >= limit;
-    // A duration or a count ends at 0 without a tail.
-    boolean expectsTail = excess.bound() != 0;
-    boolean isSuspected =
-        isDetected || (expectsTail && total >= minimum + SUSPICION_DEVIATIONS * noise);
+    boolean isSuspected = isDetected || total >= minimum + SUSPICION_DEVIATIONS * noise;
     double sum = Math.max(minimum, total + noise);
     if (isSuspected) {
       double measured = Math.max(total, aboveCap);
@@ -88,7 +85,7 @@ record ExcessBound(
     double rounded = minimum * StrictMath.pow(ROUNDING_RATIO, exponent);
     return new ExcessBound(
         excess,
-        isSuspected || expectsTail ? rounded * excess.cap() : 0,
+        rounded * excess.cap(),
         isSuspected,
         isDetected,
         total >= minimum + CERTAINTY_DEVIATIONS * noise,

@@ -1,5 +1,6 @@
 package org.ruvale.query.result;
 
+import static java.util.Objects.requireNonNull;
 import static org.hipparchus.linear.MatrixUtils.createRealIdentityMatrix;
 
 import com.google.common.collect.Lists;
@@ -16,6 +17,7 @@ import java.util.stream.IntStream;
 import org.hipparchus.linear.DiagonalMatrix;
 import org.hipparchus.linear.RealMatrix;
 import org.ruvale.query.measure.BoundedValue;
+import org.ruvale.query.measure.FollowUp;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.Measure.Model;
 import org.ruvale.query.measure.RegressionTerm;
@@ -41,6 +43,18 @@ final class PatternEstimator {
 
   /** Fewer units than this many standard deviations of their noise may be none. */
   private static final double MAX_EMPTY_DEVIATIONS = 3;
+
+  /**
+   * If more than this share of the units that enter an interval have their event in it, the
+   * person-time no longer determines the order of the events, and a Cox estimate is attenuated.
+   */
+  private static final double MAX_INTERVAL_RISK = 0.85;
+
+  /** The same for an interval's events divided by its mean risk set, whatever its censoring. */
+  private static final double MAX_INTERVAL_HAZARD = 4;
+
+  /** The share of all events in such intervals from which there is no fit. */
+  private static final double MAX_UNORDERED_SHARE = 0.5;
 
   private static final int NUMBER = -1;
 
@@ -89,6 +103,10 @@ final class PatternEstimator {
               : "the cohort is too small for this epsilon: the noise hides the events of so many"
                   + " levels that a fit without them would be biased; use fewer covariates, levels"
                   + " or bins");
+      return;
+    }
+    if (measure.model() == Model.COX && countUnorderedEvents() > MAX_UNORDERED_SHARE * total.count) {
+      RegressionFit.writeNoFit(cell, ratioField, Estimates.COARSE_BINS);
       return;
     }
     List<Column> columns = listColumns();
@@ -164,6 +182,30 @@ final class PatternEstimator {
       }
     }
     return 0;
+  }
+
+  /**
+   * Returns the events of the intervals that exceed {@link #MAX_INTERVAL_RISK} or {@link
+   * #MAX_INTERVAL_HAZARD}. An interval of one step of the query's time has only ties.
+   */
+  private double countUnorderedEvents() {
+    List<Long> widths = requireNonNull(measure.followUp()).widths();
+    int term = levelCounts.length - 1;
+    double unorderedCount = 0;
+    double entrantCount = 0;
+    for (int interval = widths.size() - 1; interval >= 0; interval--) {
+      int current = interval;
+      List<Cell> members = keptCells.stream().filter(x -> x.levels()[term] == current).toList();
+      entrantCount += countUnits(members);
+      double eventCount = members.stream().mapToDouble(x -> x.countUnits(1)).sum();
+      double meanAtRisk = members.stream().mapToDouble(x -> x.exposure() / x.fullExposure()).sum();
+      if (widths.get(interval) > FollowUp.COX_STEP_DIVISOR
+          && (eventCount > MAX_INTERVAL_RISK * entrantCount
+              || eventCount > MAX_INTERVAL_HAZARD * meanAtRisk)) {
+        unorderedCount += eventCount;
+      }
+    }
+    return unorderedCount;
   }
 
   /** Leaves out levels until all others are estimable, and returns the events that they had. */

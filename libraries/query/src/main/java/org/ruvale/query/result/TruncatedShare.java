@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.Locale;
+import java.util.Map;
 import org.ruvale.query.measure.Study;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -30,8 +31,11 @@ final class TruncatedShare {
     double unitWeight = (double) Study.Truncation.WIDE_RATIO * limit;
     double unitCount = Math.max(1, released.values()[1] / unitWeight);
     double unitError = computeHalfWidth(0, released.getNoiseVariance(1)) / unitWeight;
+    // The section's own threshold also counts the units that the cohort's conditions exclude.
+    boolean hasEnoughUnits =
+        released.passed() && released.combineStatistics(Map.of(1, 1 / unitWeight)).provesMinimum();
     Estimate excess =
-        released.passed()
+        hasEnoughUnits
             ? estimateExcess(truncation, released)
             : new Estimate(Double.NaN, 0, Double.POSITIVE_INFINITY);
     double share = excess.value / (unitCount + excess.value);
@@ -51,7 +55,7 @@ final class TruncatedShare {
           Double.isNaN(share)
               ? formatPercent(result.at("/truncated_share_interval/0")) + " or more"
               : "about " + formatPercent(result.get("truncated_share"));
-    } else if (released.passed()) {
+    } else if (hasEnoughUnits) {
       amount = "up to " + formatPercent(result.at("/truncated_share_interval/1"));
     }
     result.put(
