@@ -166,7 +166,8 @@ class SmallCountTest {
         index: {select: all, limit: 2}
         variables: {rare: {aggregate: index, value: age = 1}}
         cohort: rare
-        measure: {type: count}""";
+        measure: {type: count}\
+        """;
 
     assertThat(releaseResult(query, 9, rareRecordCount))
         .isEqualTo(releaseResult(query, 1, rareRecordCount));

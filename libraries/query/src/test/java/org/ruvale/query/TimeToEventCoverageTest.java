@@ -271,7 +271,7 @@ class TimeToEventCoverageTest {
             index -> {
               boolean d1 = index % 2 == 1;
               // Both levels have the same quantiles, so the population's coefficient is 0.
-              double quantile = (index / 2 + 0.5) / (TestPopulation.SIZE / 2.0);
+              double quantile = (index - index % 2 + 1.0) / TestPopulation.SIZE;
               long eventDay = (long) (3000 * Math.pow(-Math.log(quantile), inverseShape));
               long lastDay = d1 ? random.nextLong(1, 31) : random.nextLong(30, 1825);
               return new Person(

@@ -54,10 +54,12 @@ final class ClampingBias {
       if (!bound.isSuspected()) {
         // The moments of a duration or a count would predict a tail beyond 0 that it does not have.
         double predicted =
-            excess.bound() == 0 ? 0 : ExcessBound.TAIL_FACTOR
-                * Math.min(
-                    bound.detectionLimit() / count,
-                    predictExcess(span - distance, deviation, span));
+            excess.bound() == 0
+                ? 0
+                : ExcessBound.TAIL_FACTOR
+                    * Math.min(
+                        bound.detectionLimit() / count,
+                        predictExcess(span - distance, deviation, span));
         if (predicted > MAX_RELATIVE_ALLOWANCE * deviation) {
           cell.put("warning", "the mean may be biased by " + bound.describeCause("values"));
         }

@@ -105,7 +105,8 @@ final class PatternEstimator {
                   + " or bins");
       return;
     }
-    if (measure.model() == Model.COX && countUnorderedEvents() > MAX_UNORDERED_SHARE * total.count) {
+    if (measure.model() == Model.COX
+        && countUnorderedEvents() > MAX_UNORDERED_SHARE * total.count) {
       RegressionFit.writeNoFit(cell, ratioField, Estimates.COARSE_BINS);
       return;
     }

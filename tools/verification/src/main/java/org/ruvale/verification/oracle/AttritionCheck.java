@@ -37,14 +37,17 @@ record AttritionCheck(JsonNode query, List<Strata> remaining) {
     return ((ObjectNode) query.deepCopy()).put("cohort", cohort.toString());
   }
 
-  void checkAttrition(CellCheck table) {
+  /** With {@code hasSuppressedCell}, grouped counts may include a padding for that cell. */
+  void checkAttrition(CellCheck table, boolean hasSuppressedCell) {
     List<String> names = List.copyOf(query.path("attrition").propertyNames());
     int termCount = remaining.size();
     double tolerance =
         table.noise().getTolerance(termCount)
-            + (query.has("group_by")
-                ? GROUPED_ROUNDING_ERROR + CellCheck.MIN_CELL_SIZE * table.noise().unitLimit()
-                : 0);
+            + (query.has("group_by") ? GROUPED_ROUNDING_ERROR : 0);
+    double maxPadding =
+        query.has("group_by") && hasSuppressedCell
+            ? (double) CellCheck.MIN_CELL_SIZE * table.noise().unitLimit()
+            : 0;
     for (int step = names.size(); step > 0; step--) {
       CellCheck row = table.getElement(step - 1);
       if (!row.node().path("step").asString("").equals(names.get(step - 1))) {
@@ -58,7 +61,7 @@ record AttritionCheck(JsonNode query, List<Strata> remaining) {
         row.reportMismatch("must have a warning if and only if its count is null");
       }
       if (isShown) {
-        row.getField("count").expectNumber((double) count, tolerance);
+        row.getField("count").expectNumber(count + maxPadding / 2, tolerance + maxPadding / 2);
       }
       long excluded = remaining.get(step - 1).countUnits() - count;
       CellCheck field = row.getField("excluded");

@@ -88,7 +88,9 @@ public final class ExpectedResult {
     if (!readTexts(result.path("sites")).equals(sites)) {
       document.reportMismatch("expected the sites " + sites + ", but has " + result.path("sites"));
     }
-    attrition.checkAttrition(document.getField("attrition"));
+    attrition.checkAttrition(
+        document.getField("attrition"),
+        result.findValues("suppressed").stream().anyMatch(JsonNode::asBoolean));
     Map<List<String>, List<CellCheck>> cellsByGroup = new LinkedHashMap<>();
     tables.forEach(table -> checkTable(table, document, cellsByGroup));
     cellsByGroup.forEach((labels, cells) -> {
