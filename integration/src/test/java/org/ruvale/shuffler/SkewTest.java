@@ -22,7 +22,6 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.encoding.Encoder;
 import org.ruvale.encoding.EncodingSettings;
 import org.ruvale.encoding.Identity;
@@ -88,22 +87,19 @@ class SkewTest {
   }
 
   @Test
-  void links100000IdenticalRecordsIntoTheFewestPersons() throws Exception {
+  void links100000IdenticalRecordsIntoOnePerson() throws Exception {
     int recordCount = 100_000;
     for (int record = 0; record < recordCount; record++) {
       sites.appendRow(record, createEncoding(0, 0, random, 1, 2, 3));
     }
     try (TestLinkage linkage = new TestLinkage(directory, sites, 3, 64_000, MergePolicy.DEFAULT)) {
       linkage.publishDraft(linkage.linkNewRows());
-      assertThat(linkage.readPersons().size()).isEqualTo(Math.ceilDiv(recordCount, 32_768));
+      assertThat(linkage.readPersons().size()).isOne();
       assertThat(summarize(linkage, InProcessLinker::getComparisonCount).getSum())
           .isLessThan(recordCount);
     }
   }
 
-  @ExpectedToFail(
-      value = "A person has at most 32,768 records",
-      withExceptions = AssertionError.class)
   @Test
   void linksAPatientWith11000RecordsAtEachOfThreeSites() throws Exception {
     for (int record = 0; record < 11_000 * TestSites.SITE_COUNT; record++) {

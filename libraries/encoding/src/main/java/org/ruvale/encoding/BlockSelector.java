@@ -29,6 +29,22 @@ record BlockSelector(EncodingSettings settings, NameCounts nameCounts) {
         values, settings.expectedPeople(), EncodingLayout.GENERAL_SLOTS);
   }
 
+  /**
+   * Returns the general blocks for the persons of a mid-size class, except {@code generalBlocks}. A
+   * record keeps those, so it also meets the records that were encoded for another class.
+   */
+  LongArrayList selectMidSizeBlocks(NormalizedIdentity identity, LongArrayList generalBlocks) {
+    long people = EncodingLayout.estimatePeople(settings.maxRowCount());
+    var values = new PartValues(identity, settings.nameTable(), nameCounts, people);
+    LongArrayList blocks =
+        BlockingPasses.GENERAL.selectBlocks(values, people, EncodingLayout.GENERAL_SLOTS);
+    blocks.removeAll(generalBlocks);
+    int freeSlotCount =
+        EncodingLayout.MID_SIZE_NETWORK_SLOTS + EncodingLayout.GENERAL_SLOTS - generalBlocks.size();
+    blocks.size(Math.min(blocks.size(), freeSlotCount));
+    return blocks;
+  }
+
   /** Also fills the slots that the general blocks leave, which a record with few fields needs. */
   LongArrayList selectSmallNetworkBlocks(
       NormalizedIdentity identity, BlockingPasses passes, int generalBlockCount) {

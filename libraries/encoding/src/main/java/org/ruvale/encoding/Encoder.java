@@ -97,6 +97,11 @@ public final class Encoder {
     blockKinds.clear();
     addBlock(getPatientBlock(identity), BlockKind.PATIENT_ID);
     generalBlocks.forEach((long block) -> addBlock(block, BlockKind.DEMOGRAPHIC));
+    if (settings.isMidSizeNetwork()) {
+      selector
+          .selectMidSizeBlocks(normalized, generalBlocks)
+          .forEach((long block) -> addBlock(block, BlockKind.DEMOGRAPHIC));
+    }
     for (int index = 0; index < identifiers.length; index++) {
       if (identifiers[index] != MISSING) {
         addBlock(

@@ -10,14 +10,15 @@ import org.ruvale.linkage.EncodingLayout;
 /**
  * The settings on which all sites of a network must agree for their encodings to match.
  *
- * @param smallNetwork whether encodings also have the blocks that only a small network can afford
- * @param coarseBlocks whether those are coarse, which only a {@link CollisionCounter} can allow
+ * @param maxRowCount the {@link EncodingLayout#findMaxRowCount limit} of the size class whose further
+ *     blocks the encodings have, or 0
+ * @param coarseBlocks whether those of a small network are coarse, which only a {@link CollisionCounter} can allow
  */
 public record EncodingSettings(
     long expectedPeople,
     List<IdentifierKind> extraIdentifiers,
     NameTable nameTable,
-    boolean smallNetwork,
+    long maxRowCount,
     boolean coarseBlocks) {
   public EncodingSettings {
     checkArgument(expectedPeople > 0, "expectedPeople must be positive: %s", expectedPeople);
@@ -27,7 +28,7 @@ public record EncodingSettings(
   /** Creates the settings of a large network. */
   public EncodingSettings(
       long expectedPeople, List<IdentifierKind> extraIdentifiers, NameTable nameTable) {
-    this(expectedPeople, extraIdentifiers, nameTable, false, false);
+    this(expectedPeople, extraIdentifiers, nameTable, 0, false);
   }
 
   /** Returns the settings for an epoch in which all sites together have {@code rowCount} rows. */
@@ -36,18 +37,27 @@ public record EncodingSettings(
         expectedPeople,
         extraIdentifiers,
         nameTable,
-        EncodingLayout.isSmallNetwork(rowCount),
+        EncodingLayout.findMaxRowCount(expectedPeople, rowCount),
         coarseBlocks);
   }
 
   public EncodingSettings withCoarseBlocks(boolean isAllowed) {
     return new EncodingSettings(
-        expectedPeople, extraIdentifiers, nameTable, smallNetwork, isAllowed);
+        expectedPeople, extraIdentifiers, nameTable, maxRowCount, isAllowed);
+  }
+
+  /** Returns whether encodings also have the blocks that only a small network can afford. */
+  public boolean smallNetwork() {
+    return maxRowCount == EncodingLayout.MAX_SMALL_NETWORK_ROWS;
+  }
+
+  boolean isMidSizeNetwork() {
+    return maxRowCount > EncodingLayout.MAX_SMALL_NETWORK_ROWS;
   }
 
   /**
    * Returns the encoding version and a digest of these settings. Only encodings with equal ids are
-   * comparable. A small network only appends entries, so that is not part of the id.
+   * comparable. A size class only adds entries, so that is not part of the id.
    *
    * @param identifierColumns the column of each extra identifier
    */
@@ -63,7 +73,8 @@ public record EncodingSettings(
     return 1
         + extraIdentifiers.size()
         + EncodingLayout.GENERAL_SLOTS
-        + (smallNetwork ? EncodingLayout.SMALL_NETWORK_SLOTS : 0);
+        + (smallNetwork() ? EncodingLayout.SMALL_NETWORK_SLOTS : 0)
+        + (isMidSizeNetwork() ? EncodingLayout.MID_SIZE_NETWORK_SLOTS : 0);
   }
 
   public int getEncodingBytes() {

@@ -29,7 +29,9 @@ record NormalizedIdentity(
           hashFullName(Name.parse("Max"), Name.parse("Mustermann")),
           hashFullName(Name.parse("Erika"), Name.parse("Mustermann")));
   private static final Set<String> PLACEHOLDER_IDENTIFIERS =
-      WordLists.splitToSet("unknown unk none null na nan missing test 123456789 1234567890");
+      WordLists.splitToSet(
+          "unknown unk none null na nan nat nil undefined missing notavailable notapplicable"
+              + " notknown nodata pending tbd refused declined test 123456789 1234567890");
 
   private static final long ALIAS_FAMILY_NAME = Name.parse("Doe").firstWord();
 
@@ -110,6 +112,8 @@ record NormalizedIdentity(
   static boolean isPlaceholderIdentifier(String text) {
     String joined = TextNormalizer.joinWords(text);
     return PLACEHOLDER_IDENTIFIERS.contains(joined)
+        || text.strip().equals("\\N")
+        || (joined.length() >= 3 && CharMatcher.is('x').matchesAllOf(joined))
         || CharMatcher.is('0').matchesAllOf(joined)
         || (joined.length() >= 7 && CharMatcher.is('9').matchesAllOf(joined));
   }

@@ -14,7 +14,7 @@ enum SiteTrait {
   TEMPORARY_NAME,
   /** A family name that the site uses for unidentified patients. */
   ALIAS_NAME,
-  /** Names and a birth date that many patient numbers share at a few addresses. */
+  /** Names and a birth date that many patient numbers of evidently different persons share. */
   SHARED_IDENTITY,
   /** Names and a birth date that have many rows. */
   FREQUENT_PATIENT,

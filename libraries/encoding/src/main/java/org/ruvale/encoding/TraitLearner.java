@@ -1,5 +1,6 @@
 package org.ruvale.encoding;
 
+import com.google.common.primitives.Ints;
 import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -32,6 +33,12 @@ final class TraitLearner {
   /** More patient numbers than one site issues to one person. */
   private static final int MIN_SHARED_IDENTITY_PATIENT_IDS = 32;
 
+  /** Below this share of one sex, the rows of an identity are those of several persons. */
+  private static final double MIN_SEX_SHARE_OF_ONE_PERSON = 0.8;
+
+  /** More addresses, or values of the extra identifiers, than moves and typos give one person. */
+  private static final int MIN_SHARED_IDENTITY_VALUES = 20;
+
   private static final int MIN_FREQUENT_PATIENT_ROWS = 6;
 
   /** One sampled row. Its birth date is missing if the built-in list has it. */
@@ -42,6 +49,8 @@ final class TraitLearner {
       long givenSound,
       long family,
       long location,
+      long extraIdentifiers,
+      int sex,
       BirthDate date,
       boolean hasListedDate) {}
 
@@ -82,6 +91,8 @@ final class TraitLearner {
             normalized.given().sound(),
             normalized.family().firstWord(),
             normalized.address().getLocation(),
+            identity.extraIdentifiers().hashCode(),
+            normalized.sex(),
             date,
             DataQualityFlag.PLACEHOLDER_BIRTH_DATE.isSet(normalized.flags()));
     rows.add(row);
@@ -247,6 +258,7 @@ final class TraitLearner {
             .filter(group -> countDistinct(group, Row::patientId) == group.size())
             .count();
     boolean numbersEachVisit = renumberedCount > 10 + 0.8 * groups.size();
+    boolean recordsSex = rows.stream().filter(row -> row.sex != 0).count() > 0.9 * rows.size();
     for (List<Row> group : groups) {
       if (group.size() * stride >= MIN_FREQUENT_PATIENT_ROWS) {
         addTrait(SiteTrait.FREQUENT_PATIENT, group.getFirst().person);
@@ -254,11 +266,30 @@ final class TraitLearner {
       if (!numbersEachVisit && group.size() >= MIN_SHARED_IDENTITY_PATIENT_IDS) {
         long patientIdCount = countDistinct(group, Row::patientId);
         if (patientIdCount >= MIN_SHARED_IDENTITY_PATIENT_IDS
-            && countDistinct(group, Row::location) < 0.9 * patientIdCount) {
+            && countDistinct(group, Row::location) < 0.9 * patientIdCount
+            && hasSeveralPersons(group, patientIdCount, recordsSex)) {
           addTrait(SiteTrait.SHARED_IDENTITY, group.getFirst().person);
         }
       }
     }
+  }
+
+  /**
+   * Returns whether the other fields show that one name and birth date is a placeholder. Patient
+   * numbers alone do not, since a site can register one patient again at each visit.
+   *
+   * @param recordsSex whether nearly all of the site's rows have a sex
+   */
+  private static boolean hasSeveralPersons(
+      List<Row> group, long patientIdCount, boolean recordsSex) {
+    int[] sexCounts = new int[4];
+    group.forEach(row -> sexCounts[row.sex]++);
+    int comparedRowCount = group.size() - (recordsSex ? 0 : sexCounts[0]);
+    long valueCount =
+        Math.max(countDistinct(group, Row::location), countDistinct(group, Row::extraIdentifiers));
+    return Ints.max(sexCounts[1], sexCounts[2], sexCounts[3])
+            < MIN_SEX_SHARE_OF_ONE_PERSON * comparedRowCount
+        || valueCount >= Math.max(MIN_SHARED_IDENTITY_VALUES, patientIdCount / 3);
   }
 
   private boolean hasDefaultDate(Row row) {

@@ -38,7 +38,7 @@ class EncoderTest {
   void encodingsChangeOnlyWithTheVersion() {
     var settings =
         new EncodingSettings(
-            1000, List.of(IdentifierKind.PERSONAL), NameTable.getBuiltIn(), true, true);
+            1000, List.of(IdentifierKind.PERSONAL), NameTable.getBuiltIn(), 150_000, true);
     var largeSettings =
         new EncodingSettings(18_000_000, settings.extraIdentifiers(), NameTable.getBuiltIn());
     Hasher hasher = Hashing.sha256().newHasher();
@@ -73,7 +73,7 @@ class EncoderTest {
     List<String> columns = List.of("a");
     assertThat(new EncodingSettings(1000, personal, table).computeEncoderId(columns))
         .isEqualTo(
-            new EncodingSettings(1000, personal, sameTable, true, true).computeEncoderId(columns))
+            new EncodingSettings(1000, personal, sameTable, 150_000, true).computeEncoderId(columns))
         .isNotIn(
             new EncodingSettings(1001, personal, table).computeEncoderId(columns),
             new EncodingSettings(1000, personal, otherTable).computeEncoderId(columns),
@@ -216,11 +216,23 @@ class EncoderTest {
     assertThat(small).startsWith(Arrays.copyOf(large, Encodings.countEntries(large) * ENTRY_BYTES));
   }
 
+  /** The tokens of a large network stay, so rows of different size classes share blocks. */
+  @Test
+  void onlyAddsEntriesInAMidSizeNetwork() {
+    String line = "William|Taylor|1961-04-09|||Leeds|";
+    byte[] large = encodeLine(LARGE_NETWORK, "r", line);
+    assertThat(getTokens(encodeLine(LARGE_NETWORK.withNetworkRowCount(150_001), "r", line)))
+        .containsAll(getTokens(large))
+        .hasSizeGreaterThan(getTokens(large).size());
+    assertThat(encodeLine(LARGE_NETWORK.withNetworkRowCount(4_000_001), "r", line))
+        .isEqualTo(large);
+  }
+
   @Test
   void encodesArbitraryTextWithAtLeastOneBlock() {
     var settings =
         new EncodingSettings(
-            1000, List.of(IdentifierKind.PERSONAL), NameTable.getBuiltIn(), true, true);
+            1000, List.of(IdentifierKind.PERSONAL), NameTable.getBuiltIn(), 150_000, true);
     var encoder = new Encoder(LINKAGE_KEY, "site", settings, NameCounts.EMPTY);
     var random = new SplittableRandom(1);
     for (int row = 0; row < 3000; row++) {

@@ -299,6 +299,15 @@ class LinkageScenarioTest {
     assertThat(clusterLines(WITH_IDENTIFIERS, BASE + "|||", changed + "|||")).containsExactly(0, 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\\N", "NaT", "nil", "undefined", "Not available", "XXX-XX-XXXX", "N/A"})
+  void separatesRelativesWhoShareAPlaceholderHealthNumber(String placeholder) {
+    String identifiers = "||" + placeholder + "|";
+    String twin = BASE.replace("William", "George");
+    assertThat(clusterLines(WITH_IDENTIFIERS, BASE + identifiers, twin + identifiers))
+        .containsExactly(0, 1);
+  }
+
   @Test
   void separatesRelativesWhoShareATelephone() {
     String spouse = "Susan|Henderson|1963-07-15|F|12 Oakfield Road|Leeds|LS1 4AB";

@@ -1,5 +1,8 @@
 package org.ruvale.encoding;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.encoding.TestIdentities.parseIdentity;
 
@@ -79,16 +82,29 @@ class TraitLearnerTest {
   @Test
   void dropsAnIdentityOfManyPatientNumbersUnlessEachVisitHasOne() {
     String line = "Vera|Lind|1975-05-19|F|1 Hospital Way|Leeds|LS1|";
+    IntFunction<String> createLine = row -> row % 2 == 0 ? line : line.replace("|F|", "|M|");
     NameCounts.Builder visits = NameCounts.builder(1000);
     for (int row = 0; row < 1000; row++) {
       String other = "Ada|Okafor|%d-02-03|F||||".formatted(1940 + row % 50);
-      visits.add(parseIdentity("r", (row < 100 ? line : other) + "visit" + row));
+      visits.add(parseIdentity("r", (row < 100 ? createLine.apply(row) : other) + "visit" + row));
     }
 
-    assertThat(parseLine(line, countRows(100, row -> line + "q" + row)).family().isMissing())
+    assertThat(parseLine(line, countRows(100, row -> createLine.apply(row) + "q" + row)).family().isMissing())
         .isTrue();
     assertThat(parseLine(line, countRows(100, _ -> line + "q")).frequent()).isTrue();
     assertThat(parseLine(line, visits.build()).family().isMissing()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60,F,1,false", "60,F,5,false", "5000,F,100,false", "60,,1,true", "60,F,30,true"})
+  void dropsAnIdentityOfManyPatientNumbersOnlyIfItsRowsShowSeveralPersons(
+      int patientIdCount, @Nullable String sex, int addressCount, boolean isDropped) {
+    IntFunction<String> createLine =
+        row ->
+            "Vera|Lind|1975-05-19|%s|%d Elm Road|Leeds|LS1|q%d"
+                .formatted(sex == null ? "" : sex, 1 + row % addressCount, row);
+    NameCounts counts = countRows(patientIdCount, createLine);
+    assertThat(parseLine(createLine.apply(0), counts).family().isMissing()).isEqualTo(isDropped);
   }
 
   /** Also passes the counts through their stored form. */

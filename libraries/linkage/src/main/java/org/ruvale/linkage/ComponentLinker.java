@@ -41,7 +41,7 @@ public final class ComponentLinker {
     MatchGraph graph = MatchGraph.build(encodings, filter);
     return new Clusters(
         Clustering.clusterGraph(graph, model).getLabels(),
-        encodings.length > Clustering.MAX_CLUSTER_RECORDS
+        encodings.length > EncodingLayout.MAX_SITE_PATIENT_RECORDS
             ? 0
             : graph.sharedRecords().nextSetBit(0));
   }

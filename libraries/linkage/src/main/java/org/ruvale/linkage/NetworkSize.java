@@ -21,11 +21,14 @@ public record NetworkSize(long people, boolean small) {
 
   /**
    * Estimates the size of a network whose sites have {@code rowCount} rows. A model that is not
-   * fitted again must also suit the rows that are still to come, so it uses {@code expectedPeople}.
+   * fitted again must also suit the rows that are still to come, so it uses the persons of its size
+   * class, or else {@code expectedPeople}.
    */
   public static NetworkSize estimateSize(long expectedPeople, long rowCount) {
-    long people =
-        rowCount <= MAX_REFITTED_ROWS ? Math.min(expectedPeople, rowCount) : expectedPeople;
+    long maxRowCount = EncodingLayout.findMaxRowCount(expectedPeople, rowCount);
+    long finalPeople =
+        maxRowCount > 0 ? EncodingLayout.estimatePeople(maxRowCount) : expectedPeople;
+    long people = rowCount <= MAX_REFITTED_ROWS ? Math.min(expectedPeople, rowCount) : finalPeople;
     return new NetworkSize(
         Math.max(people, Math.max(MIN_PEOPLE, rowCount / MAX_ROWS_PER_PERSON)),
         EncodingLayout.isSmallNetwork(rowCount));
@@ -43,9 +46,9 @@ public record NetworkSize(long people, boolean small) {
    * Returns the rows up to which a model that was fitted at {@code rowCount} rows stays in use, or
    * 0 if the network is too large to cluster all records again unasked.
    */
-  public static long computeMaxRowCount(long rowCount) {
+  public static long computeMaxRowCount(long expectedPeople, long rowCount) {
     if (rowCount > MAX_REFITTED_ROWS) {
-      return 0;
+      return EncodingLayout.findMaxRowCount(expectedPeople, rowCount);
     }
     long limit =
         EncodingLayout.isSmallNetwork(rowCount)

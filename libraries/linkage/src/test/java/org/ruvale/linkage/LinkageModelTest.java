@@ -70,10 +70,18 @@ class LinkageModelTest {
   void replacesTheModelWhenANetworkStopsBeingSmall() {
     int limit = EncodingLayout.MAX_SMALL_NETWORK_ROWS;
     assertThat(NetworkSize.estimateSize(18_000_000, limit)).isEqualTo(new NetworkSize(limit, true));
-    assertThat(NetworkSize.computeMaxRowCount(limit - 1)).isEqualTo(limit);
-    assertThat(NetworkSize.estimateSize(18_000_000, 2_000_000))
+    assertThat(NetworkSize.computeMaxRowCount(18_000_000, limit - 1)).isEqualTo(limit);
+    assertThat(NetworkSize.estimateSize(18_000_000, 4_000_001))
         .isEqualTo(new NetworkSize(18_000_000, false));
-    assertThat(NetworkSize.computeMaxRowCount(2_000_000)).isZero();
+    assertThat(NetworkSize.computeMaxRowCount(18_000_000, 4_000_001)).isZero();
+  }
+
+  @Test
+  void selectsTheModelOfAMidSizeNetworkForItsSizeClassUnlessFewerPeopleAreExpected() {
+    assertThat(NetworkSize.estimateSize(18_000_000, 2_000_000).people()).isEqualTo(1_714_286);
+    assertThat(NetworkSize.computeMaxRowCount(18_000_000, 2_000_000)).isEqualTo(4_000_000);
+    assertThat(NetworkSize.estimateSize(1_000_000, 2_000_000).people()).isEqualTo(1_000_000);
+    assertThat(NetworkSize.computeMaxRowCount(1_000_000, 2_000_000)).isZero();
   }
 
   private static LinkageStatistics createStatistics() {

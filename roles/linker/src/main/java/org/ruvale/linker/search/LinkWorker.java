@@ -82,15 +82,19 @@ public final class LinkWorker {
   }
 
   public LinkerFitResponse fitModel(LinkerFitRequest request) {
+    long expectedPeople = getExpectedPeople.getAsLong();
     LinkageModel model =
         LinkageModel.createDefault(
-            NetworkSize.estimateSize(getExpectedPeople.getAsLong(), request.getNetworkRowCount()));
+            NetworkSize.estimateSize(expectedPeople, request.getNetworkRowCount()));
     LinkerFitResponse.Builder response =
         LinkerFitResponse.newBuilder()
             .setFitStepCount(NetworkSize.countFitSteps(request.getNetworkRowCount()))
-            .setMaxRowCount(NetworkSize.computeMaxRowCount(request.getNetworkRowCount()));
+            .setMaxRowCount(NetworkSize.computeMaxRowCount(expectedPeople, request.getNetworkRowCount()));
     if (EncodingLayout.isSmallNetwork(request.getNetworkRowCount())) {
       response.setMaxSmallRowCount(EncodingLayout.MAX_SMALL_NETWORK_ROWS);
+    } else {
+      response.setMaxMidSizeRowCount(
+          EncodingLayout.findMaxRowCount(expectedPeople, request.getNetworkRowCount()));
     }
     if (request.getStatisticsCount() > 0) {
       var statistics = new LinkageStatistics(Longs.toArray(request.getStatisticsList()));

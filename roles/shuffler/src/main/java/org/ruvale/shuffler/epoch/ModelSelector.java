@@ -40,6 +40,11 @@ public record ModelSelector(LinkerClient linkers) {
         .setModelMaxRowCount(response.getMaxRowCount())
         .setMaxSmallRowCount(
             Math.max(generation.state().getMaxSmallRowCount(), response.getMaxSmallRowCount()))
+        // The limit is that of the oldest encodings, until a relink replaces them.
+        .setMaxMidSizeRowCount(
+            generation.state().getMaxMidSizeRowCount() > 0
+                ? generation.state().getMaxMidSizeRowCount()
+                : response.getMaxMidSizeRowCount())
         .setModelRevision(modelRevision)
         .build();
   }

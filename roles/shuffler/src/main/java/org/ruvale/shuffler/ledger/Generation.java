@@ -1,5 +1,6 @@
 package org.ruvale.shuffler.ledger;
 
+import java.util.stream.LongStream;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -28,11 +29,12 @@ public record Generation(ShufflerGeneration state, RecordLedger ledger) {
 
   /**
    * Returns an empty generation with this model and salt, for a network of {@code rowCount} rows.
+   * In another size class it has no model, so that it gets that class's model and row limit.
    */
   public Generation createSuccessor(long generationId, int keyVersion, long rowCount) {
     ShufflerGeneration model =
-        rowCount > state.getMaxSmallRowCount()
-            ? state.toBuilder().clearMaxSmallRowCount().build()
+        exceedsSizeClass(rowCount)
+            ? ShufflerGeneration.newBuilder().setModelRevision(state.getModelRevision()).build()
             : state;
     return createEmpty(generationId, keyVersion)
         .withBlocks(state.getBlocks())
@@ -110,8 +112,12 @@ public record Generation(ShufflerGeneration state, RecordLedger ledger) {
 
   /** Returns whether some encodings have blocks that a network of {@code rowCount} rows lacks. */
   public boolean hasObsoleteEncodings(long rowCount) {
-    return state.getHasStaleBlocks()
-        || (state.getMaxSmallRowCount() > 0 && rowCount > state.getMaxSmallRowCount());
+    return state.getHasStaleBlocks() || exceedsSizeClass(rowCount);
+  }
+
+  private boolean exceedsSizeClass(long rowCount) {
+    return LongStream.of(state.getMaxSmallRowCount(), state.getMaxMidSizeRowCount())
+        .anyMatch(limit -> limit > 0 && rowCount > limit);
   }
 
   public int countLiveRecords() {
@@ -125,6 +131,7 @@ public record Generation(ShufflerGeneration state, RecordLedger ledger) {
             .setModel(source.getModel())
             .setModelMaxRowCount(source.getModelMaxRowCount())
             .setMaxSmallRowCount(source.getMaxSmallRowCount())
+            .setMaxMidSizeRowCount(source.getMaxMidSizeRowCount())
             .setModelRevision(source.getModelRevision())
             .build(),
         ledger);

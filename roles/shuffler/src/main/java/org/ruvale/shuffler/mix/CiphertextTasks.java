@@ -1,5 +1,9 @@
 package org.ruvale.shuffler.mix;
 
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.groupingBy;
+import java.util.function.Predicate;
+import java.util.TreeMap;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Striped;
@@ -82,7 +86,7 @@ public final class CiphertextTasks {
     try {
       for (ShufflerChunk chunk : missingChunks) {
         recentFiles.invalidate(StoredCiphertexts.getFileName(chunk));
-        var _ = loadFile(chunk);
+        var _ = loadFile(chunk, _ -> true);
         missingCount--;
       }
     } catch (IOException e) {
@@ -105,8 +109,13 @@ public final class CiphertextTasks {
 
   private ShufflerChunkRows readRows(ShufflerChunkRequest task)
       throws IOException, InterruptedException {
-    ShufflerCiphertexts file = loadFile(task.getChunk());
     SiteEncodingRequest request = task.getRows();
+    ShufflerCiphertexts file =
+        loadFile(
+            task.getChunk(),
+            stored ->
+                stored.getHasAllSizeClasses()
+                    || isSmallNetwork(stored, request.getNetworkRowCount()));
     ShufflerChunkRows.Builder rows = ShufflerChunkRows.newBuilder();
     for (SiteCiphertextRun run : selectEncoding(file, request)) {
       long start = Math.max(0, request.getFirstRow() - run.getFirstRow());
@@ -121,7 +130,8 @@ public final class CiphertextTasks {
     return rows.build();
   }
 
-  private ShufflerCiphertexts loadFile(ShufflerChunk chunk)
+  /** Pulls the file again if it is missing, or if {@code isUsable} rejects it. */
+  private ShufflerCiphertexts loadFile(ShufflerChunk chunk, Predicate<ShufflerCiphertexts> isUsable)
       throws IOException, InterruptedException {
     String name = StoredCiphertexts.getFileName(chunk);
     Lock lock = loadLocks.get(name);
@@ -132,11 +142,14 @@ public final class CiphertextTasks {
         try (MappedFile file = files.getStore().map(name, _ -> true, FORMAT)) {
           content = ShufflerCiphertexts.parseFrom(file.getPayload().asByteBuffer());
         } catch (IOException e) {
-          content = pullFile(chunk);
-          localStore.write(name, FORMAT, content.toByteArray());
+          LOGGER.debug("No shuffler supplies {}: {}", name, e.getMessage());
         }
-        recentFiles.put(name, content);
       }
+      if (content == null || !isUsable.test(content)) {
+        content = pullFile(chunk);
+        localStore.write(name, FORMAT, content.toByteArray());
+      }
+      recentFiles.put(name, content);
       return content;
     } finally {
       lock.unlock();
@@ -144,7 +157,7 @@ public final class CiphertextTasks {
   }
 
   /**
-   * The blocks of a small network depend on batches that may still come, and must be the same for
+   * The blocks of a size class depend on batches that may still come, and must be the same for
    * all rows of a mix. So a file has every encoding that its epoch can ask for.
    */
   private ShufflerCiphertexts pullFile(ShufflerChunk chunk)
@@ -160,18 +173,22 @@ public final class CiphertextTasks {
             .createRequest(site, chunk.getFirstRow(), StoredCiphertexts.getEndRow(chunk))
             .setNetworkRowCount(minNetworkRowCount);
     List<SiteCiphertextRun> runs = sites.pullRows(site, request.build());
-    ShufflerCiphertexts.Builder file = ShufflerCiphertexts.newBuilder();
-    long maxSmallRowCount = runs.getFirst().getMaxNetworkRowCount();
-    if (maxSmallRowCount == 0) {
-      return file.addAllLargeBlocks(runs).build();
-    }
-    file.addAllNarrowBlocks(runs);
-    if (!generation.getBlocks().getNarrow()) {
+    ShufflerCiphertexts.Builder file = ShufflerCiphertexts.newBuilder().setHasAllSizeClasses(true);
+    boolean isSmall = runs.getFirst().getSmallNetwork();
+    if (isSmall && !generation.getBlocks().getNarrow()) {
       file.addAllCoarseBlocks(sites.pullRows(site, request.setCoarseBlocks(true).build()));
     }
-    file.addAllLargeBlocks(
-        sites.pullRows(site, request.setNetworkRowCount(maxSmallRowCount + 1).build()));
-    if (StoredCiphertexts.getEndRow(chunk) == batchEnd) {
+    while (runs.getFirst().getMaxNetworkRowCount() > 0) {
+      if (runs.getFirst().getSmallNetwork()) {
+        file.addAllNarrowBlocks(runs);
+      } else {
+        file.addAllMidSizeBlocks(runs);
+      }
+      request.setNetworkRowCount(runs.getFirst().getMaxNetworkRowCount() + 1);
+      runs = sites.pullRows(site, request.build());
+    }
+    file.addAllLargeBlocks(runs);
+    if (isSmall && StoredCiphertexts.getEndRow(chunk) == batchEnd) {
       file.setCollisionCounts(
           sites.countCollisions(
               site,
@@ -190,10 +207,14 @@ public final class CiphertextTasks {
 
   private static List<SiteCiphertextRun> selectEncoding(
       ShufflerCiphertexts file, SiteEncodingRequest request) {
-    if (!isSmallNetwork(file, request.getNetworkRowCount())) {
-      return file.getLargeBlocksList();
+    if (isSmallNetwork(file, request.getNetworkRowCount())) {
+      return request.getCoarseBlocks() ? file.getCoarseBlocksList() : file.getNarrowBlocksList();
     }
-    return request.getCoarseBlocks() ? file.getCoarseBlocksList() : file.getNarrowBlocksList();
+    TreeMap<Long, List<SiteCiphertextRun>> runsByRowLimit =
+        file.getMidSizeBlocksList().stream()
+            .collect(groupingBy(SiteCiphertextRun::getMaxNetworkRowCount, TreeMap::new, toList()));
+    var sizeClass = runsByRowLimit.ceilingEntry(request.getNetworkRowCount());
+    return sizeClass == null ? file.getLargeBlocksList() : sizeClass.getValue();
   }
 
   private static SiteCiphertextRun sliceRun(

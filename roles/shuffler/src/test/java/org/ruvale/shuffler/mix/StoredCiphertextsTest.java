@@ -1,5 +1,7 @@
 package org.ruvale.shuffler.mix;
 
+import org.ruvale.protocol.wire.ShufflerCiphertexts;
+import org.ruvale.storage.FileFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -29,6 +31,7 @@ import org.ruvale.storage.FileStore;
 
 class StoredCiphertextsTest {
   private static final int MAX_SMALL_ROW_COUNT = 50_000;
+  private static final int LARGE_SIZE_CLASS = 3;
   private static final List<ControlBatch> BATCHES =
       List.of(createBatch(0, 100), createBatch(100, 40_000), createBatch(40_100, 3));
   private static final int END_ROW = 40_103;
@@ -49,8 +52,10 @@ class StoredCiphertextsTest {
       if (isDown) {
         throw new SiteUnavailableException("a", "down");
       }
-      boolean isSmall = request.getNetworkRowCount() <= MAX_SMALL_ROW_COUNT;
-      byte kind = (byte) (isSmall ? Boolean.compare(request.getCoarseBlocks(), false) : 2);
+      int sizeClass = (int) Math.max(0, request.getNetworkRowCount() - 1) / MAX_SMALL_ROW_COUNT;
+      boolean isSmall = sizeClass == 0;
+      int largeKind = 1 + Math.min(sizeClass, LARGE_SIZE_CLASS);
+      byte kind = (byte) (isSmall ? Boolean.compare(request.getCoarseBlocks(), false) : largeKind);
       int rowCount = (int) (request.getEndRow() - request.getFirstRow());
       ByteBuffer tokens = ByteBuffer.allocate(rowCount * TransportCipher.RECORD_TOKEN_BYTES);
       ByteBuffer ciphertexts = ByteBuffer.allocate(2 * rowCount);
@@ -69,7 +74,9 @@ class StoredCiphertextsTest {
               .setCiphertextSize(2)
               .setCiphertexts(ByteString.copyFrom(ciphertexts.array()))
               .setWithdrawals(ByteString.copyFrom(withdrawals.toByteArray()))
-              .setMaxNetworkRowCount(isSmall ? MAX_SMALL_ROW_COUNT : 0)
+              .setMaxNetworkRowCount(
+                  sizeClass < LARGE_SIZE_CLASS ? (sizeClass + 1L) * MAX_SMALL_ROW_COUNT : 0)
+              .setSmallNetwork(isSmall)
               .build());
     }
 
@@ -92,13 +99,13 @@ class StoredCiphertextsTest {
     site.isDown = true;
     StoredCiphertexts stored = openStore("");
     Random random = new Random(1);
-    for (int round = 0; round < 40; round++) {
+    for (int round = 0; round < 80; round++) {
       int firstRow = round == 0 ? 0 : random.nextInt(END_ROW);
       SiteEncodingRequest request =
           SiteEncodingRequest.newBuilder()
               .setFirstRow(firstRow)
               .setEndRow(round == 0 ? END_ROW : random.nextInt(firstRow, END_ROW) + 1)
-              .setNetworkRowCount(MAX_SMALL_ROW_COUNT + random.nextInt(2))
+              .setNetworkRowCount(random.nextLong(1, 5) * MAX_SMALL_ROW_COUNT + random.nextInt(2))
               .setCoarseBlocks(random.nextBoolean())
               .build();
       assertThat(unpackRows(stored, request).equals(unpackRows(new FakeSite(), request)))
@@ -123,6 +130,29 @@ class StoredCiphertextsTest {
     assertThat(unpackRows(openStore(""), request)).hasSize(100);
     assertThat(openStore("salt").fetchMissingFiles(tasks, _ -> true))
         .isEqualTo(files.listNames().size());
+  }
+
+  @Test
+  void pullsAFileWithoutMidSizeBlocksAgainUnlessTheNetworkIsSmall() throws Exception {
+    StoredCiphertexts stored = openStore("");
+    SiteEncodingRequest small = SiteEncodingRequest.newBuilder().setEndRow(100).build();
+    SiteEncodingRequest midSize =
+        small.toBuilder().setNetworkRowCount(MAX_SMALL_ROW_COUNT + 1).build();
+    SiteEncodingRequest large = small.toBuilder().setNetworkRowCount(1_000_000).build();
+    FileStore.open(directory)
+        .write(
+            StoredCiphertexts.getFileName(stored.listChunks(0, 0, 100).getFirst()),
+            new FileFormat("ciphertexts", 1),
+            ShufflerCiphertexts.newBuilder()
+                .addAllNarrowBlocks(site.pullRows(0, small))
+                .addAllLargeBlocks(site.pullRows(0, large))
+                .build()
+                .toByteArray());
+
+    site.isDown = true;
+    assertThat(unpackRows(openStore(""), small)).isEqualTo(unpackRows(new FakeSite(), small));
+    site.isDown = false;
+    assertThat(unpackRows(openStore(""), midSize)).isEqualTo(unpackRows(site, midSize));
   }
 
   @Test

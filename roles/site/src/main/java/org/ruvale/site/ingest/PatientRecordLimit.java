@@ -1,6 +1,6 @@
 package org.ruvale.site.ingest;
 
-import static org.ruvale.linkage.EncodingLayout.MAX_PERSON_RECORDS;
+import static org.ruvale.linkage.EncodingLayout.MAX_SITE_PATIENT_RECORDS;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -24,7 +24,7 @@ import org.ruvale.site.log.RecordIndex.IndexedRowGroup;
 import org.ruvale.site.log.RowGroupReference;
 
 /**
- * Rejects a batch after which one patient would have more live records than a linked person can.
+ * Rejects a batch after which one patient would have more live records than one site may give a person.
  * Counts by hash bucket give an upper bound, so only a batch near the limit is counted exactly.
  * Thread-safe.
  */
@@ -77,18 +77,18 @@ final class PatientRecordLimit {
    * is above the limit already may keep or lose records.
    */
   void checkRows(SortedRows rows, long endRow) {
-    if (endRow + rows.getRowCount() <= MAX_PERSON_RECORDS) {
+    if (endRow + rows.getRowCount() <= MAX_SITE_PATIENT_RECORDS) {
       return;
     }
     int[] bucketCounts = countStoredRows(endRow);
     streamIdentities(rows)
         .flatMap(PatientRecordLimit::streamKeys)
         .forEach(key -> bucketCounts[key.getBucket()]++);
-    if (IntStream.of(bucketCounts).allMatch(count -> count <= MAX_PERSON_RECORDS)) {
+    if (IntStream.of(bucketCounts).allMatch(count -> count <= MAX_SITE_PATIENT_RECORDS)) {
       return;
     }
     Map<PatientKey, PatientCount> patients =
-        countBatchRows(rows, bucket -> bucketCounts[bucket] > MAX_PERSON_RECORDS);
+        countBatchRows(rows, bucket -> bucketCounts[bucket] > MAX_SITE_PATIENT_RECORDS);
     if (!patients.isEmpty()) {
       countLiveRows(rows, endRow, patients);
       patients.forEach(PatientRecordLimit::checkPatient);
@@ -152,14 +152,14 @@ final class PatientRecordLimit {
 
   private static void checkPatient(PatientKey key, PatientCount patient) {
     int recordCount = patient.identityHashes.size();
-    if (recordCount > Math.max(MAX_PERSON_RECORDS, patient.previousCount)
+    if (recordCount > Math.max(MAX_SITE_PATIENT_RECORDS, patient.previousCount)
         && patient.identityHashes.entrySet().stream()
             .anyMatch(entry -> entry.getCount() >= MIN_IDENTITY_SHARE * recordCount)) {
       throw new InvalidBatchException(
           patient.firstLine,
           ("with the site's stored records, %d rows have this %s, and one person can have %d"
                   + " records; check the export's joins, and send a default value as an empty cell")
-              .formatted(recordCount, key.description(), MAX_PERSON_RECORDS));
+              .formatted(recordCount, key.description(), MAX_SITE_PATIENT_RECORDS));
     }
   }
 

@@ -25,7 +25,6 @@ import org.ruvale.encoding.Encoder;
 import org.ruvale.encoding.EncodingSettings;
 import org.ruvale.encoding.Identity;
 import org.ruvale.encoding.NameCounts;
-import org.ruvale.linkage.EncodingLayout;
 import org.ruvale.protocol.mix.TransportCipher;
 import org.ruvale.protocol.node.Caches;
 import org.ruvale.protocol.security.SecretKeys;
@@ -116,11 +115,10 @@ public final class EncodingSource {
                   SiteCiphertextRun encoded =
                       encodeRowGroup(rowGroup, request, worker, outdatedIds);
                   idleWorkers.add(worker);
-                  return settings.smallNetwork()
-                      ? encoded.toBuilder()
-                          .setMaxNetworkRowCount(EncodingLayout.MAX_SMALL_NETWORK_ROWS)
-                          .build()
-                      : encoded;
+                  return encoded.toBuilder()
+                      .setMaxNetworkRowCount(settings.maxRowCount())
+                      .setSmallNetwork(settings.smallNetwork())
+                      .build();
                 }));
   }
 

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
  */
 public record NameCountStore(FileStore files) {
   private static final Logger LOGGER = LoggerFactory.getLogger(NameCountStore.class);
-  private static final FileFormat FORMAT = new FileFormat("name-counts", 1);
+  private static final FileFormat FORMAT = new FileFormat("name-counts", 2);
 
   /** Returns the stored counts of {@code horizon}, or else those of {@code countNames}. */
   NameCounts getCounts(long horizon, LongFunction<NameCounts> countNames) {

@@ -78,9 +78,6 @@ class LinkageQualityTest {
         .isCloseTo(0, within(0.01));
   }
 
-  @ExpectedToFail(
-      value = "The default expected_people is far above its size",
-      withExceptions = AssertionError.class)
   @Test
   void linksAMidSizeNetworkWithFewFieldsUnderTheDefaultExpectedPeople() {
     LabelledRecords records = selectRecords(70_000, all -> all.stream().limit(24));
