@@ -233,7 +233,7 @@ class IncrementalLinkageTest {
             1,
             Collections.nCopies(LinkageSettings.MAX_EXTRA_IDENTIFIERS, IdentifierKind.values()[0]),
             NameTable.getBuiltIn(),
-            true,
+            150_000,
             true);
     // A relink's runs also have each row's token and id.
     long rowSize =

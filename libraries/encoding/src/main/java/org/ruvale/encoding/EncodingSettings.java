@@ -10,9 +10,10 @@ import org.ruvale.linkage.EncodingLayout;
 /**
  * The settings on which all sites of a network must agree for their encodings to match.
  *
- * @param maxRowCount the {@link EncodingLayout#findMaxRowCount limit} of the size class whose further
- *     blocks the encodings have, or 0
- * @param coarseBlocks whether those of a small network are coarse, which only a {@link CollisionCounter} can allow
+ * @param maxRowCount the {@link EncodingLayout#findMaxRowCount limit} of the size class whose
+ *     further blocks the encodings have, or 0
+ * @param coarseBlocks whether those of a small network are coarse, which only a {@link
+ *     CollisionCounter} can allow
  */
 public record EncodingSettings(
     long expectedPeople,

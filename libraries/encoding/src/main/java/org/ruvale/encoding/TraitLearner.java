@@ -1,9 +1,9 @@
 package org.ruvale.encoding;
 
-import com.google.common.primitives.Ints;
 import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;

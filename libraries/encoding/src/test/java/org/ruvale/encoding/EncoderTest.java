@@ -73,7 +73,8 @@ class EncoderTest {
     List<String> columns = List.of("a");
     assertThat(new EncodingSettings(1000, personal, table).computeEncoderId(columns))
         .isEqualTo(
-            new EncodingSettings(1000, personal, sameTable, 150_000, true).computeEncoderId(columns))
+            new EncodingSettings(1000, personal, sameTable, 150_000, true)
+                .computeEncoderId(columns))
         .isNotIn(
             new EncodingSettings(1001, personal, table).computeEncoderId(columns),
             new EncodingSettings(1000, personal, otherTable).computeEncoderId(columns),

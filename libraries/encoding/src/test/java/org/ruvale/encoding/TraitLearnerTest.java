@@ -1,8 +1,5 @@
 package org.ruvale.encoding;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.jspecify.annotations.Nullable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.encoding.TestIdentities.parseIdentity;
 
@@ -12,7 +9,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Placeholders that no list has, beside 5,000 ordinary patients. */
 class TraitLearnerTest {
@@ -89,7 +89,10 @@ class TraitLearnerTest {
       visits.add(parseIdentity("r", (row < 100 ? createLine.apply(row) : other) + "visit" + row));
     }
 
-    assertThat(parseLine(line, countRows(100, row -> createLine.apply(row) + "q" + row)).family().isMissing())
+    assertThat(
+            parseLine(line, countRows(100, row -> createLine.apply(row) + "q" + row))
+                .family()
+                .isMissing())
         .isTrue();
     assertThat(parseLine(line, countRows(100, _ -> line + "q")).frequent()).isTrue();
     assertThat(parseLine(line, visits.build()).family().isMissing()).isFalse();

@@ -1,4 +1,5 @@
 package org.ruvale.linkage;
+
 import java.util.Arrays;
 
 /**

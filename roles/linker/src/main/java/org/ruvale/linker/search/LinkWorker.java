@@ -89,7 +89,8 @@ public final class LinkWorker {
     LinkerFitResponse.Builder response =
         LinkerFitResponse.newBuilder()
             .setFitStepCount(NetworkSize.countFitSteps(request.getNetworkRowCount()))
-            .setMaxRowCount(NetworkSize.computeMaxRowCount(expectedPeople, request.getNetworkRowCount()));
+            .setMaxRowCount(
+                NetworkSize.computeMaxRowCount(expectedPeople, request.getNetworkRowCount()));
     if (EncodingLayout.isSmallNetwork(request.getNetworkRowCount())) {
       response.setMaxSmallRowCount(EncodingLayout.MAX_SMALL_NETWORK_ROWS);
     } else {

@@ -1,11 +1,11 @@
 package org.ruvale.shuffler.ledger;
 
-import java.util.stream.LongStream;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.ruvale.protocol.mix.CollisionEstimate;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.LinkerPosition;

@@ -1,9 +1,8 @@
 package org.ruvale.shuffler.mix;
 
-import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.groupingBy;
-import java.util.function.Predicate;
-import java.util.TreeMap;
+import static java.util.stream.Collectors.toList;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Striped;
@@ -13,7 +12,9 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Predicate;
 import org.ruvale.protocol.mix.TransportCipher;
 import org.ruvale.protocol.wire.ShufflerChunk;
 import org.ruvale.protocol.wire.ShufflerChunkRequest;
@@ -157,8 +158,8 @@ public final class CiphertextTasks {
   }
 
   /**
-   * The blocks of a size class depend on batches that may still come, and must be the same for
-   * all rows of a mix. So a file has every encoding that its epoch can ask for.
+   * The blocks of a size class depend on batches that may still come, and must be the same for all
+   * rows of a mix. So a file has every encoding that its epoch can ask for.
    */
   private ShufflerCiphertexts pullFile(ShufflerChunk chunk)
       throws IOException, InterruptedException {

@@ -1,7 +1,5 @@
 package org.ruvale.shuffler.mix;
 
-import org.ruvale.protocol.wire.ShufflerCiphertexts;
-import org.ruvale.storage.FileFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -19,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.protocol.mix.TransportCipher;
 import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.protocol.wire.ControlEpoch;
+import org.ruvale.protocol.wire.ShufflerCiphertexts;
 import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.protocol.wire.SiteCiphertextRun;
 import org.ruvale.protocol.wire.SiteCollisionCounts;
@@ -27,6 +26,7 @@ import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.shuffler.files.TestFiles;
 import org.ruvale.shuffler.ledger.RecordToken;
+import org.ruvale.storage.FileFormat;
 import org.ruvale.storage.FileStore;
 
 class StoredCiphertextsTest {

@@ -24,9 +24,9 @@ import org.ruvale.site.log.RecordIndex.IndexedRowGroup;
 import org.ruvale.site.log.RowGroupReference;
 
 /**
- * Rejects a batch after which one patient would have more live records than one site may give a person.
- * Counts by hash bucket give an upper bound, so only a batch near the limit is counted exactly.
- * Thread-safe.
+ * Rejects a batch after which one patient would have more live records than one site may give a
+ * person. Counts by hash bucket give an upper bound, so only a batch near the limit is counted
+ * exactly. Thread-safe.
  */
 final class PatientRecordLimit {
   private static final int BUCKET_COUNT = 1 << 16;

@@ -54,6 +54,13 @@ class LinkageQualityTest {
     assertThat(report.implausibleClusterShare()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"430,false", "10000,true"})
+  void countsPersonsWithinOnePercent(int personCount, boolean withPatientIds) {
+    assertThat(measureLinkage(generateRecords(personCount, withPatientIds)).personCountError())
+        .isCloseTo(0, within(0.01));
+  }
+
   /** The kinds from {@link ErrorKind#TEMPORARY_NAME} on are conventions, not typing errors. */
   @ParameterizedTest
   @ValueSource(ints = {430, 10_000})
@@ -113,6 +120,24 @@ class LinkageQualityTest {
     InMemoryReport report = measureLinkage(keepFewFields(generateRecords(5_000, false), typoRate));
     assertThat(report.recall()).isGreaterThan(minRecall);
     assertThat(report.estimatedRecall()).isCloseTo(report.recall(), within(0.05));
+  }
+
+  @ExpectedToFail(
+      value = "Blocks that tolerate this many typos disclose more",
+      withExceptions = AssertionError.class)
+  @Test
+  void linksNineTenthsOfThePairsAt40PercentOfTypos() {
+    assertThat(measureLinkage(keepFewFields(generateRecords(5_000, false), 0.4)).recall())
+        .isGreaterThan(0.9);
+  }
+
+  @ExpectedToFail(
+      value = "Blocks that tolerate this many typos disclose more",
+      withExceptions = AssertionError.class)
+  @Test
+  void linksThreeQuartersOfThePairsAt80PercentOfTypos() {
+    assertThat(measureLinkage(keepFewFields(generateRecords(5_000, false), 0.8)).recall())
+        .isGreaterThan(0.75);
   }
 
   /** The estimate counts a person as at most 24 records, and so does this truth. */
