@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.IngestOptions;
 import org.ruvale.client.QueryResponse;
@@ -204,9 +203,6 @@ class RestoreTest {
     cluster.local.waitUntilReady(List.of(replica), TIMEOUT, _ -> {});
   }
 
-  @ExpectedToFail(
-      value = "An absent standby_shares opts the whole site out",
-      withExceptions = AssertionError.class)
   @Test
   void newReplicaWithDefaultSettingsKeepsTheStandbyShares() throws Exception {
     NodeProcess replica = cluster.local.getNode("north-2");
@@ -218,6 +214,11 @@ class RestoreTest {
       ConfigFiles.write(configFile, ConfigFiles.parseTree(config).asObject().without("settings"));
       cluster.startNodes("north-2");
       assertThat(StandbySites.findState(cluster.admin.getControl().readState(), SITE)).isPresent();
+      TestCluster.waitUntil(
+          "the replica asks for the setting",
+          TIMEOUT,
+          () -> String.valueOf(NodeState.fetch(replica).details()).contains("Set standby_shares"));
+      assertThat(ingestRecords("E", 300, 301).path("status").asString()).isEqualTo("published");
     } finally {
       cluster.local.stop(List.of(replica));
       Files.writeString(configFile, config);

@@ -1,5 +1,12 @@
 package org.ruvale.integration;
 
+import tools.jackson.databind.node.ObjectNode;
+import org.ruvale.site.SiteDirectory;
+import org.ruvale.protocol.control.Restores;
+import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.control.ControlClient;
+import java.util.function.Predicate;
+import com.google.common.collect.Iterables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.integration.CommandResult.runProgram;
@@ -67,13 +74,13 @@ class SiteRestoreTest {
       client.updatePolicy(policy -> policy.withArray("denied_projects").add("study"));
       Path segments = getDataDirectory(replicas.getFirst()).resolve("segments");
       TestCluster.waitUntil(
-          "the replica has three batches, their entries and the policy",
+          "the replica has its marker, three batches, their entries and the policy",
           TIMEOUT,
           () ->
               MoreFiles.listFiles(segments).stream()
                       .filter(file -> !file.toString().endsWith(".tmp"))
                       .count()
-                  == 7);
+                  == 8);
       Path siteBackup = cluster.directory.resolve("segment-backup");
       copyDirectory(segments, siteBackup);
 
@@ -107,11 +114,16 @@ class SiteRestoreTest {
       HttpResponse<String> unchanged =
           sendRequest(profile, "POST", "/v1/batches", "record_id,deleted\nr3,true\n");
       assertThat(unchanged.statusCode()).as(unchanged.body()).isEqualTo(503);
-      HttpResponse<String> relaxed =
+      HttpResponse<String> mixDelay =
           sendRequest(profile, "PUT", "/v1/policy", "{\"mix_delay_seconds\": 0}");
-      assertThat(relaxed.statusCode()).as(relaxed.body()).isEqualTo(503);
+      assertThat(mixDelay.statusCode()).as(mixDelay.body()).isEqualTo(200);
       cluster.local.stop(List.of(replicas.getFirst()));
       emptyReplicaClient.updatePolicy(policy -> policy.withArray("denied_projects").add("later"));
+      ObjectNode relaxedPolicy = emptyReplicaClient.fetchPolicy().asObject();
+      HttpResponse<String> relaxed =
+          sendRequest(
+              profile, "PUT", "/v1/policy", relaxedPolicy.putNull("denied_projects").toString());
+      assertThat(relaxed.statusCode()).as(relaxed.body()).isEqualTo(503);
 
       lateReplicas.getFirst().start();
       assertRefusesUnlistedSegments(lateReplicas.getFirst());
@@ -150,11 +162,115 @@ class SiteRestoreTest {
       assertThat(client.fetchPolicy().path("denied_projects"))
           .map(JsonNode::asString)
           .containsExactlyInAnyOrder("study", "later");
+      assertThat(client.fetchPolicy().path("mix_delay_seconds").asInt(-1)).isZero();
 
       client.updatePolicy(policy -> policy.putNull("denied_projects"));
       cluster.local.stop(replicas);
       cluster.local.start(replicas, TIMEOUT, _ -> {});
       assertThat(client.fetchPolicy().path("denied_projects")).isEmpty();
+    }
+  }
+
+  @Test
+  void twoEmptyReplicasConfirmNoWriteUntilTheirBackupIsRestored() throws Exception {
+    var options =
+        TestCluster.createOptions()
+            .setSites(List.of(SITE, LATE_SITE))
+            .setNodeCount(Role.AGGREGATOR, 1)
+            .setNodeCount(Role.GATEWAY, 1)
+            .setNodeCount(Role.CONTROL, 3);
+    try (TestCluster cluster = TestCluster.start("site-restore-empty", options)) {
+      List<NodeProcess> members = cluster.local.getNodes(Role.CONTROL);
+      List<NodeProcess> replicas = listReplicas(cluster, SITE);
+      List<NodeProcess> unusedReplicas = listReplicas(cluster, LATE_SITE);
+      Profile profile = cluster.local.getProfile();
+      cluster.local.stop(
+          cluster.local.getNodes().stream()
+              .filter(node -> !members.contains(node) && !replicas.contains(node))
+              .toList());
+      Path controlBackup = cluster.directory.resolve("raft-backup");
+      cluster.local.stop(members);
+      copyDirectory(getDataDirectory(members.getFirst()).resolve("raft"), controlBackup);
+      cluster.local.start(members, TIMEOUT, _ -> {});
+      SiteClient client = cluster.createSiteClient(SITE);
+      ingestText(client, "record_id\nr1\nr2\n");
+      client.updatePolicy(policy -> policy.withArray("denied_projects").add("study"));
+      List<Path> segments =
+          replicas.stream().map(node -> getDataDirectory(node).resolve("segments")).toList();
+      TestCluster.waitUntil(
+          "the backup has the batch and the policy",
+          TIMEOUT,
+          () ->
+              MoreFiles.listFiles(segments.getFirst()).stream()
+                      .filter(file -> file.toString().matches(".*/(policy|log-entry)-\\d+"))
+                      .count()
+                  == 2);
+      cluster.local.stop(replicas);
+      Path siteBackup = cluster.directory.resolve("segment-backup");
+      copyDirectory(segments.getFirst(), siteBackup);
+
+      cluster.local.stop(members);
+      for (NodeProcess node : members) {
+        deleteDirectory(getDataDirectory(node).resolve("raft"));
+        copyDirectory(controlBackup, getDataDirectory(node).resolve("raft"));
+      }
+      for (NodeProcess node : Iterables.concat(replicas, unusedReplicas)) {
+        deleteDirectory(getDataDirectory(node));
+      }
+      cluster.local.start(members, TIMEOUT, _ -> {});
+      cluster.local.start(replicas, TIMEOUT, _ -> {});
+      String withdrawal = "record_id,deleted\nr1,true\n";
+      for (String csv : List.of(withdrawal, "record_id\nr3\n")) {
+        assertThat(sendRequest(profile, "POST", "/v1/batches", csv).body())
+            .contains("site_history_lost");
+      }
+      client.updatePolicy(policy -> policy.withArray("denied_projects").add("later"));
+      assertThat(cluster.runCommand("restore begin").exitStatus()).isZero();
+      ControlClient control = cluster.admin.getControl();
+      String replicaName = replicas.getFirst().getDescriptor().name();
+      Predicate<NetworkState> hasReported =
+          state -> !Restores.awaitsReport(Restores.getRestore(state), replicaName);
+      assertThat(Restores.getRestore(control.readState()).getBeginIndex()).isPositive();
+
+      // The files count only after a restart, at which the replica reads them.
+      copyDirectory(siteBackup, segments.getFirst());
+      Thread.sleep(Duration.ofSeconds(3));
+      assertThat(hasReported.test(control.readState())).isFalse();
+      cluster.local.stop(List.of(replicas.getFirst()));
+      cluster.startNodes(replicaName);
+      TestCluster.waitUntil(
+          "the replica reports", TIMEOUT, () -> hasReported.test(control.readState()));
+      assertThat(control.readState().getHead(SITE).getRowCount()).isEqualTo(2);
+      assertThat(client.fetchPolicy().path("denied_projects"))
+          .map(JsonNode::asString)
+          .containsExactlyInAnyOrder("study", "later");
+      // The restore still collects the reports of the other nodes.
+      TestCluster.waitUntil(
+          "the replica refuses an upload because of the restore",
+          TIMEOUT,
+          () -> {
+            HttpResponse<String> response = sendRequest(profile, "POST", "/v1/batches", withdrawal);
+            assertThat(response.statusCode()).as(response.body()).isEqualTo(503);
+            return response.body().contains("Control is being restored");
+          });
+
+      // A site without a backup states that it starts without records.
+      Path unusedSegments = getDataDirectory(unusedReplicas.getFirst()).resolve("segments");
+      Files.createFile(Files.createDirectories(unusedSegments).resolve("site-initialized"));
+      cluster.local.start(unusedReplicas, TIMEOUT, _ -> {});
+      String unusedName = unusedReplicas.getLast().getDescriptor().name();
+      TestCluster.waitUntil(
+          "its other replica reports too",
+          TIMEOUT,
+          () -> !Restores.awaitsReport(Restores.getRestore(control.readState()), unusedName));
+
+      // The segment of a failed first upload is no lost batch.
+      NodeProcess unused = unusedReplicas.getLast();
+      cluster.local.stop(unusedReplicas);
+      var directory = new SiteDirectory(getDataDirectory(unused));
+      directory.createBatchOrder();
+      Files.createFile(directory.getSegmentDirectory().resolve("a".repeat(64)));
+      cluster.startNodes(unusedName);
     }
   }
 

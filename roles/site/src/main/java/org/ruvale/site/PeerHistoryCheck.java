@@ -1,16 +1,16 @@
 package org.ruvale.site;
 
-import io.grpc.BindableService;
 import io.grpc.Channel;
-import io.grpc.Status;
-import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.ruvale.protocol.error.ErrorCode;
+import org.ruvale.protocol.error.RefusedException;
 import org.ruvale.protocol.wire.SiteHistoryRequest;
 import org.ruvale.protocol.wire.SiteHistoryResponse;
 import org.ruvale.protocol.wire.SitePeerServiceGrpc;
@@ -20,54 +20,73 @@ import org.slf4j.LoggerFactory;
 /**
  * Asks the site's other replicas whether control has the site's history. A replica with an empty or
  * old disk cannot detect by itself that control runs on a backup.
- *
- * @param peers supplies the channels to the other replicas, by node name
  */
-public record PeerHistoryCheck(Supplier<Map<String, Channel>> peers) {
+public final class PeerHistoryCheck {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerHistoryCheck.class);
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
-  /** Returns the service for peers; {@code checkHistory} throws if control may lack any state. */
-  static BindableService createService(Runnable checkHistory) {
-    return new SitePeerServiceGrpc.SitePeerServiceImplBase() {
-      @Override
-      public void checkHistory(
-          SiteHistoryRequest request, StreamObserver<SiteHistoryResponse> observer) {
-        try {
-          checkHistory.run();
-        } catch (RuntimeException e) {
-          observer.onError(Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException());
-          return;
-        }
-        observer.onNext(SiteHistoryResponse.getDefaultInstance());
-        observer.onCompleted();
-      }
-    };
+  private final Supplier<Map<String, Channel>> peers;
+  private final InitializationMarker marker;
+
+  /** {@code peers} supplies the channels to the other replicas, by node name. */
+  PeerHistoryCheck(Supplier<Map<String, Channel>> peers, InitializationMarker marker) {
+    this.peers = peers;
+    this.marker = marker;
+  }
+
+  /** Returns whether {@link #checkHistory} passes. */
+  public boolean confirmHistory() {
+    try {
+      checkHistory();
+      return true;
+    } catch (RefusedException e) {
+      return false;
+    }
   }
 
   /**
-   * Returns whether a peer confirms the history. The peer may have just recovered lost state, so
-   * only a later read of control is covered.
+   * Refuses unless a peer confirms the history, and it or this replica has the {@link
+   * InitializationMarker}. The peer may have just recovered lost state, so only a later read of
+   * control is covered.
    */
-  public boolean confirmHistory() throws InterruptedException {
+  public void checkHistory() {
+    var unmarkedPeerCount = new AtomicInteger();
     List<Callable<SiteHistoryResponse>> calls =
-        peers.get().values().stream().map(PeerHistoryCheck::createCall).toList();
+        peers.get().values().stream().map(peer -> createCall(peer, unmarkedPeerCount)).toList();
     if (calls.isEmpty()) {
-      return false;
+      throw createUnconfirmedException();
     }
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       var _ = executor.invokeAny(calls);
-      return true;
     } catch (ExecutionException e) {
+      if (unmarkedPeerCount.get() == calls.size()) {
+        throw new RefusedException(ErrorCode.SITE_HISTORY_LOST, marker.describeAbsence());
+      }
       LOGGER.warn("No peer confirms that control has the site's history: {}", e.getMessage());
-      return false;
+      throw createUnconfirmedException();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw createUnconfirmedException();
     }
   }
 
-  private static Callable<SiteHistoryResponse> createCall(Channel peer) {
-    return () ->
-        SitePeerServiceGrpc.newBlockingStub(peer)
-            .withDeadlineAfter(CALL_TIMEOUT)
-            .checkHistory(SiteHistoryRequest.getDefaultInstance());
+  private Callable<SiteHistoryResponse> createCall(Channel peer, AtomicInteger unmarkedPeerCount) {
+    return () -> {
+      SiteHistoryResponse response =
+          SitePeerServiceGrpc.newBlockingStub(peer)
+              .withDeadlineAfter(CALL_TIMEOUT)
+              .checkHistory(SiteHistoryRequest.getDefaultInstance());
+      if (!response.getHasInitializationMarker() && !marker.isPresent()) {
+        unmarkedPeerCount.incrementAndGet();
+        throw new IllegalStateException("The peer has an empty disk too");
+      }
+      return response;
+    };
+  }
+
+  private static RefusedException createUnconfirmedException() {
+    return new RefusedException(
+        ErrorCode.UNAVAILABLE,
+        "No other replica confirms that control has the site's history; nothing was committed");
   }
 }

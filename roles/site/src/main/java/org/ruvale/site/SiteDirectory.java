@@ -1,5 +1,7 @@
 package org.ruvale.site;
 
+import org.ruvale.protocol.file.AtomicFiles;
+import java.io.FileOutputStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
@@ -67,6 +69,20 @@ public record SiteDirectory(Path root) {
     }
   }
 
+  /** Creates an empty batch order, unless there is one. */
+  public void createBatchOrder() throws IOException {
+    if (Files.notExists(getOrderFile())) {
+      new FileOutputStream(getOrderFile().toFile(), true).close();
+      AtomicFiles.syncParent(getOrderFile());
+    }
+  }
+
+  /** Returns whether the directory has received an upload, and its order is not corrupt. */
+  public boolean hasBatchOrder() throws IOException {
+    return Files.exists(getOrderFile())
+        && (Files.size(getOrderFile()) == 0 || !readBatchOrder().isEmpty());
+  }
+
   /** Returns the recorded segment names in log order, up to the first malformed line. */
   public List<String> readBatchOrder() throws IOException {
     if (!Files.exists(getOrderFile())) {
@@ -120,6 +136,11 @@ public record SiteDirectory(Path root) {
   /** Returns the empty file that exists until restored segments have been checked. */
   public Path getRestoreMarkerFile() {
     return root.resolve("segments-restored");
+  }
+
+  /** Returns the empty file of {@link InitializationMarker}. */
+  public Path getInitializationMarkerFile() {
+    return getSegmentDirectory().resolve("site-initialized");
   }
 
   public Path getOrderFile() {

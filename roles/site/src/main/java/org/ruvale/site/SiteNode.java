@@ -69,6 +69,7 @@ import org.ruvale.storage.ReplicatedStore;
 /** One replica of a site. All replicas are equal: each takes uploads and serves every pull. */
 public final class SiteNode implements RoleServer {
   private static final Duration KEY_CHECK_INTERVAL = Duration.ofMillis(500);
+  private static final Duration MARKER_CHECK_INTERVAL = Duration.ofMillis(200);
   private static final Duration SCRUB_INTERVAL = Duration.ofMinutes(15);
 
   // Far longer than any upload takes from its stored segment to its commit.
@@ -92,7 +93,8 @@ public final class SiteNode implements RoleServer {
   private final ShareAuthorizer authorizer;
   private final List<RegisterCopy> registerCopies;
   private final Javalin httpsServer;
-  private final PeerHistoryCheck peerCheck = new PeerHistoryCheck(this::getPeers);
+  private final InitializationMarker marker;
+  private final PeerHistoryCheck peerCheck;
   private final ShareWarmUp warmUp = new ShareWarmUp();
   private final BackgroundTasks tasks = new BackgroundTasks();
   private final ExecutorService streamExecutor =
@@ -111,6 +113,8 @@ public final class SiteNode implements RoleServer {
             openFileStore(directory.getSegmentDirectory()), context.self().name(), this::getPeers);
     BatchRecovery.markRestoredSegments(directory, store.getLocalStore());
     control = ControlClient.create(context);
+    marker = new InitializationMarker(directory, site, context.self().name(), control);
+    peerCheck = new PeerHistoryCheck(this::getPeers, marker);
     BackupFiles backupFiles = openBackupFiles(directory);
     var entries = new BatchEntries(context.dataDirectory(), backupFiles, context.clock());
     log = new BatchLog(directory, entries, store, secrets);
@@ -124,7 +128,7 @@ public final class SiteNode implements RoleServer {
     encodings = createEncodingSource();
     standby =
         new StandbyPublisher(
-            context, parseSettings(settings::toStandbySettings), control, follower);
+            context, parseSettings(settings::toStandbySettings), control, follower, this::getPeers);
     var tokens = new IngestTokens(site, settings.ingestTokenVersion(), context.keys(), control);
     var api =
         new SiteApi(
@@ -171,6 +175,7 @@ public final class SiteNode implements RoleServer {
             follower
                 .awaitColumns(warmUp.getAwaitedRowCount(), Duration.ofHours(1))
                 .ifPresent(warmUp::runIfNeeded));
+    tasks.startTask("mark-initialized", MARKER_CHECK_INTERVAL, this::synchronizeMarker);
     tasks.startTask("distribute-keys", KEY_CHECK_INTERVAL, keys::distributeKeys);
     tasks.startTask("publish-ticket-key", KEY_CHECK_INTERVAL, authorizer::publishTicketKey);
     registerCopies.forEach(
@@ -181,13 +186,14 @@ public final class SiteNode implements RoleServer {
     Restores.addRecovery(
         context.self().name(),
         control,
-        () -> Optional.of(ControlRestoreReport.getDefaultInstance()).filter(_ -> isReady()));
+        () -> Optional.of(ControlRestoreReport.getDefaultInstance()).filter(_ -> isReady() && marker.isPresent()));
     httpsServer.start();
   }
 
   @Override
   public boolean isReady() {
     return follower.isReady()
+        && marker.hasChecked()
         && warmUp.hasChecked()
         && standby.hasStarted()
         && areRegistersSynchronized();
@@ -246,14 +252,24 @@ public final class SiteNode implements RoleServer {
             context, settings.toStandbySettings(), log, follower, standbyShares, auditLog),
         new AccessPolicy().allow(StandbyChunkServiceGrpc.getReadChunkMethod(), Role.AGGREGATOR));
     server.register(
-        store.createService(_ -> follower.checkControlHasBatches()),
+        store.createService(_ -> {
+follower.checkControlHasBatches();
+log.prepareUpload();
+}),
         new AccessPolicy()
             .allowPeers(StorageServiceGrpc.getReadFileMethod(), context.principal())
             .allowPeers(StorageServiceGrpc.getCopyFileMethod(), context.principal()));
     server.register(
-        PeerHistoryCheck.createService(this::checkControlHasHistory),
+        new SitePeerService(this::checkControlHasHistory, marker, settings),
         new AccessPolicy()
-            .allowPeers(SitePeerServiceGrpc.getCheckHistoryMethod(), context.principal()));
+            .allowPeers(SitePeerServiceGrpc.getCheckHistoryMethod(), context.principal())
+.allowPeers(SitePeerServiceGrpc.getGetSettingsMethod(), context.principal()));
+  }
+
+  private void synchronizeMarker() throws IOException {
+    if (follower.isReady() && areRegistersSynchronized()) {
+      marker.synchronizeMarker(() -> log.getBatchCount() > 0 || peerCheck.confirmHistory());
+    }
   }
 
   private void checkControlHasHistory() {

@@ -12,7 +12,8 @@ import org.ruvale.site.standby.StandbySettings;
  *
  * @param standbyShares lets queries go on while the whole site is offline. Off by default, as two
  *     colluding aggregator operators could then read every clinical column. Turn it on if the
- *     site's link is unreliable and it accepts that; see journal/standby-shares.md.
+ *     site's link is unreliable and it accepts that; see journal/standby-shares.md. Null is off,
+ *     but does not overrule another replica.
  * @param standbyAlways answers from the standby shares also while the site is online, so that it
  *     receives no queries and an outage adds no timeout. Off by default, as the aggregators then
  *     send more for every query. Turn it on if the site's link is slow or mostly down; see
@@ -28,7 +29,7 @@ public record SiteSettings(
     String charset,
     @Nullable String decimalSeparator,
     @Nullable String timeZone,
-    boolean standbyShares,
+    @Nullable Boolean standbyShares,
     boolean standbyAlways,
     Map<String, Integer> standbyCodeSlots,
     int standbyCodeLength,
@@ -42,7 +43,7 @@ public record SiteSettings(
           "UTF-8",
           null,
           null,
-          false,
+          null,
           false,
           Map.of(),
           7,

@@ -46,7 +46,7 @@ public final class SitePolicies {
    * @param expectedVersion the version from which {@code policy} was derived; if it is null, {@code
    *     policy} must allow no project that the stored policy declines
    * @param isHistoryConfirmed whether a peer has confirmed that control has the site's history; if
-   *     not, {@code policy} may only add restrictions
+   *     not, {@code policy} must allow no declined project
    */
   public static SitePolicy writePolicy(
       ControlClient control,
@@ -77,15 +77,21 @@ public final class SitePolicies {
         policy.toBuilder()
             .setUpdatedAtMillis(Math.max(now.toEpochMilli(), current.getUpdatedAtMillis() + 1));
     if (isHistoryConfirmed) {
-      return successor.clearBaseVersion().build();
+      return successor.clearBaseVersion().clearMixDelayVersion().build();
     }
-    if (removesRestriction(current, policy)) {
+    if (allowsDeclinedProject(current, policy)) {
       throw new RefusedException(
           ErrorCode.UNAVAILABLE,
           "No other replica confirms that control has the site's history. Until one does, the"
-              + " policy can neither allow a declined project nor set a shorter mix delay");
+              + " policy cannot allow a declined project");
     }
-    return successor.setBaseVersion(getBaseVersion(current)).build();
+    return successor
+        .setBaseVersion(getBaseVersion(current))
+        .setMixDelayVersion(
+            shortensMixDelay(current, policy)
+                ? successor.getUpdatedAtMillis()
+                : current.getMixDelayVersion())
+        .build();
   }
 
   /**
@@ -96,10 +102,13 @@ public final class SitePolicies {
     boolean isStoredNewer = stored.getUpdatedAtMillis() > current.getUpdatedAtMillis();
     SitePolicy newer = isStoredNewer ? stored : current;
     SitePolicy older = isStoredNewer ? current : stored;
+    // A mix delay that was set after the older policy is the site's choice, whatever was lost.
+    boolean isMixDelayNewer = newer.getMixDelayVersion() > older.getUpdatedAtMillis();
     boolean isLost =
         getBaseVersion(older) > getBaseVersion(newer)
             || (older.getUpdatedAtMillis() > getBaseVersion(newer)
-                && removesRestriction(older, newer));
+                && (allowsDeclinedProject(older, newer)
+                    || (!isMixDelayNewer && shortensMixDelay(older, newer))));
     if (!isLost) {
       return newer;
     }
@@ -115,7 +124,11 @@ public final class SitePolicies {
         .distinct()
         .filter(project -> allowsProject(older, project) && allowsProject(newer, project))
         .forEach(merged::addAllowedProjects);
-    if (older.hasMixDelayMillis() && newer.hasMixDelayMillis()) {
+    if (isMixDelayNewer && newer.hasMixDelayMillis()) {
+      merged
+          .setMixDelayMillis(newer.getMixDelayMillis())
+          .setMixDelayVersion(newer.getMixDelayVersion());
+    } else if (older.hasMixDelayMillis() && newer.hasMixDelayMillis()) {
       merged.setMixDelayMillis(Math.max(older.getMixDelayMillis(), newer.getMixDelayMillis()));
     }
     return merged.build();
@@ -126,11 +139,10 @@ public final class SitePolicies {
     return policy.hasBaseVersion() ? policy.getBaseVersion() : policy.getUpdatedAtMillis();
   }
 
-  private static boolean removesRestriction(SitePolicy current, SitePolicy policy) {
-    return allowsDeclinedProject(current, policy)
-        || (policy.hasMixDelayMillis()
+  private static boolean shortensMixDelay(SitePolicy current, SitePolicy policy) {
+    return policy.hasMixDelayMillis()
             && (!current.hasMixDelayMillis()
-                || policy.getMixDelayMillis() < current.getMixDelayMillis()));
+                || policy.getMixDelayMillis() < current.getMixDelayMillis());
   }
 
   static void checkReplacement(
@@ -149,7 +161,7 @@ public final class SitePolicies {
         policy.toBuilder()
             .setUpdatedAtMillis(current.getUpdatedAtMillis())
             .build()
-            .equals(current.toBuilder().clearBaseVersion().build());
+            .equals(current.toBuilder().clearBaseVersion().clearMixDelayVersion().build());
     if (!expectedVersion.equals(getVersion(current)) && !isEqual) {
       throw new RefusedException(
           ErrorCode.POLICY_CHANGED,

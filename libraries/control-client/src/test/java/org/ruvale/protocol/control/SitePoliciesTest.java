@@ -65,19 +65,39 @@ class SitePoliciesTest {
   }
 
   @Test
-  void unconfirmedChangeNeitherShortensNorRestoresAMixDelay() {
+  void unconfirmedChangeDoesNotRestoreAMixDelay() {
     SitePolicy backup =
         SitePolicy.newBuilder().setUpdatedAtMillis(7).setMixDelayMillis(1000).build();
-    SitePolicy shorter = backup.toBuilder().setMixDelayMillis(0).build();
     SitePolicy longer = backup.toBuilder().setMixDelayMillis(2000).build();
-    assertThatThrownBy(() -> createSuccessor(backup, shorter, false, 9))
-        .isInstanceOf(RefusedException.class);
 
     SitePolicy current = createSuccessor(backup, backup, false, 9);
     SitePolicy lostLonger = createSuccessor(backup, longer, true, 8);
     SitePolicy lostRemoval = createSuccessor(backup, SitePolicy.getDefaultInstance(), true, 8);
     assertThat(SitePolicies.mergePolicies(lostLonger, current).getMixDelayMillis()).isEqualTo(2000);
     assertThat(SitePolicies.mergePolicies(lostRemoval, current).hasMixDelayMillis()).isFalse();
+  }
+
+  @Test
+  void unconfirmedMixDelayOutlastsEveryOlderPolicyAndKeepsItsDenials() {
+    SitePolicy backup = SitePolicy.newBuilder().setUpdatedAtMillis(7).build();
+    SitePolicy lost =
+        createSuccessor(backup, backup.toBuilder().addDeniedProjects("a").build(), true, 8);
+    SitePolicy denial =
+        createSuccessor(backup, backup.toBuilder().addDeniedProjects("b").build(), false, 9);
+    SitePolicy request = SitePolicy.newBuilder().addDeniedProjects("b").setMixDelayMillis(0).build();
+    SitePolicy delay = createSuccessor(denial, request, false, 10);
+    SitePolicy current = createSuccessor(delay, request, false, 11);
+
+    for (SitePolicy predecessor : List.of(backup, denial, delay)) {
+      assertThat(SitePolicies.mergePolicies(predecessor, current)).isEqualTo(current);
+    }
+    assertThat(isAccepted(current, request, "9")).isTrue();
+    SitePolicy merged = SitePolicies.mergePolicies(lost, current);
+    assertThat(merged.hasMixDelayMillis()).isTrue();
+    assertThat(merged.getDeniedProjectsList()).containsExactlyInAnyOrder("a", "b");
+    for (SitePolicy predecessor : List.of(lost, denial, delay, current)) {
+      assertThat(SitePolicies.mergePolicies(predecessor, merged)).isEqualTo(merged);
+    }
   }
 
   private static SitePolicy createSuccessor(

@@ -18,6 +18,8 @@ public enum ErrorCode {
   IDEMPOTENCY_KEY_REQUIRED(409),
   POLICY_CHANGED(409),
   POLICY_VERSION_REQUIRED(409),
+  /** All replicas of a site have empty disks, and control's log may lack batches of the site. */
+  SITE_HISTORY_LOST(409),
   EPOCH_EXPIRED(410),
   PLAN_CHANGED(410),
   QUERY_ABANDONED(410),

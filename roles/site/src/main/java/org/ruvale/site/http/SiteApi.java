@@ -159,7 +159,7 @@ public record SiteApi(
     sendPolicy(request, SitePolicies.getPolicy(control.readState(), site));
   }
 
-  private void putPolicy(Context request) throws InterruptedException {
+  private void putPolicy(Context request) {
     QueryParameters.parseRequest(request).checkNames(List.of());
     PolicyDocument document;
     SitePolicy policy;

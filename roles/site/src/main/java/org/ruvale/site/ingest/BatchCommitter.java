@@ -127,9 +127,13 @@ public final class BatchCommitter {
         return findOutcome(earlier.get().batchId(), true).orElseThrow();
       }
       checkRestoreIsCollected();
+      follower.checkBackupIsRecovered();
       ChangeSet changes = findChanges(batch, endRow);
+      // The peer checks before it stores a copy, but two empty replicas accept any log.
+      if (changes.getRowCount() == 0 || endRow == 0) {
+        peerCheck.checkHistory();
+      }
       if (changes.getRowCount() == 0) {
-        checkPeerConfirmsHistory();
         if (hasRecordOf(batch, endRow, catchUpWithLog())) {
           continue;
         }
@@ -195,15 +199,6 @@ public final class BatchCommitter {
       });
     }
     return new Outcome(entry.getIdempotencyKey(), entry, true, changes.summarizeBatch());
-  }
-
-  /** A file with changes needs no such call, since the peer checks before it stores the copy. */
-  private void checkPeerConfirmsHistory() throws InterruptedException {
-    if (!peerCheck.confirmHistory()) {
-      throw new RefusedException(
-          UNAVAILABLE,
-          "No other replica confirms that control has the site's history; nothing was committed");
-    }
   }
 
   /** While a restore collects the lost batches, this replica's log may lack some of them. */
@@ -309,6 +304,7 @@ public final class BatchCommitter {
   }
 
   private StoredFile storeSegment(ChangeSet changes) throws IOException, InterruptedException {
+    log.prepareUpload();
     StoredFile file;
     try (FileOutput segment = store.getLocalStore().create(Segment.FORMAT)) {
       changes.writeSegment(segment, threadCount);

@@ -40,6 +40,13 @@ public final class BatchEntries {
             .clearCommittedAtMillis()
             .clearEpoch()
             .build();
+    if (findBackupEntry(entry.getSequence())
+        .filter(stored -> !stored.getDigest().equals(entry.getDigest()))
+        .isPresent()) {
+      throw new IOException(
+          "segments/ has the log entry of another batch at sequence %d. Restart this replica"
+              .formatted(entry.getSequence()));
+    }
     backupFiles.storeValue(BACKUP_PREFIX, entry.getSequence(), entry.toByteString());
     if (findEntry(batch.getSequence(), batch.getDigest()).isEmpty()) {
       log.appendMessage(entry);

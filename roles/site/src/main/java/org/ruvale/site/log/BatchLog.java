@@ -58,6 +58,15 @@ public final class BatchLog {
     return last == null ? 0 : last.getValue().getEndRow();
   }
 
+  /** Call it before an upload's segment is stored, so that it cannot pass for a restored one. */
+  public void prepareUpload() {
+    try {
+      directory.createBatchOrder();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Appends the next committed batch, which has at least one row. */
   public void appendBatch(ControlBatch entry) throws IOException {
     checkState(

@@ -43,7 +43,7 @@ public record BatchRecovery(
   public static void markRestoredSegments(SiteDirectory directory, FileStore segments) {
     try {
       if (Files.notExists(directory.root().resolve(ControlClient.POSITION_FILE))
-          && directory.readBatchOrder().isEmpty()
+          && !directory.hasBatchOrder()
           && !SiteDirectory.listSegmentNames(segments).isEmpty()) {
         AtomicFiles.write(directory.getRestoreMarkerFile(), new byte[0]);
       }
@@ -60,7 +60,7 @@ public record BatchRecovery(
    */
   void commitLostBatches() throws IOException {
     List<String> names = new ArrayList<>(directory.readBatchOrder());
-    boolean hasOwnOrder = !names.isEmpty();
+    boolean hasOwnOrder = directory.hasBatchOrder();
     for (Optional<ControlBatch> entry = entries.findBackupEntry(names.size());
         entry.isPresent();
         entry = entries.findBackupEntry(names.size())) {
@@ -71,9 +71,8 @@ public record BatchRecovery(
       String name = names.get(sequence);
       if (sequence >= committed.size()) {
         commitBatch(sequence, name);
-      } else if (!name.equals(SiteDirectory.getSegmentName(committed.get(sequence).getDigest()))
-          // A name without a file is a corrupt line, which the log overwrites.
-          && store.getLocalStore().contains(name)) {
+      } else if (isOtherSegment(name, committed.get(sequence))
+          || hasOtherBackupEntry(committed.get(sequence))) {
         throw new IOException(
             ("Control lost the batches from sequence %d on, and has another batch there. Delete %s"
                     + " and segments/%s-*, and upload their files again")
@@ -96,6 +95,28 @@ public record BatchRecovery(
       checkSegmentsAreCommitted();
     }
     Files.deleteIfExists(directory.getRestoreMarkerFile());
+  }
+
+  boolean hasBackupEntry(long sequence) {
+    try {
+      return entries.findBackupEntry(sequence).isPresent();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A name without a file is a corrupt line, which the log overwrites. */
+  private boolean isOtherSegment(String name, ControlBatch committed) {
+    return !name.equals(SiteDirectory.getSegmentName(committed.getDigest()))
+        && store.getLocalStore().contains(name);
+  }
+
+  /** A backup that was copied into a used directory leaves that directory's batch order intact. */
+  private boolean hasOtherBackupEntry(ControlBatch committed) throws IOException {
+    return entries
+        .findBackupEntry(committed.getSequence())
+        .filter(entry -> !entry.getDigest().equals(committed.getDigest()))
+        .isPresent();
   }
 
   private void checkSegmentsAreCommitted() throws IOException {

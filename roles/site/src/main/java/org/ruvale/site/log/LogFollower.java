@@ -1,5 +1,7 @@
 package org.ruvale.site.log;
 
+import org.ruvale.protocol.error.RefusedException;
+import org.ruvale.protocol.error.ErrorCode;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.Monitor;
@@ -86,6 +88,19 @@ public final class LogFollower {
     checkState(
         hasRecovered && control.readState().getHead(site).getBatchCount() >= batchCount,
         "Control may lack batches of this replica");
+    checkBackupIsRecovered();
+  }
+
+  /** Refuses if a backup with batches that control lacks was copied in after the start. */
+  public void checkBackupIsRecovered() {
+    long batchCount = log.getBatchCount();
+    if (recovery.hasBackupEntry(batchCount)
+        && control.readState().getHead(site).getBatchCount() <= batchCount) {
+      throw new RefusedException(
+          ErrorCode.UNAVAILABLE,
+          "segments/ has a log entry for batch %d, which control lacks. Restart this replica"
+              .formatted(batchCount));
+    }
   }
 
   /** Waits until the log has {@code rowCount} rows; false on timeout. */

@@ -1,5 +1,10 @@
 package org.ruvale.site.standby;
 
+import org.ruvale.protocol.wire.SiteSettingsRequest;
+import org.ruvale.protocol.wire.SitePeerServiceGrpc;
+import java.util.function.Supplier;
+import java.util.Map;
+import io.grpc.Channel;
 import static org.ruvale.protocol.sharing.ColumnSharing.CHUNK_ROWS;
 
 import com.google.protobuf.ByteString;
@@ -34,7 +39,7 @@ import org.ruvale.site.log.LogFollower;
  * Keeps the site's standby register: it opts in or out as the settings say, has the workers store
  * each new batch, and then marks the batch as durable, which lets an epoch contain it. Every
  * replica runs this, and each step is idempotent. The replica that started last decides the
- * settings.
+ * settings, unless it has no {@code standby_shares}.
  */
 public final class StandbyPublisher {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -45,6 +50,7 @@ public final class StandbyPublisher {
   private final StandbySettings settings;
   private final ControlClient control;
   private final LogFollower follower;
+  private final Supplier<Map<String, Channel>> peers;
   private @Nullable List<StandbyColumn> appliedColumns;
   private long checkedRowCount;
   private volatile boolean started;
@@ -58,7 +64,8 @@ public final class StandbyPublisher {
   private record Reply(NodeDescriptor worker, Progress progress, String failure) {}
 
   public StandbyPublisher(
-      NodeContext context, StandbySettings settings, ControlClient control, LogFollower follower) {
+      NodeContext context, StandbySettings settings, ControlClient control, LogFollower follower, Supplier<Map<String, Channel>> peers) {
+    this.peers = peers;
     this.context = context;
     this.site = context.self().organization();
     this.settings = settings;
@@ -108,7 +115,7 @@ public final class StandbyPublisher {
         .isPresent();
   }
 
-  private void applySettings(ColumnStore.Snapshot snapshot) {
+  private void applySettings(ColumnStore.Snapshot snapshot) throws IOException {
     try {
       StandbyLayout layout = settings.createLayout(snapshot.dictionary());
       if (layout.getColumns().equals(appliedColumns)) {
@@ -116,6 +123,10 @@ public final class StandbyPublisher {
       }
       ControlRegister register = control.readRegister(StandbySites.getRegisterKey(site));
       StandbyState state = StandbySites.parseState(register);
+      if (settings.setting() == null && state.getColumnsCount() > 0) {
+        started = true;
+        checkPeersOptOut();
+      }
       if (!state.getColumnsList().equals(layout.getColumns())) {
         checkedRowCount = 0;
         checkRows(layout, snapshot);
@@ -132,6 +143,29 @@ public final class StandbyPublisher {
     } catch (IllegalArgumentException e) {
       started = true;
       throw e;
+    }
+  }
+
+  /** The default settings of a new replica must not remove the shares that the site has chosen. */
+  private void checkPeersOptOut() throws IOException {
+    for (Map.Entry<String, Channel> peer : peers.get().entrySet()) {
+      if (mayOptIn(peer.getValue())) {
+        throw new IOException(
+            ("The site keeps its standby shares, as %s has standby_shares: true or does not answer."
+                    + " Set standby_shares to true or false in this replica's settings")
+                .formatted(peer.getKey()));
+      }
+    }
+  }
+
+  private static boolean mayOptIn(Channel peer) {
+    try {
+      return SitePeerServiceGrpc.newBlockingStub(peer)
+          .withDeadlineAfter(CALL_TIMEOUT)
+          .getSettings(SiteSettingsRequest.getDefaultInstance())
+          .getStandbyShares();
+    } catch (StatusRuntimeException e) {
+      return true;
     }
   }
 

@@ -1,5 +1,6 @@
 package org.ruvale.site.standby;
 
+import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.List;
@@ -16,12 +17,13 @@ import org.ruvale.query.schema.DataDictionary.Column;
  * Whether a site keeps standby shares, and the sizes to which its code lists are padded. The
  * constructor throws {@link IllegalArgumentException} for an invalid value.
  *
+ * @param setting the value of {@code standby_shares}; null if the configuration has none
  * @param alwaysUsed the aggregators use the shares also while the site is online
  * @param codeSlots the most codes in a cell, for the columns that differ from the default
  * @param codeLength the most letters and digits in a code
  */
 public record StandbySettings(
-    boolean enabled, boolean alwaysUsed, Map<String, Integer> codeSlots, int codeLength) {
+    @Nullable Boolean setting, boolean alwaysUsed, Map<String, Integer> codeSlots, int codeLength) {
   private static final int DEFAULT_DIAGNOSIS_SLOTS = 24;
   private static final int DEFAULT_SLOTS = 8;
 
@@ -29,7 +31,7 @@ public record StandbySettings(
   private static final int MAX_PLANE_COUNT = 7500;
 
   public StandbySettings {
-    checkArgument(enabled || !alwaysUsed, "standby_always requires standby_shares: true");
+    checkArgument(Boolean.TRUE.equals(setting) || !alwaysUsed, "standby_always requires standby_shares: true");
     checkArgument(
         codeSlots.values().stream().allMatch(count -> count >= 1 && count <= 200),
         "standby_code_slots must be from 1 to 200 for each column: %s",
@@ -41,9 +43,13 @@ public record StandbySettings(
         CodeRange.MAX_CODE_LENGTH);
   }
 
+  public boolean enabled() {
+    return Boolean.TRUE.equals(setting);
+  }
+
   /** Returns the clinical and derived columns, never an identifier; none if not enabled. */
   StandbyLayout createLayout(DataDictionary dictionary) {
-    List<Column> columns = enabled ? ColumnEncoding.listColumns(dictionary) : List.of();
+    List<Column> columns = enabled() ? ColumnEncoding.listColumns(dictionary) : List.of();
     StandbyLayout layout =
         new StandbyLayout(
             columns.stream()

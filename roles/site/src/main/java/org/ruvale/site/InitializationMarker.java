@@ -1,0 +1,93 @@
+package org.ruvale.site;
+
+import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
+import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.control.Restores;
+import org.ruvale.protocol.error.ErrorCode;
+import org.ruvale.protocol.file.AtomicFiles;
+
+/**
+ * Distinguishes a new site from one that has lost all its disks. Both have empty directories, and a
+ * backup of control can have no batch of either. The site's first start writes a file in {@code
+ * segments/} and then a register. A later replica gets the file from a peer or from a backup.
+ */
+final class InitializationMarker {
+  private final Path file;
+  private final String registerKey;
+  private final String replica;
+  private final ControlClient control;
+
+  /** A file that is copied into a running replica does not count, as its batches are not read. */
+  private volatile boolean isPresent;
+
+  private volatile boolean hasChecked;
+
+  InitializationMarker(
+      SiteDirectory directory, String site, String replica, ControlClient control) {
+    file = directory.getInitializationMarkerFile();
+    registerKey = "site/" + site + "/initialized";
+    this.replica = replica;
+    this.control = control;
+    isPresent = Files.exists(file);
+  }
+
+  boolean isPresent() {
+    return isPresent;
+  }
+
+  /** Returns whether the replica has the marker, or has tried to obtain it. */
+  boolean hasChecked() {
+    return hasChecked || isPresent;
+  }
+
+  /**
+   * Creates the file and the register where they are missing. One thread calls this in a loop.
+   *
+   * @param hasSiteHistory whether this replica has batches, or a peer has the marker
+   */
+  void synchronizeMarker(BooleanSupplier hasSiteHistory) throws IOException {
+    if (!isPresent) {
+      try {
+        createFile(hasSiteHistory);
+      } finally {
+        hasChecked = true;
+      }
+    }
+    if (control.getState().findRegister(registerKey).isEmpty()) {
+      try {
+        control.writeRegister(registerKey, 0, ByteString.copyFromUtf8("1"));
+      } catch (ControlException e) {
+        // After a conflict, another replica has written the register.
+        if (!e.hasCode(ErrorCode.CONFLICT)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private void createFile(BooleanSupplier hasSiteHistory) throws IOException {
+    NetworkState state = control.readState();
+    // During a restore, the register can be among the lost entries.
+    boolean isNewSite =
+        state.findRegister(registerKey).isEmpty()
+            && !Restores.awaitsReport(Restores.getRestore(state), replica);
+    if (!isNewSite && !hasSiteHistory.getAsBoolean()) {
+      throw new IOException(describeAbsence());
+    }
+    AtomicFiles.write(file, new byte[0]);
+    isPresent = true;
+  }
+
+  String describeAbsence() {
+    return ("The site may have had batches that control lacks, and no running replica has its"
+            + " original segments/. Start a replica that has it, or restore it from a backup and"
+            + " restart. To start without earlier records, create the empty file %s and restart")
+        .formatted(file);
+  }
+}
