@@ -186,7 +186,7 @@ class SiteRestoreTest {
       Profile profile = cluster.local.getProfile();
       cluster.local.stop(
           cluster.local.getNodes().stream()
-              .filter(node -> !members.contains(node) && !replicas.contains(node))
+              .filter(node -> node.getDescriptor().role() != Role.CONTROL && !node.getDescriptor().organization().equals(SITE))
               .toList());
       Path controlBackup = cluster.directory.resolve("raft-backup");
       cluster.local.stop(members);

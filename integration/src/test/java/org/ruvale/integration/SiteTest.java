@@ -1,5 +1,8 @@
 package org.ruvale.integration;
 
+import java.time.LocalDate;
+import java.util.stream.Collectors;
+import com.google.common.collect.ObjectArrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,7 +41,6 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.client.SiteClient;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.NodeState;
@@ -205,7 +207,6 @@ class SiteTest extends SiteFixture {
     cluster.admin.waitUntilPublished(TIMEOUT);
   }
 
-  @ExpectedToFail("The first file is refused, because the second one has changed its record")
   @Test
   void rerunOfSeveralFilesIsARetry() throws Exception {
     Object[] command = {
@@ -218,7 +219,47 @@ class SiteTest extends SiteFixture {
       writeFile("tuesday.csv", "record_id,bmi\nrerun,26\n", UTF_8)
     };
     runSuccessfully(command);
+    long batchCount = countBatches();
     runSuccessfully(command);
+    runSuccessfully(ObjectArrays.concat(command, "--dry-run"));
+    assertThat(countBatches()).isEqualTo(batchCount);
+
+    // Without Tuesday, or before a batch that is no file of the command, Monday may be a reversal.
+    Object[] mondayCommand = Arrays.copyOf(command, command.length - 1);
+    assertThat(CommandResult.runCommand(ObjectArrays.concat(mondayCommand, "--dry-run")).errorOutput())
+        .contains("idempotency_key_required");
+    ingestText("record_id,bmi\nrerun,27\n");
+    assertThat(CommandResult.runCommand(command).errorOutput())
+        .contains("monday.csv failed", "idempotency_key_required");
+    assertThat(countBatches()).isEqualTo(batchCount + 1);
+  }
+
+  @Test
+  void laterFileRemovesTheAgesOfADefaultBirthDateAndTheFirstStaysARetry() throws Exception {
+    var random = new Random(1);
+    Supplier<String> createName =
+        () -> random.ints(8, 'a', 'y').mapToObj(Character::toString).collect(Collectors.joining());
+    List<String> rows =
+        IntStream.range(0, 300)
+            .mapToObj(index ->
+                "DB%d,%s,%s,%s,2025-06-01,DB\n"
+                    .formatted(
+                        index,
+                        createName.get(),
+                        createName.get(),
+                        index < 8 || index >= 260
+                            ? "1931-07-02"
+                            : LocalDate.of(1971, 1, 2).plusDays(11L * index)))
+            .toList();
+    String header = "record_id,given_name,family_name,birth_date,start_date,procedures\n";
+    String firstFile = header + String.join("", rows.subList(0, 260));
+    ingestText(firstFile);
+    ingestText(header + String.join("", rows.subList(260, 300)));
+    cluster.admin.waitUntilPublished(TIMEOUT);
+
+    assertThat(countPersons("has_code(procedures, 'DB')")).isEqualTo(300);
+    assertThat(countPersons("has_code(procedures, 'DB') AND age IS NULL")).isEqualTo(48);
+    assertThat(parseBody(postBatch(1, firstFile)).path("replayed").asBoolean()).isTrue();
   }
 
   @Test

@@ -108,6 +108,11 @@ public final class SiteClient {
     return receipt;
   }
 
+  /** Returns the receipt of the upload with {@code batchId}. */
+  public JsonNode fetchBatch(String batchId) throws IOException, InterruptedException {
+    return sendRequest("/v1/batches/" + URLEncoder.encode(batchId, UTF_8), createRequest());
+  }
+
   /** Returns the current receipt of {@code batch}, a document from {@link #ingestBatch}. */
   public JsonNode fetchReceipt(JsonNode batch) throws IOException, InterruptedException {
     return updateReceipt(batch, Instant.now());

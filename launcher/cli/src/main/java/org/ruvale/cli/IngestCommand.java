@@ -77,14 +77,19 @@ final class IngestCommand implements Callable<Integer> {
     SiteClient client = profileOption.connectSite(site);
     Duration timeout = timeoutOption.getTimeout();
     List<JsonNode> batches = new ArrayList<>();
+    var uploads =
+        new FileUploads(
+            client,
+            files,
+            (file, isDryRun) ->
+                uploadFile(
+                    client,
+                    file,
+                    new IngestOptions(
+                        idempotencyKey, isDryRun, false, timeout, format.listParameters())));
     for (Path file : files) {
       try {
-        batches.add(
-            uploadFile(
-                client,
-                file,
-                new IngestOptions(
-                    idempotencyKey, dryRun, false, timeout, format.listParameters())));
+        batches.add(uploads.uploadFile(batches.size(), dryRun));
       } catch (IOException e) {
         System.err.println(
             file

@@ -1,76 +1,82 @@
 package org.ruvale.encoding;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.LocalDate;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * How many of a site's persons have each birth date. A row is a new person if it shares neither
- * name with an earlier row of its date, so a misspelled name adds nobody. That count saturates at
- * the number of distinct names, so on a frequent date each new pair of names is a person. Not
- * thread-safe.
+ * How many of a site's persons have each birth date, whatever the order of their rows. A row is a
+ * new person if it shares neither name with a row of its date that sorts before it, so a misspelled
+ * name adds nobody. That count saturates at the number of distinct names, so on a frequent date
+ * each new pair of names is a person. Not thread-safe.
  */
 public final class BirthDateCounts {
   /** From this many persons on a date, different persons often share one name. */
   private static final int MIN_FREQUENT_DATE_PERSONS = 32;
 
-  private final IntSet nameKeys = new IntOpenHashSet();
-  private final Map<BirthDate, Integer> personCounts = new HashMap<>();
+  /** The keys are permuted, so that sorting does not group the rows that share a name. */
+  private final Int2ObjectMap<LongArrayList> nameKeysByDate = new Int2ObjectOpenHashMap<>();
 
-  /** A row's birth date, and a hash of that date with each of its names. */
-  public static final class Entry {
-    private final BirthDate date;
-    private final int[] nameKeys;
+  /**
+   * What is counted of a row.
+   *
+   * @param date the birth date as the number yyyymmdd; 0 if it has no year or is a placeholder
+   * @param nameKeys a hash of each name, the lower one in the upper half; 0 without a name
+   */
+  public record Entry(int date, long nameKeys) {}
 
-    private Entry(BirthDate date, int[] nameKeys) {
-      this.date = date;
-      this.nameKeys = nameKeys;
-    }
-
-    /** Hashes the date with both names, in either order. */
-    private int computePairKey() {
-      return murmurHash3(Arrays.stream(nameKeys).sum());
-    }
-  }
-
-  /** Returns nothing for a row without a name or a year of birth. Thread-safe. */
-  public static Optional<Entry> parseEntry(Identity identity) {
+  /** Thread-safe. */
+  public static Entry parseEntry(Identity identity) {
     NormalizedIdentity normalized = NormalizedIdentity.parse(identity, NameCounts.EMPTY);
     BirthDate date = normalized.birthDate();
-    int[] nameKeys =
+    int[] keys =
         Stream.of(normalized.given(), normalized.family())
             .filter(name -> !name.isMissing())
             .mapToInt(name ->
                 Long.hashCode(murmurHash3(name.sound() + murmurHash3((long) date.toNumber()))))
+            .sorted()
             .toArray();
-    return date.year() == 0 || nameKeys.length == 0
-        ? Optional.empty()
-        : Optional.of(new Entry(date, nameKeys));
+    return new Entry(
+        date.year() == 0 ? 0 : date.toNumber(),
+        keys.length == 0
+            ? 0
+            : (long) keys[0] << Integer.SIZE | Integer.toUnsignedLong(keys[keys.length - 1]));
   }
 
+  /** Ignores a row without a name or a year of birth. */
   public void addEntry(Entry entry) {
-    countEntry(entry, nameKeys, personCounts);
+    if (entry.date() != 0 && entry.nameKeys() != 0) {
+      nameKeysByDate
+          .computeIfAbsent(entry.date(), (int _) -> new LongArrayList())
+          .add(HashCommon.mix(entry.nameKeys()));
+    }
   }
 
   /**
-   * Returns the dates that the site enters for an unknown one, according to these counts together
-   * with {@code newEntries}, which are not added. A date that most persons have is a real one.
+   * Returns the dates that the site enters for an unknown one. A date that most persons have is a
+   * real one.
    */
-  public Set<LocalDate> findDefaultDates(Stream<Entry> newEntries) {
-    IntSet newKeys = new IntOpenHashSet();
-    Map<BirthDate, Integer> counts = new HashMap<>(personCounts);
-    newEntries.forEachOrdered(entry -> countEntry(entry, newKeys, counts));
+  public Set<LocalDate> findDefaultDates() {
+    Map<BirthDate, Integer> counts =
+        List.copyOf(nameKeysByDate.keySet()).parallelStream()
+            .collect(
+                Collectors.toMap(
+                    date -> new BirthDate(date / 10_000, date / 100 % 100, date % 100),
+                    date -> countPersons(nameKeysByDate.get(date.intValue()))));
     long personCount = counts.values().stream().mapToLong(count -> count).sum();
     Map<Integer, Int2IntOpenHashMap> countsByYear = new HashMap<>();
     counts.forEach((date, count) -> {
@@ -91,19 +97,22 @@ public final class BirthDateCounts {
     return defaultDates;
   }
 
-  private void countEntry(Entry entry, IntSet addedKeys, Map<BirthDate, Integer> counts) {
-    boolean isNewPerson = addKey(entry.computePairKey(), addedKeys);
-    if (isNewPerson && counts.getOrDefault(entry.date, 0) < MIN_FREQUENT_DATE_PERSONS) {
-      for (int key : entry.nameKeys) {
-        isNewPerson &= addKey(key, addedKeys);
+  private static int countPersons(LongArrayList nameKeys) {
+    nameKeys.unstableSort(null);
+    IntSet seenKeys = new IntOpenHashSet();
+    int personCount = 0;
+    for (int index = 0; index < nameKeys.size(); index++) {
+      long pair = HashCommon.invMix(nameKeys.getLong(index));
+      boolean isNewPerson = index == 0 || nameKeys.getLong(index) != nameKeys.getLong(index - 1);
+      if (isNewPerson && personCount < MIN_FREQUENT_DATE_PERSONS) {
+        int firstKey = (int) (pair >> Integer.SIZE);
+        int secondKey = (int) pair;
+        isNewPerson = !seenKeys.contains(firstKey) && !seenKeys.contains(secondKey);
+        seenKeys.add(firstKey);
+        seenKeys.add(secondKey);
       }
+      personCount += isNewPerson ? 1 : 0;
     }
-    if (isNewPerson) {
-      counts.merge(entry.date, 1, Integer::sum);
-    }
-  }
-
-  private boolean addKey(int key, IntSet addedKeys) {
-    return !nameKeys.contains(key) && addedKeys.add(key);
+    return personCount;
   }
 }

@@ -25,7 +25,7 @@ class BirthDateCountsTest {
         addRow(givenNames.get(random.nextInt(200)), familyNames.get(random.nextInt(200)), date);
       }
     }
-    assertThat(counts.findDefaultDates(Stream.empty())).containsExactly(DEFAULT_DATE);
+    assertThat(counts.findDefaultDates()).containsExactly(DEFAULT_DATE);
   }
 
   @Test
@@ -35,7 +35,7 @@ class BirthDateCountsTest {
       addRow("Margaret", createName(), DEFAULT_DATE);
       addRow(createName(), "Okafor", DEFAULT_DATE);
     }
-    assertThat(counts.findDefaultDates(Stream.empty())).isEmpty();
+    assertThat(counts.findDefaultDates()).isEmpty();
   }
 
   private static List<LocalDate> listDatesOfYear() {
@@ -45,7 +45,7 @@ class BirthDateCountsTest {
   private void addRow(String givenName, String familyName, LocalDate date) {
     var identity =
         new Identity("r", "", givenName, familyName, date.toString(), "", "", "", "", List.of());
-    counts.addEntry(BirthDateCounts.parseEntry(identity).orElseThrow());
+    counts.addEntry(BirthDateCounts.parseEntry(identity));
   }
 
   private String createName() {

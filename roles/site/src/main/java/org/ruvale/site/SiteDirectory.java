@@ -33,8 +33,13 @@ public record SiteDirectory(Path root) {
   private static final Pattern SEGMENT_NAME = Pattern.compile("[0-9a-f]{64}");
   private static final int ORDER_LINE_BYTES = 65;
 
-  /** What an offline reader cannot derive from the uploaded files, beside the order of the rows. */
-  public record StoredRow(String recordId, boolean hasAge) {}
+  /**
+   * What an offline reader cannot derive from the uploaded files, beside the order of the rows.
+   *
+   * @param isAgeCorrection whether the row is no row of its batch's file, but the copy of an earlier one
+   */
+  public record StoredRow(
+      String recordId, boolean hasAge, boolean isAgeCorrection, long batchFirstRow) {}
 
   public Path getSegmentDirectory() {
     return root.resolve("segments");
@@ -101,15 +106,18 @@ public record SiteDirectory(Path root) {
    */
   public static void readRows(Path dataDirectory, long watermark, Consumer<StoredRow> consumer)
       throws IOException {
+    long firstRow = 0;
     for (Segment segment : new SiteDirectory(dataDirectory).openSegments(watermark)) {
       for (Segment.Frame frame : segment.getRowGroups()) {
         RowGroup rowGroup = segment.readRowGroup(frame);
         String[] recordIds = rowGroup.readTexts(Header.RECORD_ID);
         long[] ages = rowGroup.readValues(ColumnEncoding.AGE.name());
+        long[] corrections = rowGroup.readValues(RowGroup.AGE_CORRECTION);
         for (int row = 0; row < recordIds.length; row++) {
-          consumer.accept(new StoredRow(recordIds[row], ages[row] != RowGroup.NULL));
+          consumer.accept(new StoredRow(recordIds[row], ages[row] != RowGroup.NULL, corrections[row] == 1, firstRow));
         }
       }
+      firstRow += segment.countRows();
     }
   }
 

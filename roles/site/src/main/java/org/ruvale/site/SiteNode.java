@@ -45,7 +45,6 @@ import org.ruvale.site.audit.AuditLog;
 import org.ruvale.site.audit.ShareAuthorizer;
 import org.ruvale.site.http.SiteApi;
 import org.ruvale.site.ingest.BatchCommitter;
-import org.ruvale.site.ingest.BirthDateIndex;
 import org.ruvale.site.ingest.Ingester;
 import org.ruvale.site.ingest.RecordSchema;
 import org.ruvale.site.input.InputFormat;
@@ -322,7 +321,6 @@ log.prepareUpload();
                     context.network().dictionary(),
                     context.network().linkage().extraIdentifiers(),
                     standby.getActiveLayout()),
-            new BirthDateIndex(log, settings.threadCount()),
             secrets,
             store.getLocalStore(),
             directory.getSegmentDirectory(),

@@ -1,5 +1,8 @@
 package org.ruvale.site.audit;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.Writer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.javalin.config.JavalinConfig;
@@ -45,25 +48,37 @@ public record AuditApi(AuditLog auditLog, ProjectClient projects, InstantSource 
   }
 
   /** The ledger also has the queries that cached or standby shares answered without the site. */
-  private void getQueries(Context request) {
+  private void getQueries(Context request) throws IOException {
     long sinceMillis =
         parseFirstDate(request).atStartOfDay(ZoneOffset.UTC).toInstant().toEpochMilli();
-    StringBuilder lines = new StringBuilder();
+    // The response starts only when it is complete, so a failure of control cannot truncate it.
+    Path file = Files.createTempFile("ruvale-audit", ".jsonl");
+    try {
+      try (Writer lines = Files.newBufferedWriter(file)) {
+        writeQueries(sinceMillis, lines);
+      }
+      request.contentType(CONTENT_TYPE).result(Files.newInputStream(file));
+    } finally {
+      Files.delete(file);
+    }
+  }
+
+  private void writeQueries(long sinceMillis, Writer lines) throws IOException {
     for (ControlProject project : projects.listProjects()) {
       List<ControlQuery> page =
           projects.listQueries(project.getName(), 0, PAGE_SIZE).getQueriesList();
       while (page.stream().anyMatch(query -> query.getSubmittedAtMillis() >= sinceMillis)) {
-        page.stream()
-            .filter(
-                query -> !query.getId().isEmpty() && query.getSubmittedAtMillis() >= sinceMillis)
-            .forEach(query -> lines.append(describeQuery(query)).append('\n'));
+        for (ControlQuery query : page) {
+          if (!query.getId().isEmpty() && query.getSubmittedAtMillis() >= sinceMillis) {
+            lines.write(describeQuery(query) + "\n");
+          }
+        }
         page =
             projects
                 .listQueries(project.getName(), page.getLast().getAdmissionIndex(), PAGE_SIZE)
                 .getQueriesList();
       }
     }
-    request.contentType(CONTENT_TYPE).result(lines.toString().getBytes(UTF_8));
   }
 
   private static ObjectNode describeQuery(ControlQuery query) {

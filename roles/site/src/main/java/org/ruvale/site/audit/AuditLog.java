@@ -1,5 +1,6 @@
 package org.ruvale.site.audit;
 
+import io.grpc.Status;
 import com.google.common.base.Ascii;
 import com.google.errorprone.annotations.MustBeClosed;
 import java.io.IOException;
@@ -50,7 +51,7 @@ public final class AuditLog {
     ObjectNode entry =
         describeRequest("shares_refused", caller, request).put("reason", truncateText(reason));
     LOGGER.warn("Refused shares to {}: {}", caller.name(), truncateText(reason));
-    appendEntry(entry);
+    var _ = writeEntry(entry);
   }
 
   public void recordStandbyChunk(Principal caller, StandbyChunkRequest request) {
@@ -87,14 +88,24 @@ public final class AuditLog {
         .put("worker", caller.name());
   }
 
-  /** A full disk does not stop queries; their entries then go to the node's log. */
+  /** Throws {@code UNAVAILABLE} unless the entry is durable, so that another replica answers. */
   private void appendEntry(ObjectNode entry) {
+    if (!writeEntry(entry)) {
+      throw Status.UNAVAILABLE
+          .withDescription("The replica cannot write its audit log")
+          .asRuntimeException();
+    }
+  }
+
+  private boolean writeEntry(ObjectNode entry) {
     String line = JsonMapper.shared().writeValueAsString(entry);
     try {
       lines.appendLine(line);
       lines.syncLines();
+      return true;
     } catch (IOException e) {
       LOGGER.error("Cannot write the audit entry {}: {}", line, e.toString());
+      return false;
     }
   }
 

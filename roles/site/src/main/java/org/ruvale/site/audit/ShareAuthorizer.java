@@ -1,5 +1,6 @@
 package org.ruvale.site.audit;
 
+import org.ruvale.protocol.control.NetworkState;
 import com.google.common.base.Ascii;
 import com.google.crypto.tink.InsecureSecretKeyAccess;
 import com.google.crypto.tink.util.SecretBytes;
@@ -65,7 +66,8 @@ public final class ShareAuthorizer {
   /** Throws {@code PERMISSION_DENIED} unless {@code caller} may receive the requested shares. */
   public void authorizeRequest(Principal caller, SiteShareRequest request) {
     String project = request.getProject();
-    if (!SitePolicies.allowsProject(SitePolicies.getPolicy(control.getState(), site), project)) {
+    // A refusal ends a paid query, so it must not come from an outdated policy.
+    if (!allowsProject(control.getState(), project) && !allowsProject(readState(), project)) {
       throw refuseRequest(caller, request, "Site " + site + " declines project " + project);
     }
     AdmissionClaims claims =
@@ -84,6 +86,25 @@ public final class ShareAuthorizer {
     auditLog.recordShares(caller, request, claims.getMember());
   }
 
+  private boolean allowsProject(NetworkState state, String project) {
+    return SitePolicies.allowsProject(SitePolicies.getPolicy(state, site), project);
+  }
+
+  private NetworkState readState() {
+    try {
+      return control.readState();
+    } catch (ControlException e) {
+      throw Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException();
+    }
+  }
+
+  /** The query is admitted, so the cause is this replica's description, and no decision. */
+  private static StatusRuntimeException createPlanException(QueryId queryId) {
+    return Status.UNAVAILABLE
+        .withDescription("The replica's network description gives another plan for query " + queryId)
+        .asRuntimeException();
+  }
+
   /** Derives the claims from the ledger, for a query without a ticket, such as an adopted one. */
   private Optional<AdmissionClaims> readClaims(QueryId queryId) {
     ledgerReadCount.increment();
@@ -96,14 +117,17 @@ public final class ShareAuthorizer {
               context.network(), query.getText(), AdmittedPlans.fromQuery(query))
           .map(compiled ->
               AdmissionTickets.createClaims(
-                  query, AdmittedPlans.listColumnDigests(compiled), context.clock().instant()));
+                  query, AdmittedPlans.listColumnDigests(compiled), context.clock().instant()))
+          .or(() -> {
+            throw createPlanException(queryId);
+          });
     } catch (ControlException e) {
       if (e.hasCode(ErrorCode.NOT_FOUND)) {
         return Optional.empty();
       }
       throw Status.UNAVAILABLE.withDescription(e.getMessage()).asRuntimeException();
     } catch (InvalidQueryException e) {
-      return Optional.empty();
+      throw createPlanException(queryId);
     }
   }
 

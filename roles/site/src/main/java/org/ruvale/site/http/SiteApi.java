@@ -134,7 +134,7 @@ public record SiteApi(
     sendReceipt(
         request,
         dryRun.equals("true")
-            ? ingester.validateUpload(body, format)
+            ? ingester.validateUpload(body, format, idempotencyKey)
             : ingester.ingestUpload(body, format, idempotencyKey, parseWait(request)));
   }
 

@@ -1,5 +1,6 @@
 package org.ruvale.site.http;
 
+import org.ruvale.site.ingest.AmbiguousRetryException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -26,6 +27,11 @@ final class SiteProblems {
               .withField("error_count", e.getErrorCount())
               .withField("errors", SiteApi.JSON.valueToTree(e.getErrors()));
 
+      case AmbiguousRetryException e ->
+          Problem.fromError(e.getError())
+              .withField("batch_id", e.getBatchId())
+              .withField("later_batch_ids", e.getLaterBatchIds())
+              .withField("read_differently", e.isReadDifferently());
       case DiskFullException _ -> Problem.fromCode(ErrorCode.DISK_FULL, detail);
       case ControlException e when e.hasCode(ErrorCode.INVALID_REQUEST) ->
           Problem.fromCode(ErrorCode.INVALID_REQUEST, detail);

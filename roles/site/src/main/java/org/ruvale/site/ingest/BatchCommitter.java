@@ -1,5 +1,7 @@
 package org.ruvale.site.ingest;
 
+import java.util.stream.IntStream;
+import java.util.List;
 import static org.ruvale.protocol.error.ErrorCode.DISK_FULL;
 import static org.ruvale.protocol.error.ErrorCode.IDEMPOTENCY_KEY_REQUIRED;
 import static org.ruvale.protocol.error.ErrorCode.IDEMPOTENCY_KEY_REUSED;
@@ -61,6 +63,8 @@ public final class BatchCommitter {
   private final int threadCount;
   private final UnchangedUploads unchangedUploads;
   private final PatientRecordLimit recordLimit;
+  private final BirthDateIndex birthDates;
+  private final PaddedPatientIds paddedIds;
   private final Lock commitLock = new ReentrantLock(true);
 
   /**
@@ -74,6 +78,8 @@ public final class BatchCommitter {
 
   /** An earlier upload, and the rows of the log after it. */
   private record Upload(String batchId, ByteString digest, long endRow) {}
+
+  private record UploadId(String batchId, boolean isRetry) {}
 
   public BatchCommitter(
       Ingester.Environment environment,
@@ -93,12 +99,25 @@ public final class BatchCommitter {
     this.follower = follower;
     this.peerCheck = peerCheck;
     unchangedUploads = new UnchangedUploads(site, control, environment.clock());
+    birthDates = new BirthDateIndex(log, index, threadCount);
+    paddedIds = new PaddedPatientIds(log, index);
     recordLimit = new PatientRecordLimit(log, index, threadCount);
   }
 
-  /** Returns what committing {@code batch} would do now. */
-  BatchSummary previewBatch(ParsedBatch batch) {
-    return findChanges(batch, catchUpWithLog()).summarizeBatch();
+  /** Returns the receipt of a dry run, or throws the refusal of {@link #commitBatch}. */
+  BatchReceipt previewBatch(
+      ParsedBatch batch, ByteString uploadDigest, @Nullable String idempotencyKey) {
+    long endRow = catchUpWithLog();
+    if (batch.rows().getRowCount() > 0) {
+      UploadId upload = identifyUpload(batch, uploadDigest, idempotencyKey);
+      if (upload.isRetry()) {
+        BatchSummary summary = findOutcome(upload.batchId(), true).orElseThrow().summary();
+        return new BatchReceipt(upload.batchId(), BatchProgress.VALID, true, summary);
+      }
+    }
+    paddedIds.checkRows(batch.rows(), endRow);
+    return new BatchReceipt(
+        null, BatchProgress.VALID, false, findChanges(batch, endRow).summarizeBatch());
   }
 
   /**
@@ -108,26 +127,16 @@ public final class BatchCommitter {
    */
   Outcome commitBatch(ParsedBatch batch, ByteString uploadDigest, @Nullable String idempotencyKey)
       throws IOException, InterruptedException {
-    String identity =
-        idempotencyKey == null
-            ? "upload " + HexFormat.of().formatHex(uploadDigest.toByteArray())
-            : "key " + idempotencyKey;
     while (true) {
-      String batchId = secrets.computeBatchId(identity);
       long endRow = catchUpWithLog();
-      Optional<Upload> earlier =
-          idempotencyKey == null ? findRetriedUpload(batch, uploadDigest) : findUpload(batchId);
-      if (earlier.isPresent()
-          && idempotencyKey == null
-          && findChanges(batch, earlier.get().endRow()).getRowCount() > 0) {
-        // The site now reads these bytes differently, as after an upgrade or a new default date.
-        batchId = secrets.computeBatchId(identity + " after " + earlier.get().batchId());
-      } else if (earlier.isPresent()) {
-        requireSameUpload(earlier.get().batchId(), earlier.get().digest(), uploadDigest);
-        return findOutcome(earlier.get().batchId(), true).orElseThrow();
+      UploadId upload = identifyUpload(batch, uploadDigest, idempotencyKey);
+      String batchId = upload.batchId();
+      if (upload.isRetry()) {
+        return findOutcome(batchId, true).orElseThrow();
       }
       checkRestoreIsCollected();
       follower.checkBackupIsRecovered();
+      paddedIds.checkRows(batch.rows(), endRow);
       ChangeSet changes = findChanges(batch, endRow);
       // The peer checks before it stores a copy, but two empty replicas accept any log.
       if (changes.getRowCount() == 0 || endRow == 0) {
@@ -153,7 +162,7 @@ public final class BatchCommitter {
                           NetworkState.getWatermark(control.getState().latestEpoch(), site)))
                   .setMetadata(uploadDigest),
               batch,
-              changes.countChanges(),
+              changes,
               endRow);
       if (entry.isPresent()) {
         Failpoints.hit("site.batch-committed");
@@ -163,6 +172,45 @@ public final class BatchCommitter {
         return new Outcome(batchId, entry.get(), false, changes.summarizeBatch());
       }
     }
+  }
+
+  private UploadId identifyUpload(
+      ParsedBatch batch, ByteString uploadDigest, @Nullable String idempotencyKey) {
+    if (idempotencyKey != null) {
+      String batchId = secrets.computeBatchId("key " + idempotencyKey);
+      Optional<Upload> earlier = findUpload(batchId);
+      earlier.ifPresent(upload -> requireSameUpload(batchId, upload.digest(), uploadDigest));
+      return new UploadId(batchId, earlier.isPresent());
+    }
+    String identity = "upload " + HexFormat.of().formatHex(uploadDigest.toByteArray());
+    Upload earlier = findRetriedUpload(uploadDigest).orElse(null);
+    if (earlier == null) {
+      return new UploadId(secrets.computeBatchId(identity), false);
+    }
+    List<String> laterBatchIds = listChangingBatches(batch, earlier.endRow(), catchUpWithLog());
+    // The site may now read these bytes differently, as after an upgrade.
+    boolean isReadDifferently =
+        findChanges(batch, earlier.endRow()).countChanges().countStoredRows() > 0;
+    if (!laterBatchIds.isEmpty()) {
+      throw new AmbiguousRetryException(earlier.batchId(), laterBatchIds, isReadDifferently);
+    }
+    return isReadDifferently
+        ? new UploadId(secrets.computeBatchId(identity + " after " + earlier.batchId()), false)
+        : new UploadId(earlier.batchId(), true);
+  }
+
+  /** Returns the ids of the batches in a range of rows whose files changed a record of a file. */
+  private List<String> listChangingBatches(ParsedBatch batch, long firstRow, long endRow) {
+    return index
+        .findRowGroups(firstRow, endRow, batch.rows()::containsKey)
+        .filter(group ->
+            IntStream.range(0, group.keys().length)
+                .anyMatch(row ->
+                    !group.ageCorrections().get(row)
+                        && batch.rows().containsKey(group.keys()[row])))
+        .map(group -> group.reference().batch().entry().getIdempotencyKey())
+        .distinct()
+        .toList();
   }
 
   boolean hasMissingBatch() {
@@ -247,7 +295,7 @@ public final class BatchCommitter {
 
   private ChangeSet findChanges(ParsedBatch batch, long endRow) {
     recordLimit.checkRows(batch.rows(), endRow);
-    return new ChangeSet(batch, new StoredVersions(batch, log, index, endRow, threadCount));
+    return new ChangeSet(batch, new StoredVersions(batch, birthDates.findDefaultDates(batch, endRow), log, index, endRow, threadCount));
   }
 
   private boolean hasRecordOf(ParsedBatch batch, long firstRow, long endRow) {
@@ -264,24 +312,14 @@ public final class BatchCommitter {
                 .map(BatchCommitter::describeUpload));
   }
 
-  private Optional<Upload> findRetriedUpload(ParsedBatch batch, ByteString uploadDigest) {
-    Optional<Upload> earlier =
-        Stream.concat(
-                log.findLastBatch(uploadDigest).map(last -> describeUpload(last.entry())).stream(),
-                unchangedUploads
-                    .findLatest(upload -> upload.getUploadDigest().equals(uploadDigest))
-                    .map(BatchCommitter::describeUpload)
-                    .stream())
-            .max(Comparator.comparingLong(Upload::endRow));
-    if (earlier.isPresent() && hasRecordOf(batch, earlier.get().endRow(), catchUpWithLog())) {
-      throw new RefusedException(
-          IDEMPOTENCY_KEY_REQUIRED,
-          "The same bytes were ingested as batch "
-              + earlier.get().batchId()
-              + ", and a later batch changed one of its records. To apply them again, send them"
-              + " with a new Idempotency-Key");
-    }
-    return earlier;
+  private Optional<Upload> findRetriedUpload(ByteString uploadDigest) {
+    return Stream.concat(
+            log.findLastBatch(uploadDigest).map(last -> describeUpload(last.entry())).stream(),
+            unchangedUploads
+                .findLatest(upload -> upload.getUploadDigest().equals(uploadDigest))
+                .map(BatchCommitter::describeUpload)
+                .stream())
+        .max(Comparator.comparingLong(Upload::endRow));
   }
 
   private static Upload describeUpload(ControlBatch entry) {
@@ -331,10 +369,10 @@ public final class BatchCommitter {
 
   /**
    * Commits {@code entry}, unless a row from {@code comparedRowCount} on has a record of {@code
-   * batch}: its changes are then out of date.
+   * batch} or may affect an age: its changes are then out of date.
    */
   private Optional<ControlBatch> appendEntry(
-      ControlBatch.Builder entry, ParsedBatch batch, RowChanges changes, long comparedRowCount)
+      ControlBatch.Builder entry, ParsedBatch batch, ChangeSet changes, long comparedRowCount)
       throws IOException {
     commitLock.lock();
     try {
@@ -346,9 +384,14 @@ public final class BatchCommitter {
         }
         if (head.getRowCount() > comparedRowCount) {
           recordLimit.checkRows(batch.rows(), head.getRowCount());
+          if (!changes
+              .getDefaultBirthDates()
+              .hasSameEffect(birthDates.findDefaultDates(batch, head.getRowCount()))) {
+            return Optional.empty();
+          }
         }
         entry.setReplacingRowCount(
-            head.getReplacingRowCount() + changes.corrected() + changes.withdrawn());
+            head.getReplacingRowCount() + changes.getRowCount() - changes.countChanges().added());
         entry.setLiveRowDigest(
             new LiveRows(log, index).computeDigest(entry.setFirstRow(head.getRowCount()).build()));
         try {

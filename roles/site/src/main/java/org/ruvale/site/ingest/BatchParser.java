@@ -39,7 +39,6 @@ final class BatchParser {
    */
   ParsedBatch parseBatch(
       RecordSchema schema,
-      BirthDateIndex birthDates,
       InputFormat format,
       ToLongFunction<String> computeKey,
       int threadCount)
@@ -65,15 +64,13 @@ final class BatchParser {
     }
     QualitySummary quality = statistics.summarizeBatch(header.ignoredColumns(), source.getNotes());
     sortedRows.sortRows();
-    var defaultBirthDates = new DefaultBirthDates(sortedRows, schema, birthDates);
     return new ParsedBatch(
         schema,
         header.getFileColumn(Header.RECORD_ID),
         sortedRows,
-        defaultBirthDates,
+BirthDateRows.readFileRows(sortedRows, schema, threadCount),
         quality
-            .withNotes(FrequentIdentifiers.listNotes(sortedRows, schema))
-            .withNotes(defaultBirthDates.getNotes()));
+            .withNotes(FrequentIdentifiers.listNotes(sortedRows, schema)));
   }
 
   private List<CellType> listCellTypes(Header header) {

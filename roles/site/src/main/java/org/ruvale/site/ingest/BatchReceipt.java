@@ -7,7 +7,7 @@ import org.ruvale.site.segment.BatchSummary;
 /**
  * The answer to an upload.
  *
- * @param batchId null if nothing was stored: a dry run, or a file without rows
+ * @param batchId null if nothing was stored: the dry run of a new upload, or a file without rows
  * @param replayed whether an earlier upload had committed the batch
  */
 public record BatchReceipt(

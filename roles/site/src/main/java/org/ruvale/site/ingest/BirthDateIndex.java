@@ -1,57 +1,123 @@
 package org.ruvale.site.ingest;
 
-import java.time.LocalDate;
+import static java.util.Objects.requireNonNull;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.ruvale.encoding.BirthDateCounts;
-import org.ruvale.encoding.Identity;
-import org.ruvale.site.linkage.Identities;
 import org.ruvale.site.log.BatchLog;
-import org.ruvale.site.segment.RowGroup;
+import org.ruvale.site.log.LiveRows;
+import org.ruvale.site.log.RecordIndex;
+import org.ruvale.site.log.RecordIndex.IndexedRowGroup;
 
 /**
- * Finds the site's default birth dates. It counts the stored rows and a file's rows together,
- * because a file by itself can have one date by nature, as a day's newborns do. Thread-safe.
+ * Finds the site's default birth dates. They are a function of the records that are live after a
+ * batch, so they depend neither on the division of rows into files nor on replaced rows.
+ * Thread-safe.
  */
-public final class BirthDateIndex {
+final class BirthDateIndex {
   private final BatchLog log;
+  private final RecordIndex index;
   private final int threadCount;
-  private final BirthDateCounts counts = new BirthDateCounts();
-  private long countedRowCount;
+  private final Map<Long, BirthDateRows> rowsByFirstRow = new HashMap<>();
 
-  public BirthDateIndex(BatchLog log, int threadCount) {
+  /** The rows that a later one of the first {@link #coveredRowCount} rows replaces. */
+  private BitSet replacedRows = new BitSet();
+
+  private long coveredRowCount;
+
+  /** A stored row group, and which of its rows are live after the batch. */
+  private record StoredGroup(IndexedRowGroup indexed, BirthDateRows rows, IntPredicate isLive) {
+    IntStream streamLiveRows() {
+      return IntStream.range(0, rows.getRowCount()).filter(isLive);
+    }
+  }
+
+  BirthDateIndex(BatchLog log, RecordIndex index, int threadCount) {
     this.log = log;
+    this.index = index;
     this.threadCount = threadCount;
   }
 
-  synchronized Set<LocalDate> findDefaultDates(SortedRows rows) {
-    long endRow = log.getRowCount();
-    // Counting a row again, after a failure here, changes nothing.
-    log.listRowGroups(countedRowCount, endRow)
+  /** Evaluates {@code batch} as the batch after the first {@code endRow} rows of the log. */
+  DefaultBirthDates findDefaultDates(ParsedBatch batch, long endRow) {
+    SortedRows fileRows = batch.rows();
+    // Corrections could delay a file of withdrawals, so they are left to the next file.
+    boolean hasOnlyWithdrawals =
+        IntStream.range(0, fileRows.getRowCount())
+            .allMatch(row -> fileRows.getRow(row).isWithdrawal());
+    List<StoredGroup> groups = hasOnlyWithdrawals ? List.of() : listStoredGroups(fileRows, endRow);
+    var counts = new BirthDateCounts();
+    for (StoredGroup group : groups) {
+      group.streamLiveRows().forEach(row -> counts.addEntry(group.rows().getEntry(row)));
+    }
+    for (BirthDateRows rows : batch.birthDates()) {
+      IntStream.range(0, rows.getRowCount()).forEach(row -> counts.addEntry(rows.getEntry(row)));
+    }
+    IntSet dates = new IntOpenHashSet();
+    counts
+        .findDefaultDates()
+        .forEach(date ->
+            dates.add(date.getYear() * 10_000 + date.getMonthValue() * 100 + date.getDayOfMonth()));
+    List<AgeCorrection> corrections = new ArrayList<>();
+    for (StoredGroup group : groups) {
+      var outdatedRows = new BitSet();
+      for (int row = 0; row < group.rows().getRowCount(); row++) {
+        if (group.rows().hasOutdatedAge(row, dates) && group.isLive().test(row)) {
+          outdatedRows.set(row);
+        }
+      }
+      if (!outdatedRows.isEmpty()) {
+        corrections.addAll(
+            AgeCorrection.createCorrections(log, group.indexed(), outdatedRows, batch.schema()));
+      }
+    }
+    return new DefaultBirthDates(batch, dates, corrections);
+  }
+
+  private synchronized List<StoredGroup> listStoredGroups(SortedRows fileRows, long endRow) {
+    log.listRowGroups(0, endRow)
+        .filter(group -> !rowsByFirstRow.containsKey(group.getFirstRow()))
+        .toList()
+        .stream()
         .gather(
             Gatherers.mapConcurrent(
                 threadCount,
-                group -> parseEntries(Identities.readIdentities(log.readRowGroup(group)).stream())))
-        .flatMap(List::stream)
-        .forEachOrdered(counts::addEntry);
-    countedRowCount = endRow;
-    return counts.findDefaultDates(
-        IntStream.range(0, rows.getRowCount())
-            .boxed()
-            .gather(Gatherers.windowFixed(RowGroup.MAX_ROW_COUNT))
-            .gather(
-                Gatherers.mapConcurrent(
-                    threadCount,
-                    indexes ->
-                        parseEntries(
-                            indexes.stream().map(index -> rows.getRow(index).getIdentity()))))
-            .flatMap(List::stream));
+                group ->
+                    Map.entry(
+                        group.getFirstRow(), BirthDateRows.readStoredRows(log.readRowGroup(group)))))
+        .forEachOrdered(entry -> rowsByFirstRow.put(entry.getKey(), entry.getValue()));
+    BitSet replaced = findReplacedRows(endRow);
+    return index
+        .findRowGroups(0, endRow, _ -> true)
+        .map(group -> {
+          int firstRow = Math.toIntExact(group.reference().getFirstRow());
+          return new StoredGroup(
+              group,
+              requireNonNull(rowsByFirstRow.get((long) firstRow)),
+              row -> !replaced.get(firstRow + row) && !fileRows.containsKey(group.keys()[row]));
+        })
+        .toList();
   }
 
-  private static List<BirthDateCounts.Entry> parseEntries(Stream<Identity> identities) {
-    return identities.flatMap(identity -> BirthDateCounts.parseEntry(identity).stream()).toList();
+  /** Returns a set that is never changed afterwards. */
+  private BitSet findReplacedRows(long endRow) {
+    boolean isLater = endRow >= coveredRowCount;
+    BitSet replaced = isLater ? (BitSet) replacedRows.clone() : new BitSet();
+    new LiveRows(log, index)
+        .forEachReplacedRow(
+            isLater ? coveredRowCount : 0, endRow, row -> replaced.set(Math.toIntExact(row)));
+    if (isLater) {
+      replacedRows = replaced;
+      coveredRowCount = endRow;
+    }
+    return replaced;
   }
 }

@@ -1,5 +1,6 @@
 package org.ruvale.site.ingest;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
@@ -55,6 +56,7 @@ final class CellParser {
 
   private final StandbyLayout standbyLayout;
   private final DateParser dates;
+  private final DateParser typedDates;
   private final NumberParser numbers;
   private final Map<String, Map<String, Long>> valueCaches = new ConcurrentHashMap<>();
   private final Map<String, Map<String, String>> codeCaches = new ConcurrentHashMap<>();
@@ -72,7 +74,8 @@ final class CellParser {
 
   CellParser(InputFormat format, StandbyLayout standbyLayout) {
     this.standbyLayout = standbyLayout;
-    dates = new DateParser(format);
+    dates = new DateParser(format.dateFormat(), format.timeZone());
+    typedDates = new DateParser(null, format.timeZone());
     numbers = new NumberParser(format.decimalSeparator());
   }
 
@@ -120,8 +123,8 @@ final class CellParser {
   }
 
   /** Never fails: a defective birth date is still linkage evidence. */
-  BirthDate parseBirthDate(String text) {
-    return getCached(birthDates, text, this::computeBirthDate);
+  BirthDate parseBirthDate(String text, CellType type) {
+    return getCached(birthDates, text, _ -> computeBirthDate(text, type));
   }
 
   private long computeValue(Column column, String text, CellType type) {
@@ -140,11 +143,24 @@ final class CellParser {
     return switch (column.kind()) {
       case NUMBER ->
           (type == CellType.FRACTIONAL ? TYPED_NUMBERS : numbers).parseNumber(column, text);
-      case DATE -> ColumnEncoding.encodeValue(column, dates.convertToIso(text, false));
+      case DATE -> ColumnEncoding.encodeValue(column, convertDate(text, type));
       default ->
           ColumnEncoding.encodeValue(
               column, levels.contains(text) ? text : NumericText.removeZeroFraction(text));
     };
+  }
+
+  private String convertDate(String text, CellType type) {
+    String date = getDateParser(type).convertToIso(text, false);
+    checkArgument(
+        type != CellType.MIDNIGHT_TIMESTAMP || text.startsWith(date),
+        "the column's INT96 timestamps are all at midnight UTC, so they may be dates, which"
+            + " time_zone would move back a day; export them as dates or as zoned timestamps");
+    return date;
+  }
+
+  private DateParser getDateParser(CellType type) {
+    return type == CellType.TEMPORAL || type == CellType.MIDNIGHT_TIMESTAMP ? typedDates : dates;
   }
 
   private String computeCodes(Column column, String text, CellType type) {
@@ -159,11 +175,11 @@ final class CellParser {
     return String.join(String.valueOf(RowGroup.CODE_SEPARATOR), codes);
   }
 
-  private BirthDate computeBirthDate(String text) {
+  private BirthDate computeBirthDate(String text, CellType type) {
     String iso = text;
     String failure;
     try {
-      iso = dates.convertToIso(text, true);
+      iso = getDateParser(type).convertToIso(text, true);
       return new BirthDate(iso, LocalDate.parse(iso), null);
     } catch (IllegalArgumentException e) {
       failure = e.getMessage();

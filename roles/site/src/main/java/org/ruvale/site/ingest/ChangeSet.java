@@ -1,5 +1,6 @@
 package org.ruvale.site.ingest;
 
+import java.util.stream.Stream;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -34,8 +35,12 @@ final class ChangeSet {
 
   private final ParsedBatch batch;
   private final SortedRows rows;
+  private final DefaultBirthDates defaultBirthDates;
   private final List<Long> repeatedSequences;
+
+  /** The rows to store, by key. A negative value is the complement of a correction's index. */
   private final IntArrayList changedIndexes = new IntArrayList();
+
   private final Multiset<Effect> effects = EnumMultiset.create(Effect.class);
   private final BatchStatistics errors = new BatchStatistics();
 
@@ -58,9 +63,16 @@ final class ChangeSet {
   ChangeSet(ParsedBatch batch, StoredVersions versions) {
     this.batch = batch;
     rows = batch.rows();
+    defaultBirthDates = versions.getDefaultBirthDates();
+    List<AgeCorrection> corrections = defaultBirthDates.getCorrections();
+    int correctionIndex = 0;
     boolean hasWithdrawals = batch.quality().withdrawals() > 0;
 
     for (int index = 0; index < rows.getRowCount(); index++) {
+      while (correctionIndex < corrections.size()
+          && corrections.get(correctionIndex).key() < rows.getKey(index)) {
+        changedIndexes.add(~correctionIndex++);
+      }
       Version version = versions.getVersion(index);
       if (!version.isLive() && !versions.getOtherIds(index).isEmpty()) {
         version = resolveSpelling(index, version, versions.getOtherIds(index));
@@ -71,7 +83,17 @@ final class ChangeSet {
         changedIndexes.add(index);
       }
     }
-    repeatedSequences = versions.listRepeatedSequences();
+    while (correctionIndex < corrections.size()) {
+      changedIndexes.add(~correctionIndex++);
+    }
+    // No epoch may have the copy of a row without the batch of its original.
+    repeatedSequences =
+        Stream.concat(
+                versions.listRepeatedSequences().stream(),
+                corrections.stream().map(AgeCorrection::sequence))
+            .distinct()
+            .sorted()
+            .toList();
     errors.checkErrors();
   }
 
@@ -121,6 +143,11 @@ final class ChangeSet {
         .toList();
   }
 
+  DefaultBirthDates getDefaultBirthDates() {
+    return defaultBirthDates;
+  }
+
+  /** Returns the number of rows to store, with the corrections of ages. */
   int getRowCount() {
     return changedIndexes.size();
   }
@@ -142,7 +169,10 @@ final class ChangeSet {
 
   private QualitySummary summarizeQuality() {
     RowChanges changes = countChanges();
-    List<String> notes = new ArrayList<>();
+    List<String> notes = new ArrayList<>(defaultBirthDates.getNotes());
+    if (rows.getRowCount() == 0) {
+      notes.add("the file has no rows, so nothing was stored; check the export");
+    }
     if (changes.replacedInFile() > 0) {
       notes.add(
           ("rows replaced by a later row with the same record_id: %d. Their values are not stored,"
@@ -176,7 +206,10 @@ final class ChangeSet {
     Segment.writeFooter(
         output,
         new SegmentFooter(
-            columns.stream().map(StoredColumn::name).toList(),
+            Stream.concat(
+                    columns.stream().map(StoredColumn::name),
+                    Stream.of(RowGroup.AGE_CORRECTION).filter(_ -> hasCorrections()))
+                .toList(),
             batch.schema().dictionary().columns(),
             summarizeQuality(),
             countChanges()));
@@ -187,7 +220,8 @@ final class ChangeSet {
     for (int start = 0, end = 0; start < changedIndexes.size(); start = end) {
       int maxEnd = Math.min(changedIndexes.size(), start + RowGroup.MAX_ROW_COUNT);
       for (int size = 0; end < maxEnd && size < MAX_ROW_GROUP_BYTES; end++) {
-        size += rows.getRowSize(changedIndexes.getInt(end));
+        int index = changedIndexes.getInt(end);
+        size += index < 0 ? getRow(index).bytes().length : rows.getRowSize(index);
       }
       rowGroups.add(changedIndexes.subList(start, end));
     }
@@ -197,8 +231,10 @@ final class ChangeSet {
   private byte[] encodeRowGroup(IntList indexes, List<StoredColumn> columns) {
     List<CellBuffer> buffers = columns.stream().map(_ -> new CellBuffer()).toList();
     int ageIndex = columns.size() - 1;
+    var correctionFlags = new CellBuffer();
     indexes.forEach((int index) -> {
-      EncodedRow row = rows.getRow(index);
+      EncodedRow row = getRow(index);
+      correctionFlags.addValue(index < 0 ? 1 : RowGroup.NULL);
       int offset = row.getContentOffset();
       if (storedIds.containsKey(index)) {
         buffers.getFirst().addText(storedIds.get(index));
@@ -207,7 +243,7 @@ final class ChangeSet {
       }
       for (int column = 1; column < columns.size(); column++) {
         int end = CellBuffer.skipCell(row.bytes(), offset, columns.get(column).isText());
-        if (column == ageIndex && batch.defaultBirthDates().containsRow(index)) {
+        if (column == ageIndex && index >= 0 && defaultBirthDates.containsRow(index)) {
           buffers.get(column).addValue(RowGroup.NULL);
         } else {
           buffers.get(column).addEncoded(row.bytes(), offset, end);
@@ -215,6 +251,17 @@ final class ChangeSet {
         offset = end;
       }
     });
-    return RowGroup.encodeRowGroup(indexes.size(), buffers);
+    return RowGroup.encodeRowGroup(
+        indexes.size(),
+        Stream.concat(buffers.stream(), Stream.of(correctionFlags).filter(_ -> hasCorrections()))
+            .toList());
+  }
+
+  private EncodedRow getRow(int index) {
+    return index < 0 ? defaultBirthDates.getCorrections().get(~index).row() : rows.getRow(index);
+  }
+
+  private boolean hasCorrections() {
+    return !defaultBirthDates.getCorrections().isEmpty();
   }
 }

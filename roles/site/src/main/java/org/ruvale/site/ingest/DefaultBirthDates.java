@@ -1,57 +1,58 @@
 package org.ruvale.site.ingest;
 
-import static java.util.stream.Collectors.toMap;
-
-import java.time.LocalDate;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
-import org.ruvale.site.ingest.RecordSchema.StoredColumn;
-import org.ruvale.site.linkage.Identities;
 
 /**
- * The rows of a batch whose birth date is a default of the site, and which therefore get no age. No
- * list has such a date: {@link BirthDateIndex} finds it.
+ * The effect of the site's default birth dates on a batch: its rows that get no age, and the stored
+ * rows whose age it corrects. No list has such a date: {@link BirthDateIndex} finds it.
  */
 final class DefaultBirthDates {
-  private static final int NEONATAL_PERIOD_DAYS = 28;
+  private final BitSet rowIndexes = new BitSet();
+  private final List<AgeCorrection> corrections;
+  private final List<String> notes = new ArrayList<>();
 
-  private final BitSet rowIndexes;
-  private final List<String> notes;
-
-  DefaultBirthDates(SortedRows rows, RecordSchema schema, BirthDateIndex birthDates) {
-    int birthDateIndex = schema.listIdentifiers().indexOf(Identities.BIRTH_DATE);
-    List<StoredColumn> columns = schema.listStoredColumns();
-    Map<String, Long> dates =
-        birthDates.findDefaultDates(rows).stream()
-            .collect(toMap(LocalDate::toString, LocalDate::toEpochDay));
-    rowIndexes =
-        IntStream.range(0, dates.isEmpty() ? 0 : rows.getRowCount())
-            .parallel()
-            .filter(index -> {
-              EncodedRow row = rows.getRow(index);
-              Long birthDay = dates.get(row.getIdentifier(birthDateIndex));
-              // In a site's first days, and in those of a year, few dates have all its newborns.
-              return birthDay != null && !isNewborn(birthDay, row.getValue(columns, "start_date"));
-            })
-            .collect(BitSet::new, BitSet::set, BitSet::or);
-    notes =
-        rowIndexes.stream().mapToLong(index -> rows.getRow(index).getLine()).min().stream()
-            .mapToObj(line ->
+  DefaultBirthDates(ParsedBatch batch, IntSet dates, List<AgeCorrection> corrections) {
+    this.corrections =
+        corrections.stream().sorted(Comparator.comparingLong(AgeCorrection::key)).toList();
+    int index = 0;
+    for (BirthDateRows rows : batch.birthDates()) {
+      for (int row = 0; row < rows.getRowCount(); row++) {
+        rowIndexes.set(index++, rows.hasDefaultDate(row, dates));
+      }
+    }
+    rowIndexes.stream()
+        .mapToLong(row -> batch.rows().getRow(row).getLine())
+        .min()
+        .ifPresent(line ->
+            notes.add(
                 ("rows without an age, because implausibly many persons have their birth date: %d,"
-                        + " the first on line %d. Send earlier rows with that date again to remove"
-                        + " their ages")
-                    .formatted(rowIndexes.cardinality(), line))
-            .toList();
-  }
-
-  private static boolean isNewborn(long birthDay, long startDay) {
-    return startDay >= birthDay && startDay <= birthDay + NEONATAL_PERIOD_DAYS;
+                        + " the first on line %d")
+                    .formatted(rowIndexes.cardinality(), line)));
+    if (!corrections.isEmpty()) {
+      notes.add(
+          "earlier records whose age follows a change of the site's default birth dates: "
+              + corrections.size());
+    }
   }
 
   boolean containsRow(int index) {
     return rowIndexes.get(index);
+  }
+
+  /** Returns the corrections in the order of their keys. */
+  List<AgeCorrection> getCorrections() {
+    return corrections;
+  }
+
+  /** Returns whether a batch has the same rows under {@code other}, and neither corrects a row. */
+  boolean hasSameEffect(DefaultBirthDates other) {
+    return rowIndexes.equals(other.rowIndexes)
+        && corrections.isEmpty()
+        && other.corrections.isEmpty();
   }
 
   List<String> getNotes() {

@@ -1,5 +1,7 @@
 package org.ruvale.site.ingest;
 
+import java.util.Comparator;
+import com.google.common.collect.Comparators;
 import static org.ruvale.protocol.error.ErrorCode.NOT_FOUND;
 
 import java.io.IOException;
@@ -39,7 +41,6 @@ public final class Ingester {
       Supplier<NetworkConfig> network,
       Clock clock,
       Supplier<RecordSchema> schema,
-      BirthDateIndex birthDates,
       SiteSecrets secrets,
       FileStore segments,
       Path spoolDirectory,
@@ -53,11 +54,10 @@ public final class Ingester {
   }
 
   /** Validates a file and stores nothing. */
-  public BatchReceipt validateUpload(InputStream upload, InputFormat format)
+  public BatchReceipt validateUpload(InputStream upload, InputFormat format, @Nullable String idempotencyKey)
       throws IOException, InterruptedException {
     try (UploadReader.Upload parsed = reader.readUpload(upload, format)) {
-      return new BatchReceipt(
-          null, BatchProgress.VALID, false, committer.previewBatch(parsed.batch()));
+      return committer.previewBatch(parsed.batch(), parsed.digest(), idempotencyKey);
     }
   }
 
@@ -73,7 +73,7 @@ public final class Ingester {
             null,
             BatchProgress.createPublished(control.getState().latestEpoch().getNumber()),
             false,
-            committer.previewBatch(parsed.batch()));
+            committer.previewBatch(parsed.batch(), parsed.digest(), idempotencyKey).summary());
       }
       outcome = committer.commitBatch(parsed.batch(), parsed.digest(), idempotencyKey);
     }
@@ -123,7 +123,7 @@ public final class Ingester {
                               : new EpochSchedule(network, newer)
                                   .isAcknowledged(entry.getSite(), entry.getSequence())),
                   timeout)
-              .orElseGet(control::getState);
+              .orElseGet(() -> Comparators.max(current, control.getState(), Comparator.comparingLong(NetworkState::index)));
       progress = describeProgress(outcome, entry, new EpochSchedule(network, state));
     }
     return new BatchReceipt(outcome.batchId(), progress, outcome.replayed(), outcome.summary());

@@ -1,5 +1,6 @@
 package org.ruvale.site.ingest;
 
+import java.util.List;
 import org.ruvale.site.segment.QualitySummary;
 
 /**
@@ -11,5 +12,5 @@ record ParsedBatch(
     RecordSchema schema,
     String recordIdColumn,
     SortedRows rows,
-    DefaultBirthDates defaultBirthDates,
+    List<BirthDateRows> birthDates,
     QualitySummary quality) {}

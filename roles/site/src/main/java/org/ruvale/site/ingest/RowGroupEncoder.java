@@ -185,7 +185,9 @@ final class RowGroupEncoder {
       identity[index] =
           parseCell(row, column, text -> CellParser.parseIdentifier(column, text), "");
     }
-    CellParser.BirthDate birthDate = parser.parseBirthDate(identity[birthDateIndex]);
+    int cellIndex = header.getCellIndex(Identities.BIRTH_DATE);
+    CellParser.BirthDate birthDate =
+        parser.parseBirthDate(identity[birthDateIndex], cellIndex < 0 ? CellType.TEXT : cellTypes.get(cellIndex));
     identity[birthDateIndex] = birthDate.text();
     if (birthDate.failure() != null) {
       statistics.birthDates.addUnreadable(

@@ -112,6 +112,10 @@ final class SortedRows implements Closeable {
     return new EncodedRow(bytes);
   }
 
+  long getKey(int index) {
+    return keys.getLong(index);
+  }
+
   int getRowSize(int index) {
     return (int) locations.getLong(index) & ((1 << SIZE_BITS) - 1);
   }

@@ -64,9 +64,9 @@ final class StoredVersions {
   }
 
   /** Compares {@code batch} with the first {@code endRow} rows of the log. */
-  StoredVersions(ParsedBatch batch, BatchLog log, RecordIndex index, long endRow, int threadCount) {
+  StoredVersions(ParsedBatch batch, DefaultBirthDates defaultBirthDates, BatchLog log, RecordIndex index, long endRow, int threadCount) {
     rows = batch.rows();
-    defaultBirthDates = batch.defaultBirthDates();
+    this.defaultBirthDates = defaultBirthDates;
     columns = batch.schema().listStoredColumns();
     versions = new Version[rows.getRowCount()];
     Arrays.fill(versions, Version.ABSENT);
@@ -78,6 +78,10 @@ final class StoredVersions {
                 rowGroup -> compareRowGroup(rowGroup, log.readRowGroup(rowGroup.reference()))))
         .flatMap(List::stream)
         .forEachOrdered(this::recordVersion);
+  }
+
+  DefaultBirthDates getDefaultBirthDates() {
+    return defaultBirthDates;
   }
 
   Version getVersion(int index) {

@@ -78,7 +78,6 @@ final class UploadReader {
           new BatchParser(source, rows)
               .parseBatch(
                   environment.schema().get(),
-                  environment.birthDates(),
                   format,
                   environment.secrets()::computeRecordKey,
                   environment.threadCount());

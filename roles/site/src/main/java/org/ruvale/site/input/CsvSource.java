@@ -72,7 +72,8 @@ public final class CsvSource implements RowSource {
     List<String> lines = text.lines().limit(HEADER_SEARCH_LINES).toList();
     for (int index = 0; index < lines.size(); index++) {
       for (char separator : SEPARATORS) {
-        if (isHeader(lines.get(index), separator, format)) {
+        // A header in UTF-16 has NUL characters in another charset, and its names would match.
+        if (lines.get(index).indexOf(0) < 0 && isHeader(lines.get(index), separator, format)) {
           for (int skippedCount = 0; skippedCount < index; skippedCount++) {
             reader.readLine();
           }

@@ -67,9 +67,9 @@ public final class DateParser {
   private final @Nullable ZoneId timeZone;
 
   /** Accepts the site's date format, if it has one, and the unambiguous formats. */
-  public DateParser(InputFormat format) {
-    pattern = format.dateFormat();
-    timeZone = format.timeZone() == null ? null : ZoneId.of(format.timeZone());
+  public DateParser(@Nullable String pattern, @Nullable String timeZone) {
+    this.pattern = pattern;
+    this.timeZone = timeZone == null ? null : ZoneId.of(timeZone);
     formats =
         Stream.concat(
                 // A single letter also accepts the days and months that spreadsheets do not pad.

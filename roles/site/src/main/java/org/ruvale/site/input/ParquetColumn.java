@@ -25,8 +25,10 @@ record ParquetColumn(Kind kind, boolean isList) {
   private static final char REPLACEMENT_CHARACTER = '\ufffd';
 
   enum Kind {
-    /** Text, integers, booleans, dates and local timestamps, whose text is exact. */
+    /** Text, integers and booleans, whose text is exact. */
     EXACT,
+    /** A date or a local timestamp. */
+    LOCAL_TIME,
     FRACTIONAL,
     /** Text that the writer did not annotate as such. */
     BINARY,
@@ -53,10 +55,12 @@ record ParquetColumn(Kind kind, boolean isList) {
       kind = isList ? Kind.UNSUPPORTED : Kind.INSTANT;
     } else if (element.matches("FLOAT|DOUBLE|DECIMAL\\([\\d, ]+\\)")) {
       kind = Kind.FRACTIONAL;
+    } else if (element.matches("DATE|TIMESTAMP\\w*")) {
+      kind = Kind.LOCAL_TIME;
     } else if (element.equals("BLOB")) {
       kind = Kind.BINARY;
     } else {
-      String exactTypes = "VARCHAR|JSON|UUID|BOOLEAN|\\w*INT(EGER)?|DATE|TIMESTAMP\\w*|\"?NULL\"?";
+      String exactTypes = "VARCHAR|JSON|UUID|BOOLEAN|\\w*INT(EGER)?|\"?NULL\"?";
       kind = element.matches(exactTypes) ? Kind.EXACT : Kind.UNSUPPORTED;
     }
     return new ParquetColumn(kind, isList);
@@ -65,6 +69,7 @@ record ParquetColumn(Kind kind, boolean isList) {
   CellType getCellType() {
     return switch (kind) {
       case FRACTIONAL -> CellType.FRACTIONAL;
+      case LOCAL_TIME, INSTANT, NANOSECOND_INSTANT -> CellType.TEMPORAL;
       case UNSUPPORTED -> CellType.UNSUPPORTED;
       default -> CellType.TEXT;
     };
@@ -73,7 +78,7 @@ record ParquetColumn(Kind kind, boolean isList) {
   /** Returns the SQL expression whose values {@link #formatCell} takes. */
   String formatSelection(String column) {
     return switch (kind) {
-      case EXACT -> column + (isList ? "::VARCHAR[]" : "::VARCHAR");
+      case EXACT, LOCAL_TIME -> column + (isList ? "::VARCHAR[]" : "::VARCHAR");
       case FRACTIONAL, BINARY -> column;
       case INSTANT -> "make_timestamp(epoch_us(%s))::VARCHAR || 'Z'".formatted(column);
       case NANOSECOND_INSTANT ->

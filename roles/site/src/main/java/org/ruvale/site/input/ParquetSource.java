@@ -1,5 +1,6 @@
 package org.ruvale.site.input;
 
+import java.util.BitSet;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import java.io.IOException;
@@ -25,6 +26,7 @@ final class ParquetSource implements RowSource {
   private final Path file;
   private final Connection connection;
   private final List<ParquetColumn> columns = new ArrayList<>();
+  private final BitSet midnightColumns = new BitSet();
   private final Charset charset;
   private final Row header;
   private final ResultSet results;
@@ -37,13 +39,17 @@ final class ParquetSource implements RowSource {
     charset = Charset.forName(format.charset());
     String path = "'" + file.toString().replace("'", "''") + "'";
     Set<String> legacyInstantNames = new HashSet<>();
+    Set<String> int96Names = new HashSet<>();
     try (ResultSet schema =
         executeQuery(
-            "SELECT name FROM parquet_schema("
+            "SELECT name, type FROM parquet_schema("
                 + path
                 + ") WHERE type = 'INT96' OR (converted_type LIKE 'TIMESTAMP%' AND logical_type IS NULL)")) {
       while (schema.next()) {
         legacyInstantNames.add(schema.getString(1));
+        if ("INT96".equals(schema.getString(2))) {
+          int96Names.add(schema.getString(1));
+        }
       }
     }
     ParquetIntegrity.checkFile(file);
@@ -65,6 +71,14 @@ final class ParquetSource implements RowSource {
           Header.isIgnored(header, index, format)
               ? "NULL"
               : columns.get(index).formatSelection("#" + (index + 1)));
+      if (format.timeZone() != null
+          && int96Names.contains(names.get(index))
+          && columns.get(index).kind() == ParquetColumn.Kind.INSTANT) {
+        try (ResultSet midnight =
+            executeQuery("SELECT bool_and(#" + (index + 1) + "::TIME = TIME '00:00:00')" + table)) {
+          midnightColumns.set(index, midnight.next() && midnight.getBoolean(1));
+        }
+      }
     }
     results = executeQuery("SELECT " + String.join(", ", selections) + table);
   }
@@ -117,7 +131,7 @@ final class ParquetSource implements RowSource {
 
   @Override
   public CellType getCellType(int index) {
-    return columns.get(index).getCellType();
+    return midnightColumns.get(index) ? CellType.MIDNIGHT_TIMESTAMP : columns.get(index).getCellType();
   }
 
   @Override

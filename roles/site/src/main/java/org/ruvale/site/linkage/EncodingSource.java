@@ -255,7 +255,7 @@ public final class EncodingSource {
     try {
       for (long row = 0; row < batch.getEndRow(); row = log.getBatchOfRow(row).getEndRow()) {
         RowChanges changes = log.getBatchOfRow(row).segment().readSummary().changes();
-        if (changes == null || changes.added() != changes.countStoredRows()) {
+        if (changes == null || changes.added() != log.getBatchOfRow(row).entry().getRowCount()) {
           return false;
         }
       }

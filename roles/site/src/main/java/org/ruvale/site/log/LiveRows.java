@@ -1,5 +1,7 @@
 package org.ruvale.site.log;
 
+import java.util.function.LongConsumer;
+import java.util.concurrent.atomic.LongAdder;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
@@ -44,17 +46,41 @@ public record LiveRows(BatchLog log, RecordIndex index) {
         digest += hashRow(group, row);
       }
     }
+    var replacedDigest = new LongAdder();
+    visitReplacedRows(
+        covered, added, coveredRowCount, row -> replacedDigest.add(LiveRowDigest.hashRow(row)));
+    return digest - replacedDigest.sum();
+  }
+
+  /**
+   * Passes each row that is no withdrawal, and that a row from {@code firstRow} to before {@code
+   * endRow} replaces. Both are boundaries of batches.
+   */
+  public void forEachReplacedRow(long firstRow, long endRow, LongConsumer consumer) {
+    if (firstRow < endRow) {
+      visitReplacedRows(
+          index.listRowGroups(0, firstRow).toList(),
+          index.listRowGroups(firstRow, endRow).toList(),
+          firstRow,
+          consumer);
+    }
+  }
+
+  private void visitReplacedRows(
+      List<IndexedRowGroup> covered,
+      List<IndexedRowGroup> added,
+      long coveredRowCount,
+      LongConsumer consumer) {
     LongSet keys = findRepeatedKeys(covered, added);
     int passCount = Math.ceilDiv(keys.size(), MAX_KEYS_PER_PASS);
     for (int pass = 0; pass < passCount; pass++) {
       int remainder = pass;
-      digest -=
-          sumReplacedRows(
-              Stream.concat(covered.stream(), added.stream()).toList(),
-              coveredRowCount,
-              key -> Math.floorMod(key, passCount) == remainder && keys.contains(key));
+      visitSelectedRows(
+          Stream.concat(covered.stream(), added.stream()).toList(),
+          coveredRowCount,
+          key -> Math.floorMod(key, passCount) == remainder && keys.contains(key),
+          consumer);
     }
-    return digest;
   }
 
   /** Returns the keys of {@code added} that more than one row has. */
@@ -75,11 +101,13 @@ public record LiveRows(BatchLog log, RecordIndex index) {
     return keys;
   }
 
-  /** Returns the digest of the selected rows that a row from {@code firstAddedRow} on replaces. */
-  private long sumReplacedRows(
-      List<IndexedRowGroup> groups, long firstAddedRow, LongPredicate isSelected) {
-    Map<String, Long> hashesByRecordId = new HashMap<>();
-    long digest = 0;
+  /** Passes the selected rows that a row from {@code firstAddedRow} on replaces. */
+  private void visitSelectedRows(
+      List<IndexedRowGroup> groups,
+      long firstAddedRow,
+      LongPredicate isSelected,
+      LongConsumer consumer) {
+    Map<String, Long> liveRowsByRecordId = new HashMap<>();
     for (IndexedRowGroup group : groups) {
       long[] keys = group.keys();
       if (Arrays.stream(keys).noneMatch(isSelected)) {
@@ -89,15 +117,18 @@ public record LiveRows(BatchLog log, RecordIndex index) {
           log.readRowGroup(group.reference())
               .readTexts(Header.RECORD_ID, row -> isSelected.test(keys[row]));
       for (int row = 0; row < keys.length; row++) {
+        long logRow = group.reference().getFirstRow() + row;
         if (isSelected.test(keys[row])) {
-          Long replacedHash = hashesByRecordId.put(recordIds[row], hashRow(group, row));
-          if (replacedHash != null && group.reference().getFirstRow() >= firstAddedRow) {
-            digest += replacedHash;
+          Long replacedRow =
+              group.withdrawals().get(row)
+                  ? liveRowsByRecordId.remove(recordIds[row])
+                  : liveRowsByRecordId.put(recordIds[row], logRow);
+          if (replacedRow != null && logRow >= firstAddedRow) {
+            consumer.accept(replacedRow);
           }
         }
       }
     }
-    return digest;
   }
 
   private static long hashRow(IndexedRowGroup group, int row) {

@@ -27,8 +27,8 @@ public final class RecordIndex {
   private final int threadCount;
   private final Map<Long, IndexedRowGroup> rowGroupsByFirstRow = new ConcurrentHashMap<>();
 
-  /** A row group with the key of each of its rows, and the rows that are withdrawals. */
-  public record IndexedRowGroup(RowGroupReference reference, long[] keys, BitSet withdrawals) {}
+  /** A row group with the key of each of its rows, and its withdrawals and age corrections. */
+  public record IndexedRowGroup(RowGroupReference reference, long[] keys, BitSet withdrawals, BitSet ageCorrections) {}
 
   public RecordIndex(BatchLog log, ToLongFunction<String> computeKey, int threadCount) {
     this.log = log;
@@ -111,14 +111,19 @@ public final class RecordIndex {
 
   private IndexedRowGroup indexRowGroup(RowGroupReference reference) {
     RowGroup rowGroup = log.readRowGroup(reference);
-    long[] deleted = rowGroup.readValues(RowGroup.DELETED);
-    var withdrawals = new BitSet();
-    for (int row = 0; row < deleted.length; row++) {
-      withdrawals.set(row, deleted[row] == 1);
-    }
     return new IndexedRowGroup(
         reference,
         Arrays.stream(rowGroup.readTexts(Header.RECORD_ID)).mapToLong(computeKey).toArray(),
-        withdrawals);
+        readFlags(rowGroup, RowGroup.DELETED),
+        readFlags(rowGroup, RowGroup.AGE_CORRECTION));
+  }
+
+  private static BitSet readFlags(RowGroup rowGroup, String column) {
+    long[] values = rowGroup.readValues(column);
+    var flags = new BitSet();
+    for (int row = 0; row < values.length; row++) {
+      flags.set(row, values[row] == 1);
+    }
+    return flags;
   }
 }

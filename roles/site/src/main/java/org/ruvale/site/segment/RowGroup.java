@@ -26,6 +26,9 @@ public final class RowGroup {
   /** The value column that is 1 for a withdrawal. */
   public static final String DELETED = "deleted";
 
+  /** The value column that is 1 for a copy of an earlier row that differs only in its age. */
+  public static final String AGE_CORRECTION = "age correction";
+
   /** Separates the normalized codes in the text of a codes cell. */
   public static final char CODE_SEPARATOR = '|';
 

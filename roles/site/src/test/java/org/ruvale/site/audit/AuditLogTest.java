@@ -1,5 +1,8 @@
 package org.ruvale.site.audit;
 
+import org.ruvale.protocol.wire.StandbyChunkRequest;
+import java.nio.file.Files;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -13,6 +16,23 @@ import org.ruvale.protocol.security.Principal;
 import org.ruvale.protocol.wire.SiteShareRequest;
 
 class AuditLogTest {
+  @Test
+  void refusesSharesWhoseEntryCannotBeWritten(@TempDir Path directory) throws Exception {
+    var log = new AuditLog(directory, "north-1", () -> Instant.EPOCH);
+    var worker = new Principal("aggregator-a-1", Role.AGGREGATOR, "aggregator-a");
+    Path obstacle = Files.createFile(directory.resolve("audit"));
+    SiteShareRequest request = SiteShareRequest.getDefaultInstance();
+    assertThatThrownBy(() -> log.recordShares(worker, request, "admin"))
+        .hasMessageStartingWith("UNAVAILABLE");
+    assertThatThrownBy(
+            () -> log.recordStandbyChunk(worker, StandbyChunkRequest.getDefaultInstance()))
+        .hasMessageStartingWith("UNAVAILABLE");
+
+    Files.delete(obstacle);
+    log.recordShares(worker, request, "admin");
+    assertThat(directory.resolve("audit/1970-01-01.jsonl")).content().hasLineCount(1);
+  }
+
   @Test
   void syncsEachEntryBeforeItReturns(@TempDir Path directory) throws Exception {
     var log = new AuditLog(directory, "north-1", () -> Instant.EPOCH);

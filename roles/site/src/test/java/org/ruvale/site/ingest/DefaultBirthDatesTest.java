@@ -1,5 +1,11 @@
 package org.ruvale.site.ingest;
 
+import org.ruvale.site.segment.RowChanges;
+import org.ruvale.site.segment.RowGroup;
+import java.util.Collections;
+import java.util.Collection;
+import java.util.TreeMap;
+import java.util.Map;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.site.segment.RowGroup.NULL;
@@ -14,7 +20,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.encoding.Identity;
 import org.ruvale.site.segment.BatchSummary;
 
@@ -52,17 +57,68 @@ class DefaultBirthDatesTest {
 
     ingestPersons(PERSONS.subList(DEFAULT_COUNT, PERSON_COUNT));
     ingestPersons(PERSONS.subList(2, DEFAULT_COUNT));
-    assertThat(site.readValues("age")).filteredOn(age -> age == NULL).hasSize(DEFAULT_COUNT - 2);
-    assertThat(ingestPersons(PERSONS.subList(0, 2)).changes().corrected()).isOne();
+    assertThat(site.readValues("age")).startsWith(70L, NULL);
+    assertThat(readLiveAges(site).values()).filteredOn(age -> age == NULL).hasSize(DEFAULT_COUNT - 1);
+
+    assertThat(ingestPersons(PERSONS.subList(0, 2)).changes())
+        .isEqualTo(new RowChanges(1, 0, 0, 1, 0, 0));
     assertThat(site.readValues("age")).startsWith(70L, NULL, NULL);
   }
 
-  @ExpectedToFail("Rows stored before the counts showed the default keep their age until resent")
   @Test
   void agesDoNotDependOnTheDivisionIntoFiles() throws Exception {
     ingestPersons(PERSONS.subList(DEFAULT_COUNT - 8, PERSON_COUNT));
-    ingestPersons(PERSONS.subList(0, DEFAULT_COUNT - 8));
-    assertThat(site.readValues("age")).filteredOn(age -> age == NULL).hasSize(DEFAULT_COUNT);
+    BatchSummary summary = ingestPersons(PERSONS.subList(0, DEFAULT_COUNT - 8));
+    assertThat(readLiveAges(site).values()).filteredOn(age -> age == NULL).hasSize(DEFAULT_COUNT);
+    assertThat(summary.rowCount()).isEqualTo(DEFAULT_COUNT - 8);
+    assertThat(summary.quality().notes()).anyMatch(note -> note.endsWith("birth dates: 8"));
+    assertThat(site.index.findRowGroups(0, site.log.getRowCount(), _ -> true))
+        .allSatisfy(group -> assertThat(group.keys()).isSorted());
+    assertThat(ingestPersons(PERSONS).changes().unchanged()).isEqualTo(PERSON_COUNT);
+  }
+
+  /** Dates near the threshold, in random files that add, correct and withdraw records. */
+  @Test
+  void agesAreThoseOfOneFileWithTheLiveRecords(@TempDir Path directory) throws Exception {
+    var random = new Random(1);
+    Map<String, Identity> records = new TreeMap<>();
+    int correctingBatchCount = 0;
+    for (int step = 0; step < 60; step++) {
+      List<Identity> persons = new ArrayList<>();
+      for (int row = random.nextInt(15); row >= 0; row--) {
+        Identity person = PERSONS.get(DEFAULT_COUNT + random.nextInt(80));
+        String date = random.nextInt(7) < 3 * (step / 12 % 2) ? DEFAULT_DATE : person.birthDate();
+        persons.add(replaceBirthDates(Collections.nCopies(15, person), date).getFirst());
+      }
+      String withdrawnId = "r" + (DEFAULT_COUNT + random.nextInt(80));
+      site.ingestText("record_id,deleted\n" + withdrawnId + ",true");
+      records.remove(withdrawnId);
+      persons.forEach(person -> records.put(person.recordId(), person));
+      if (ingestPersons(persons).quality().notes().toString().contains("earlier records")) {
+        correctingBatchCount++;
+      }
+
+      var reference = new TestSite(directory, "reference-" + step);
+      reference.ingestText(formatPersons(records.values()));
+      assertThat(readLiveAges(site)).as("step %d", step).isEqualTo(readLiveAges(reference));
+    }
+    assertThat(correctingBatchCount).isGreaterThan(1);
+  }
+
+  private static Map<String, Long> readLiveAges(TestSite site) {
+    Map<String, Long> ages = new TreeMap<>();
+    for (RowGroup rowGroup : site.readRowGroups()) {
+      String[] recordIds = rowGroup.readTexts("record_id");
+      long[] values = rowGroup.readValues("age");
+      long[] deleted = rowGroup.readValues(RowGroup.DELETED);
+      for (int row = 0; row < values.length; row++) {
+        ages.put(recordIds[row], values[row]);
+        if (deleted[row] == 1) {
+          ages.remove(recordIds[row]);
+        }
+      }
+    }
+    return ages;
   }
 
   @Test
@@ -84,12 +140,12 @@ class DefaultBirthDatesTest {
   }
 
   @Test
-  void resentRowsRegainTheirAgeOnceTheirDateIsNotUnusual() throws Exception {
+  void rowsRegainTheirAgeOnceTheirDateIsNotUnusual() throws Exception {
     List<Identity> firstFile = replaceBirthDates(PERSONS.subList(100, 200), "2019-05-10");
     ingestPersons(firstFile);
     ingestPersons(replaceBirthDates(PERSONS.subList(200, 300), "2019-05-11"));
-    assertThat(ingestPersons(firstFile).changes().corrected()).isEqualTo(15);
     assertThat(site.readValues("age")).filteredOn(age -> age == 6).hasSize(30);
+    assertThat(ingestPersons(firstFile).changes().unchanged()).isEqualTo(100);
   }
 
   /** Gives the first 15 persons {@code birthDate}. */
@@ -119,8 +175,11 @@ class DefaultBirthDatesTest {
   }
 
   private BatchSummary ingestPersons(List<Identity> persons) throws Exception {
-    return site.ingestText(
-        persons.stream()
+    return site.ingestText(formatPersons(persons));
+  }
+
+  private static String formatPersons(Collection<Identity> persons) {
+    return persons.stream()
             .map(person ->
                 String.join(
                     ",",
@@ -130,7 +189,7 @@ class DefaultBirthDatesTest {
                     person.birthDate(),
                     "2025-06-01"))
             .collect(
-                joining("\n", "record_id,given_name,family_name,birth_date,start_date\n", "")));
+                joining("\n", "record_id,given_name,family_name,birth_date,start_date\n", ""));
   }
 
   private static Identity createPerson(int index) {

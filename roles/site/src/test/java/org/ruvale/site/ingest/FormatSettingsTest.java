@@ -1,5 +1,6 @@
 package org.ruvale.site.ingest;
 
+import java.util.Base64;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -98,6 +99,49 @@ class FormatSettingsTest {
         assertThat(site.ingestFile(file, format).changes().unchanged()).as("%s", settings).isOne();
       }
     }
+  }
+
+  @Test
+  void dateFormatDoesNotApplyToParquetDates() throws Exception {
+    var format = new InputFormat(Map.of(), List.of(), "yyyy-dd-MM", "UTF-8", null, null);
+    site.ingestFile(
+        writeParquet(
+            "SELECT 'r1' record_id, DATE '1950-03-04' birth_date, DATE '2025-01-02' start_date,"
+                + " '2025-03-01' end_date"),
+        format);
+    assertThat(site.readTexts(RowGroup.getIdentifierColumn("birth_date")))
+        .containsExactly("1950-03-04");
+    assertThat(site.readValues("start_date")).containsExactly(NEW_YEAR + 1);
+    assertThat(site.readValues("end_date")).containsExactly(NEW_YEAR + 2);
+  }
+
+  @Test
+  void int96DatesAreNotMovedByAWesternTimeZone() throws Exception {
+    // record_id r1 and the naive start_date 2025-01-01, from pyarrow with INT96 timestamps.
+    byte[] file =
+        Base64.getMimeDecoder()
+            .decode(
+            """
+            UEFSMRUAFRgVGCwVAhUAFQYVBhwAAAACAAAAAgECAAAAcjEVABUkFSQsFQIVABUGFQYcAAAAAgAAAAIBAAAA
+            AAAAAAAFjCUAFQQZPDUAGAZzY2hlbWEVBAAVDCUCGAlyZWNvcmRfaWQlAEwcAAAAFQYlAhgKc3RhcnRfZGF0
+            ZQAWAhkcGSwmABwVDBklBgAZGAlyZWNvcmRfaWQVABYCFj4WPiYISRwVABUAFQIAPBYEGQYZJgACAAAAJgAc
+            FQYZJQYAGRgKc3RhcnRfZGF0ZRUAFgIWShZKJkZJHBUAFQAVAgA8KQYZJgACAAAAFogBFgImCBaIAQAoIHBh
+            cnF1ZXQtY3BwLWFycm93IHZlcnNpb24gMjUuMC4wGSwcAAAcAAAA2wAAAFBBUjE=
+            """);
+    var western = new InputFormat(Map.of(), List.of(), null, "UTF-8", null, "America/New_York");
+    assertThatThrownBy(() -> site.ingestFile(file, western)).hasMessageContaining("INT96");
+    site.ingestFile(file, new InputFormat(Map.of(), List.of(), null, "UTF-8", null, "Asia/Tokyo"));
+    assertThat(site.readValues("start_date")).containsExactly(NEW_YEAR);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-16LE", "UTF-16BE"})
+  void utf16WithoutAByteOrderMarkNeedsItsCharset(String charset) throws Exception {
+    byte[] file = "record_id,city\nr1,Ely".getBytes(charset);
+    assertThatThrownBy(() -> site.ingestFile(file, InputFormat.DEFAULT))
+        .hasMessageContaining("for UTF-16, set charset");
+    site.ingestFile(file, new InputFormat(Map.of(), List.of(), null, charset, null, null));
+    assertThat(site.readTexts("record_id")).containsExactly("r1");
   }
 
   @Test

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.site.segment.RowChanges;
 import org.ruvale.site.segment.RowGroup;
 
@@ -146,14 +145,28 @@ class RecordChangesTest {
     assertThat(readCosts()).isEqualTo(Map.of(stored, 1, exported.replace("\"", ""), 2));
   }
 
-  @ExpectedToFail(
-      value = "Only record_id is compared with the stored ids",
-      withExceptions = AssertionError.class)
   @Test
   void refusesAPatientIdThatLostItsLeadingZeros() throws Exception {
     site.ingestText("record_id,patient_id\nr1,000123");
     assertThatThrownBy(() -> site.ingestText("record_id,patient_id\nr2,123"))
         .hasMessageContainingAll("line 2", "patient_id");
+  }
+
+  @Test
+  void acceptsAPatientIdWithoutZerosOfAnotherPatientOrInAllRecords() throws Exception {
+    String header = "record_id,patient_id,birth_date\n";
+    site.ingestText(header + "r1,007,1950-03-04\nr2,007,1950-03-04");
+    assertThat(site.ingestText(header + "r3,7,1961-05-06").changes().added()).isOne();
+    assertThatThrownBy(() -> site.ingestText(header + "r1,7,1950-03-04"))
+        .hasMessageContaining("record r2");
+    site.ingestText(header + "r1,7,1950-03-04\nr2,7,1950-03-04");
+    assertThat(site.ingestText(header + "r4,7,1950-03-04").changes().added()).isOne();
+  }
+
+  @Test
+  void notesAFileWithoutRows() throws Exception {
+    assertThat(site.ingestText("record_id,bmi\n").quality().notes())
+        .anyMatch(note -> note.contains("no rows"));
   }
 
   @Test

@@ -47,6 +47,8 @@ public final class TestSite {
   private final FileStore store;
   private final UploadReader reader;
   private final PatientRecordLimit recordLimit;
+  private final BirthDateIndex birthDates;
+  private final PaddedPatientIds paddedIds;
 
   /** Creates an empty site whose key is derived from {@code name}. */
   public TestSite(Path parentDirectory, String name) throws IOException {
@@ -64,6 +66,8 @@ public final class TestSite {
             new ReplicatedStore(store, name, Map::of),
             secrets);
     index = new RecordIndex(log, secrets::computeRecordKey, 3);
+    birthDates = new BirthDateIndex(log, index, 3);
+    paddedIds = new PaddedPatientIds(log, index);
     recordLimit = new PatientRecordLimit(log, index, 3);
     reader =
         new UploadReader(
@@ -72,7 +76,6 @@ public final class TestSite {
                 () -> null,
                 Clock.systemUTC(),
                 () -> SCHEMA,
-                new BirthDateIndex(log, 3),
                 secrets,
                 store,
                 segmentDirectory,
@@ -92,9 +95,10 @@ public final class TestSite {
       throws IOException, InterruptedException {
     try (UploadReader.Upload upload = reader.readUpload(body, format)) {
       recordLimit.checkRows(upload.batch().rows(), log.getRowCount());
+      paddedIds.checkRows(upload.batch().rows(), log.getRowCount());
       var changes =
           new ChangeSet(
-              upload.batch(), new StoredVersions(upload.batch(), log, index, log.getRowCount(), 3));
+              upload.batch(), new StoredVersions(upload.batch(), birthDates.findDefaultDates(upload.batch(), log.getRowCount()), log, index, log.getRowCount(), 3));
       if (changes.getRowCount() == 0) {
         return changes.summarizeBatch();
       }

@@ -150,18 +150,18 @@ public final class LinkReader implements AutoCloseable {
 
   /**
    * Writes the {@code record_id} and {@code has_age} of each published row of a site, which an
-   * oracle needs.
+   * oracle needs. A correction of an age also has the first row of its batch.
    */
   public Path writeRowOrder(Path directory, String site) throws IOException {
     Path file = getRowOrderFile(directory, site);
     Files.createDirectories(file.getParent());
     long rowCount = readRowCount(site);
     try (CsvWriter output = CsvWriter.builder().build(file)) {
-      output.writeRecord("record_id", "has_age");
+      output.writeRecord("record_id", "has_age", "correcting_batch_row");
       readRows(
           site,
           rowCount,
-          (stored, _) -> output.writeRecord(stored.recordId(), stored.hasAge() ? "1" : "0"));
+          (stored, _) -> output.writeRecord(stored.recordId(), stored.hasAge() ? "1" : "0", stored.isAgeCorrection() ? Long.toString(stored.batchFirstRow()) : ""));
     }
     return file;
   }

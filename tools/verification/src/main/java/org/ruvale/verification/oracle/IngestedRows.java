@@ -30,7 +30,7 @@ final class IngestedRows {
     storedRows = new StoredRows(database);
     rowCounts = new AtomicLongArray(sites.size());
     database.executeSql(
-        "CREATE TABLE ingested AS SELECT * EXCLUDE (birth_date) FROM (%s)"
+        "CREATE TABLE ingested AS SELECT *, c_age AS file_age FROM (%s)"
             .formatted(formatSelect("", 0, "range(0)", Set.of())));
   }
 

@@ -214,7 +214,8 @@ public final class Oracle implements AutoCloseable {
     database.executeSql(
         """
         CREATE OR REPLACE TABLE records AS
-        SELECT * EXCLUDE (record_id, deleted, content_hash) FROM ingested JOIN (%s) USING (row_key) ORDER BY person;
+        SELECT * EXCLUDE (record_id, deleted, content_hash, birth_date, file_age)
+        FROM ingested JOIN (%s) USING (row_key) ORDER BY person;
         CREATE OR REPLACE TABLE site_versions AS
         SELECT c_site, min(first_version) AS first_version FROM records GROUP BY c_site;
         CHECKPOINT

@@ -1,5 +1,6 @@
 package org.ruvale.verification.oracle;
 
+import static java.util.stream.Collectors.joining;
 import static com.google.common.base.Preconditions.checkState;
 
 import java.nio.file.Path;
@@ -19,7 +20,7 @@ final class StoredRows {
   StoredRows(Database database) {
     this.database = database;
     database.executeSql(
-        "CREATE TABLE row_order (row_key BIGINT, record_id VARCHAR, has_age BOOLEAN)");
+        "CREATE TABLE row_order (row_key BIGINT, record_id VARCHAR, has_age BOOLEAN, correcting_batch_row BIGINT)");
   }
 
   /** Loads a CSV file with the {@code record_id} of each of a site's rows, in their order. */
@@ -27,12 +28,15 @@ final class StoredRows {
     database.executeSql(
         """
         DELETE FROM row_order WHERE row_key >> 32 = %d;
-        INSERT INTO row_order SELECT %d::BIGINT + row_number() OVER () - 1, record_id, %s FROM %s
+        INSERT INTO row_order SELECT %d::BIGINT + row_number() OVER () - 1, record_id, %s, %s FROM %s
         """
             .formatted(
                 siteIndex,
                 (long) siteIndex << 32,
                 database.listCsvColumns(file).contains("has_age") ? "has_age = '1'" : "true",
+                database.listCsvColumns(file).contains("correcting_batch_row")
+                    ? "nullif(correcting_batch_row, '')::BIGINT"
+                    : "NULL",
                 Database.formatCsvSource(file)));
   }
 
@@ -67,23 +71,25 @@ final class StoredRows {
         """
             .formatted(batch, firstRowKey >> 32 << 32, firstRowKey));
     long changeCount = database.queryLong("SELECT count(*) FROM changes");
+    long correctionCount = changeCount == 0 ? 0 : insertAgeCorrections(firstRowKey);
     String order =
-        "FROM row_order WHERE row_key >= %d AND row_key < %d"
-            .formatted(firstRowKey, firstRowKey + changeCount);
+        "FROM row_order WHERE row_key >= %d AND row_key < %d AND correcting_batch_row IS NULL"
+            .formatted(firstRowKey, firstRowKey + changeCount + correctionCount);
     String keys =
         database.queryLong("SELECT count(*) " + order) == 0
             ? "SELECT file_key, %d::BIGINT + row_number() OVER (ORDER BY file_key) - 1 AS stored_key FROM changes"
                 .formatted(firstRowKey)
             : "SELECT file_key, min(row_key) AS stored_key FROM changes JOIN (%s) USING (record_id) GROUP BY file_key"
                 .formatted(order);
-    removeDefaultAges(batch, order);
+    List<String> defaultDates = findDefaultDates(batch, order);
     long insertedCount =
         database.insertRows(
             """
-            INSERT INTO ingested SELECT batch.* EXCLUDE (birth_date) REPLACE (stored_key AS row_key)
+            INSERT INTO ingested SELECT batch.* REPLACE (stored_key AS row_key,
+              if(list_contains([%s]::DATE[], birth_date), NULL, c_age) AS c_age), batch.c_age
             FROM %s batch JOIN (%s) ON row_key = file_key
             """
-                .formatted(batch, keys));
+                .formatted(defaultDates.stream().map(Database::quoteText).collect(joining(", ")), batch, keys));
     checkState(
         insertedCount == changeCount,
         "a file changes %s records, but site %s has stored %s of them from row %s",
@@ -91,11 +97,47 @@ final class StoredRows {
         firstRowKey >> 32,
         insertedCount,
         (int) firstRowKey);
-    return changeCount;
+    return changeCount + correctionCount;
+  }
+
+  /** Repeats the live rows whose age the batch at {@code firstRowKey} removes or restores. */
+  private long insertAgeCorrections(long firstRowKey) {
+    long siteKey = firstRowKey >> 32 << 32;
+    String corrections =
+        "FROM row_order WHERE row_key >> 32 = %d AND correcting_batch_row = %d"
+            .formatted(firstRowKey >> 32, firstRowKey - siteKey);
+    long correctionCount = database.queryLong("SELECT count(*) " + corrections);
+    if (correctionCount == 0) {
+      return 0;
+    }
+    long insertedCount =
+        database.insertRows(
+            """
+            INSERT INTO ingested
+            SELECT live.* REPLACE (stored.row_key AS row_key, if(has_age, file_age, NULL) AS c_age)
+            FROM (FROM ingested WHERE row_key >= %2$d AND row_key < %3$d
+                    AND record_id IN (SELECT record_id %1$s)
+                  QUALIFY row_key = max(row_key) OVER (PARTITION BY record_id)) live
+              JOIN (%1$s) stored USING (record_id)
+            WHERE file_age IS NOT NULL AND has_age = (c_age IS NULL)
+              AND record_id NOT IN (SELECT record_id FROM changes)
+            """
+                .formatted(corrections, siteKey, firstRowKey));
+    long dateCount =
+        database.queryLong(
+            "SELECT count(DISTINCT birth_date) FROM ingested WHERE row_key IN (SELECT row_key %s)"
+                .formatted(corrections));
+    checkState(
+        insertedCount == correctionCount && dateCount <= MAX_DEFAULT_DATE_COUNT,
+        "a batch corrects %s ages of %s birth dates, of which %s change a live record",
+        correctionCount,
+        dateCount,
+        insertedCount);
+    return correctionCount;
   }
 
   /** A birth date is a default only if the site has stored none of the batch's ages for it. */
-  private void removeDefaultAges(String batch, String order) {
+  private List<String> findDefaultDates(String batch, String order) {
     List<String> dates =
         database.queryRows(
             """
@@ -109,9 +151,6 @@ final class StoredRows {
         dates.size() <= MAX_DEFAULT_DATE_COUNT,
         "the site has stored no age for %s valid birth dates of one batch",
         dates.size());
-    for (String date : dates) {
-      database.executeSql(
-          "UPDATE %s SET c_age = NULL WHERE birth_date = '%s'".formatted(batch, date));
-    }
+    return dates;
   }
 }

@@ -88,6 +88,25 @@ class OracleTest {
   }
 
   @Test
+  void laterBatchRemovesTheAgeOfAnEarlierRow() throws IOException {
+    String order =
+        "record_id,has_age,correcting_batch_row\n1,1,\n2,1,\n3,0,\n4,1,\n5,0,\n4,0,4\n6,1,\n";
+    oracle.setRowOrder("a", Files.writeString(directory.resolve("order.csv"), order));
+    addBatch("a", "4,,1955-05-05,F,inpatient,2025-06-01,,,\n");
+    addBatch("a", "5,,1955-05-05,F,inpatient,2025-06-01,,,\n");
+    addBatch("a", "6,,1965-05-05,F,inpatient,2025-06-01,,,\n");
+    oracle.addEpoch(new EpochLinks(2, new long[][] {{1, 2, 3, 4}, {1, 2, 2}}));
+    oracle.addEpoch(new EpochLinks(3, new long[][] {{1, 2, 3, EpochLinks.NO_PERSON, 5, 4, 6}, {1, 2, 2}}));
+    String query = "index: {select: first, where: age = %d}\nmeasure: {type: count}";
+    assertThat(oracle.evaluateQuery(query.formatted(70), 2).listGroups())
+        .containsExactly(new GroupCounts(List.of(), 1, 0));
+    assertThat(oracle.evaluateQuery(query.formatted(70), 3).listGroups())
+        .allMatch(new GroupCounts(List.of(), 0, 0)::equals);
+    assertThat(oracle.evaluateQuery(query.formatted(60), 3).listGroups())
+        .containsExactly(new GroupCounts(List.of(), 1, 0));
+  }
+
+  @Test
   void aggregatesFollowRecordOrderAndNullLogic() {
     assertThat(listValues("{aggregate: first, value: age}")).containsExactly("24", "90", "null");
     assertThat(listValues("{aggregate: first, value: record_type}"))
