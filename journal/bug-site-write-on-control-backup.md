@@ -20,5 +20,5 @@ while the peer is down, and a replica with an old disk would still confirm the w
 `SiteRestoreTest` lost the denial when the backup was copied into a directory that had been used.
 
 **Cost.** One call to the peer and one read of control for each such write. While the peer is down, a file without
-changes is refused like any other, as are `--undeny`, `--allow-all` and a shorter mix delay. A denial waits up to 5 s for a
+changes is refused like any other, as are `--undeny` and `--allow-all`. A denial waits up to 5 s for a
 paused peer. A merge drops a lost `--undeny` or mix delay.
