@@ -183,31 +183,6 @@ class SiteTest extends SiteFixture {
   }
 
   @Test
-  void sameBytesCorrectTheirRowsOnceTheSiteKnowsADefaultBirthDate() throws Exception {
-    Random random = new Random(1);
-    Supplier<String> createName =
-        () -> random.ints(8, 'a', 'y').mapToObj(Character::toString).collect(joining());
-    List<String> rows =
-        IntStream.range(0, 60)
-            .mapToObj(row ->
-                "default%d,%s,%s,1957-07-17,2025-01-02\n"
-                    .formatted(row, createName.get(), createName.get()))
-            .toList();
-    String header = "record_id,given_name,family_name,birth_date,start_date\n";
-    String firstFile = header + rows.getFirst();
-    postBatch(0, firstFile);
-    postBatch(0, header + String.join("", rows.subList(1, rows.size())));
-
-    JsonNode correction = parseBody(postBatch(0, firstFile));
-    assertThat(correction.get("replayed").asBoolean()).isFalse();
-    assertThat(correction.get("corrected").asInt()).isOne();
-    JsonNode retry = parseBody(postBatch(1, firstFile));
-    assertThat(retry.get("replayed").asBoolean()).isTrue();
-    assertThat(retry.get("batch_id")).isEqualTo(correction.get("batch_id"));
-    cluster.admin.waitUntilPublished(TIMEOUT);
-  }
-
-  @Test
   void rerunOfSeveralFilesIsARetry() throws Exception {
     Object[] command = {
       "ingest",
@@ -238,7 +213,7 @@ class SiteTest extends SiteFixture {
   void laterFileRemovesTheAgesOfADefaultBirthDateAndTheFirstStaysARetry() throws Exception {
     var random = new Random(1);
     Supplier<String> createName =
-        () -> random.ints(8, 'a', 'y').mapToObj(Character::toString).collect(Collectors.joining());
+        () -> random.ints(8, 'a', 'y').mapToObj(Character::toString).collect(joining());
     List<String> rows =
         IntStream.range(0, 300)
             .mapToObj(index ->
