@@ -1,16 +1,10 @@
 package org.ruvale.integration;
 
-import tools.jackson.databind.node.ObjectNode;
-import org.ruvale.site.SiteDirectory;
-import org.ruvale.protocol.control.Restores;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.control.ControlClient;
-import java.util.function.Predicate;
-import com.google.common.collect.Iterables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.integration.CommandResult.runProgram;
 
+import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import java.io.IOException;
@@ -22,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.ruvale.client.HttpsClients;
@@ -31,7 +26,12 @@ import org.ruvale.client.SiteClient;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.NodeState;
 import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.control.Restores;
+import org.ruvale.site.SiteDirectory;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** A site that has only its backup of {@code segments/}, while control has an older backup. */
 class SiteRestoreTest {
@@ -186,7 +186,9 @@ class SiteRestoreTest {
       Profile profile = cluster.local.getProfile();
       cluster.local.stop(
           cluster.local.getNodes().stream()
-              .filter(node -> node.getDescriptor().role() != Role.CONTROL && !node.getDescriptor().organization().equals(SITE))
+              .filter(node ->
+                  node.getDescriptor().role() != Role.CONTROL
+                      && !node.getDescriptor().organization().equals(SITE))
               .toList());
       Path controlBackup = cluster.directory.resolve("raft-backup");
       cluster.local.stop(members);

@@ -1,8 +1,5 @@
 package org.ruvale.integration;
 
-import java.time.LocalDate;
-import java.util.stream.Collectors;
-import com.google.common.collect.ObjectArrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.ruvale.integration.CommandResult.runProgram;
 import static org.ruvale.integration.CommandResult.runSuccessfully;
 
+import com.google.common.collect.ObjectArrays;
 import com.google.common.collect.Sets;
 import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
@@ -25,6 +23,7 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -201,7 +200,8 @@ class SiteTest extends SiteFixture {
 
     // Without Tuesday, or before a batch that is no file of the command, Monday may be a reversal.
     Object[] mondayCommand = Arrays.copyOf(command, command.length - 1);
-    assertThat(CommandResult.runCommand(ObjectArrays.concat(mondayCommand, "--dry-run")).errorOutput())
+    assertThat(
+            CommandResult.runCommand(ObjectArrays.concat(mondayCommand, "--dry-run")).errorOutput())
         .contains("idempotency_key_required");
     ingestText("record_id,bmi\nrerun,27\n");
     assertThat(CommandResult.runCommand(command).errorOutput())

@@ -1,8 +1,8 @@
 package org.ruvale.encoding;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;

@@ -1,11 +1,10 @@
 package org.ruvale.site;
 
-import org.ruvale.protocol.file.AtomicFiles;
-import java.io.FileOutputStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.protobuf.ByteString;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
@@ -17,6 +16,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.ruvale.protocol.file.AtomicFiles;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.site.input.Header;
 import org.ruvale.site.segment.RowGroup;
@@ -36,7 +36,8 @@ public record SiteDirectory(Path root) {
   /**
    * What an offline reader cannot derive from the uploaded files, beside the order of the rows.
    *
-   * @param isAgeCorrection whether the row is no row of its batch's file, but the copy of an earlier one
+   * @param isAgeCorrection whether the row is no row of its batch's file, but the copy of an
+   *     earlier one
    */
   public record StoredRow(
       String recordId, boolean hasAge, boolean isAgeCorrection, long batchFirstRow) {}
@@ -114,7 +115,9 @@ public record SiteDirectory(Path root) {
         long[] ages = rowGroup.readValues(ColumnEncoding.AGE.name());
         long[] corrections = rowGroup.readValues(RowGroup.AGE_CORRECTION);
         for (int row = 0; row < recordIds.length; row++) {
-          consumer.accept(new StoredRow(recordIds[row], ages[row] != RowGroup.NULL, corrections[row] == 1, firstRow));
+          consumer.accept(
+              new StoredRow(
+                  recordIds[row], ages[row] != RowGroup.NULL, corrections[row] == 1, firstRow));
         }
       }
       firstRow += segment.countRows();

@@ -185,7 +185,9 @@ public final class SiteNode implements RoleServer {
     Restores.addRecovery(
         context.self().name(),
         control,
-        () -> Optional.of(ControlRestoreReport.getDefaultInstance()).filter(_ -> isReady() && marker.isPresent()));
+        () ->
+            Optional.of(ControlRestoreReport.getDefaultInstance())
+                .filter(_ -> isReady() && marker.isPresent()));
     httpsServer.start();
   }
 
@@ -252,9 +254,9 @@ public final class SiteNode implements RoleServer {
         new AccessPolicy().allow(StandbyChunkServiceGrpc.getReadChunkMethod(), Role.AGGREGATOR));
     server.register(
         store.createService(_ -> {
-follower.checkControlHasBatches();
-log.prepareUpload();
-}),
+          follower.checkControlHasBatches();
+          log.prepareUpload();
+        }),
         new AccessPolicy()
             .allowPeers(StorageServiceGrpc.getReadFileMethod(), context.principal())
             .allowPeers(StorageServiceGrpc.getCopyFileMethod(), context.principal()));
@@ -262,7 +264,7 @@ log.prepareUpload();
         new SitePeerService(this::checkControlHasHistory, marker, settings),
         new AccessPolicy()
             .allowPeers(SitePeerServiceGrpc.getCheckHistoryMethod(), context.principal())
-.allowPeers(SitePeerServiceGrpc.getGetSettingsMethod(), context.principal()));
+            .allowPeers(SitePeerServiceGrpc.getGetSettingsMethod(), context.principal()));
   }
 
   private void synchronizeMarker() throws IOException {

@@ -141,8 +141,8 @@ public final class SitePolicies {
 
   private static boolean shortensMixDelay(SitePolicy current, SitePolicy policy) {
     return policy.hasMixDelayMillis()
-            && (!current.hasMixDelayMillis()
-                || policy.getMixDelayMillis() < current.getMixDelayMillis());
+        && (!current.hasMixDelayMillis()
+            || policy.getMixDelayMillis() < current.getMixDelayMillis());
   }
 
   static void checkReplacement(

@@ -84,7 +84,8 @@ class SitePoliciesTest {
         createSuccessor(backup, backup.toBuilder().addDeniedProjects("a").build(), true, 8);
     SitePolicy denial =
         createSuccessor(backup, backup.toBuilder().addDeniedProjects("b").build(), false, 9);
-    SitePolicy request = SitePolicy.newBuilder().addDeniedProjects("b").setMixDelayMillis(0).build();
+    SitePolicy request =
+        SitePolicy.newBuilder().addDeniedProjects("b").setMixDelayMillis(0).build();
     SitePolicy delay = createSuccessor(denial, request, false, 10);
     SitePolicy current = createSuccessor(delay, request, false, 11);
 

@@ -1,14 +1,14 @@
 package org.ruvale.site.audit;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.Writer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.LocalDate;

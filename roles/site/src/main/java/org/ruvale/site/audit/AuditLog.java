@@ -1,8 +1,8 @@
 package org.ruvale.site.audit;
 
-import io.grpc.Status;
 import com.google.common.base.Ascii;
 import com.google.errorprone.annotations.MustBeClosed;
+import io.grpc.Status;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

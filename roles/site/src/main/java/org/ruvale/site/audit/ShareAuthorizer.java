@@ -1,6 +1,5 @@
 package org.ruvale.site.audit;
 
-import org.ruvale.protocol.control.NetworkState;
 import com.google.common.base.Ascii;
 import com.google.crypto.tink.InsecureSecretKeyAccess;
 import com.google.crypto.tink.util.SecretBytes;
@@ -13,6 +12,7 @@ import org.ruvale.protocol.admission.AdmittedPlans;
 import org.ruvale.protocol.control.AdmissionTickets;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.control.QueryId;
 import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.control.SitePolicies;
@@ -101,7 +101,8 @@ public final class ShareAuthorizer {
   /** The query is admitted, so the cause is this replica's description, and no decision. */
   private static StatusRuntimeException createPlanException(QueryId queryId) {
     return Status.UNAVAILABLE
-        .withDescription("The replica's network description gives another plan for query " + queryId)
+        .withDescription(
+            "The replica's network description gives another plan for query " + queryId)
         .asRuntimeException();
   }
 

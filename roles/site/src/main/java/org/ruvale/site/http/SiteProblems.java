@@ -1,6 +1,5 @@
 package org.ruvale.site.http;
 
-import org.ruvale.site.ingest.AmbiguousRetryException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -8,6 +7,7 @@ import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.error.Problem;
 import org.ruvale.protocol.error.RefusedException;
+import org.ruvale.site.ingest.AmbiguousRetryException;
 import org.ruvale.site.input.InvalidBatchException;
 import org.ruvale.storage.DiskFullException;
 import org.slf4j.Logger;

@@ -1,9 +1,6 @@
 package org.ruvale.site.ingest;
 
-import java.util.stream.IntStream;
-import java.util.List;
 import static org.ruvale.protocol.error.ErrorCode.DISK_FULL;
-import static org.ruvale.protocol.error.ErrorCode.IDEMPOTENCY_KEY_REQUIRED;
 import static org.ruvale.protocol.error.ErrorCode.IDEMPOTENCY_KEY_REUSED;
 import static org.ruvale.protocol.error.ErrorCode.UNAVAILABLE;
 
@@ -14,9 +11,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.control.ControlClient;
@@ -38,7 +37,6 @@ import org.ruvale.site.log.LiveRows;
 import org.ruvale.site.log.LogFollower;
 import org.ruvale.site.log.RecordIndex;
 import org.ruvale.site.segment.BatchSummary;
-import org.ruvale.site.segment.RowChanges;
 import org.ruvale.site.segment.Segment;
 import org.ruvale.storage.FileOutput;
 import org.ruvale.storage.ReplicatedStore;
@@ -295,7 +293,10 @@ public final class BatchCommitter {
 
   private ChangeSet findChanges(ParsedBatch batch, long endRow) {
     recordLimit.checkRows(batch.rows(), endRow);
-    return new ChangeSet(batch, new StoredVersions(batch, birthDates.findDefaultDates(batch, endRow), log, index, endRow, threadCount));
+    return new ChangeSet(
+        batch,
+        new StoredVersions(
+            batch, birthDates.findDefaultDates(batch, endRow), log, index, endRow, threadCount));
   }
 
   private boolean hasRecordOf(ParsedBatch batch, long firstRow, long endRow) {

@@ -38,10 +38,7 @@ final class BatchParser {
    * @throws InvalidBatchException after reading all rows, if any is invalid
    */
   ParsedBatch parseBatch(
-      RecordSchema schema,
-      InputFormat format,
-      ToLongFunction<String> computeKey,
-      int threadCount)
+      RecordSchema schema, InputFormat format, ToLongFunction<String> computeKey, int threadCount)
       throws IOException {
     Header header = Header.resolve(source.getHeader(), schema.listColumnNames(), format);
     List<CellType> types = listCellTypes(header);
@@ -68,9 +65,8 @@ final class BatchParser {
         schema,
         header.getFileColumn(Header.RECORD_ID),
         sortedRows,
-BirthDateRows.readFileRows(sortedRows, schema, threadCount),
-        quality
-            .withNotes(FrequentIdentifiers.listNotes(sortedRows, schema)));
+        BirthDateRows.readFileRows(sortedRows, schema, threadCount),
+        quality.withNotes(FrequentIdentifiers.listNotes(sortedRows, schema)));
   }
 
   private List<CellType> listCellTypes(Header header) {

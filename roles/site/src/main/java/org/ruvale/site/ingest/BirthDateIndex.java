@@ -1,6 +1,7 @@
 package org.ruvale.site.ingest;
 
 import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -83,7 +84,8 @@ final class BirthDateIndex {
   }
 
   private synchronized List<StoredGroup> listStoredGroups(SortedRows fileRows, long endRow) {
-    log.listRowGroups(0, endRow)
+    log
+        .listRowGroups(0, endRow)
         .filter(group -> !rowsByFirstRow.containsKey(group.getFirstRow()))
         .toList()
         .stream()
@@ -92,7 +94,8 @@ final class BirthDateIndex {
                 threadCount,
                 group ->
                     Map.entry(
-                        group.getFirstRow(), BirthDateRows.readStoredRows(log.readRowGroup(group)))))
+                        group.getFirstRow(),
+                        BirthDateRows.readStoredRows(log.readRowGroup(group)))))
         .forEachOrdered(entry -> rowsByFirstRow.put(entry.getKey(), entry.getValue()));
     BitSet replaced = findReplacedRows(endRow);
     return index

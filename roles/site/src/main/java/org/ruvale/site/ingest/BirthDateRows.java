@@ -1,5 +1,6 @@
 package org.ruvale.site.ingest;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.BitSet;
@@ -12,7 +13,6 @@ import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.site.ingest.RecordSchema.StoredColumn;
 import org.ruvale.site.linkage.Identities;
 import org.ruvale.site.segment.RowGroup;
-import it.unimi.dsi.fastutil.ints.IntSet;
 
 /** What decides the ages of up to one row group of rows, in 12 bytes of memory a row. */
 final class BirthDateRows {

@@ -1,6 +1,5 @@
 package org.ruvale.site.ingest;
 
-import java.util.stream.Stream;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.site.ingest.RecordSchema.StoredColumn;

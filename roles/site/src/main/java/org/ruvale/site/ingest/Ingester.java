@@ -1,15 +1,15 @@
 package org.ruvale.site.ingest;
 
-import java.util.Comparator;
-import com.google.common.collect.Comparators;
 import static org.ruvale.protocol.error.ErrorCode.NOT_FOUND;
 
+import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.config.NetworkConfig;
@@ -54,7 +54,8 @@ public final class Ingester {
   }
 
   /** Validates a file and stores nothing. */
-  public BatchReceipt validateUpload(InputStream upload, InputFormat format, @Nullable String idempotencyKey)
+  public BatchReceipt validateUpload(
+      InputStream upload, InputFormat format, @Nullable String idempotencyKey)
       throws IOException, InterruptedException {
     try (UploadReader.Upload parsed = reader.readUpload(upload, format)) {
       return committer.previewBatch(parsed.batch(), parsed.digest(), idempotencyKey);
@@ -123,7 +124,9 @@ public final class Ingester {
                               : new EpochSchedule(network, newer)
                                   .isAcknowledged(entry.getSite(), entry.getSequence())),
                   timeout)
-              .orElseGet(() -> Comparators.max(current, control.getState(), Comparator.comparingLong(NetworkState::index)));
+              .orElseGet(() ->
+                  Comparators.max(
+                      current, control.getState(), Comparator.comparingLong(NetworkState::index)));
       progress = describeProgress(outcome, entry, new EpochSchedule(network, state));
     }
     return new BatchReceipt(outcome.batchId(), progress, outcome.replayed(), outcome.summary());

@@ -187,7 +187,8 @@ final class RowGroupEncoder {
     }
     int cellIndex = header.getCellIndex(Identities.BIRTH_DATE);
     CellParser.BirthDate birthDate =
-        parser.parseBirthDate(identity[birthDateIndex], cellIndex < 0 ? CellType.TEXT : cellTypes.get(cellIndex));
+        parser.parseBirthDate(
+            identity[birthDateIndex], cellIndex < 0 ? CellType.TEXT : cellTypes.get(cellIndex));
     identity[birthDateIndex] = birthDate.text();
     if (birthDate.failure() != null) {
       statistics.birthDates.addUnreadable(

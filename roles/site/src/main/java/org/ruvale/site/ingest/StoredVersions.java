@@ -64,7 +64,13 @@ final class StoredVersions {
   }
 
   /** Compares {@code batch} with the first {@code endRow} rows of the log. */
-  StoredVersions(ParsedBatch batch, DefaultBirthDates defaultBirthDates, BatchLog log, RecordIndex index, long endRow, int threadCount) {
+  StoredVersions(
+      ParsedBatch batch,
+      DefaultBirthDates defaultBirthDates,
+      BatchLog log,
+      RecordIndex index,
+      long endRow,
+      int threadCount) {
     rows = batch.rows();
     this.defaultBirthDates = defaultBirthDates;
     columns = batch.schema().listStoredColumns();

@@ -1,6 +1,5 @@
 package org.ruvale.site.input;
 
-import java.util.BitSet;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Properties;
@@ -131,7 +131,9 @@ final class ParquetSource implements RowSource {
 
   @Override
   public CellType getCellType(int index) {
-    return midnightColumns.get(index) ? CellType.MIDNIGHT_TIMESTAMP : columns.get(index).getCellType();
+    return midnightColumns.get(index)
+        ? CellType.MIDNIGHT_TIMESTAMP
+        : columns.get(index).getCellType();
   }
 
   @Override

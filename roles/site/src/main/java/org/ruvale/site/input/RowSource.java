@@ -25,7 +25,9 @@ public interface RowSource extends Closeable {
     FRACTIONAL,
     /** A date or timestamp in ISO 8601, to which {@code date_format} does not apply. */
     TEMPORAL,
-    /** INT96 timestamps that are all at midnight UTC, as some writers store dates without a zone. */
+    /**
+     * INT96 timestamps that are all at midnight UTC, as some writers store dates without a zone.
+     */
     MIDNIGHT_TIMESTAMP,
     /** A structure, map, time of day or other type that no column has. Its cells are empty. */
     UNSUPPORTED

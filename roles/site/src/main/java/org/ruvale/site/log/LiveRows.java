@@ -1,7 +1,5 @@
 package org.ruvale.site.log;
 
-import java.util.function.LongConsumer;
-import java.util.concurrent.atomic.LongAdder;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
@@ -9,6 +7,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.ruvale.protocol.control.LiveRowDigest;

@@ -1,7 +1,5 @@
 package org.ruvale.site.log;
 
-import org.ruvale.protocol.error.RefusedException;
-import org.ruvale.protocol.error.ErrorCode;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.Monitor;
@@ -14,6 +12,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.error.ErrorCode;
+import org.ruvale.protocol.error.RefusedException;
 import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.site.columns.ColumnStore;
 

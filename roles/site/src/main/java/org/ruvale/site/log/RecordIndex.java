@@ -28,7 +28,8 @@ public final class RecordIndex {
   private final Map<Long, IndexedRowGroup> rowGroupsByFirstRow = new ConcurrentHashMap<>();
 
   /** A row group with the key of each of its rows, and its withdrawals and age corrections. */
-  public record IndexedRowGroup(RowGroupReference reference, long[] keys, BitSet withdrawals, BitSet ageCorrections) {}
+  public record IndexedRowGroup(
+      RowGroupReference reference, long[] keys, BitSet withdrawals, BitSet ageCorrections) {}
 
   public RecordIndex(BatchLog log, ToLongFunction<String> computeKey, int threadCount) {
     this.log = log;

@@ -1,18 +1,16 @@
 package org.ruvale.site.standby;
 
-import org.ruvale.protocol.wire.SiteSettingsRequest;
-import org.ruvale.protocol.wire.SitePeerServiceGrpc;
-import java.util.function.Supplier;
-import java.util.Map;
-import io.grpc.Channel;
 import static org.ruvale.protocol.sharing.ColumnSharing.CHUNK_ROWS;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Channel;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.config.NodeDescriptor;
@@ -28,6 +26,8 @@ import org.ruvale.protocol.sharing.ColumnSharing;
 import org.ruvale.protocol.sharing.StandbyLayout;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.protocol.wire.SitePeerServiceGrpc;
+import org.ruvale.protocol.wire.SiteSettingsRequest;
 import org.ruvale.protocol.wire.StandbyColumn;
 import org.ruvale.protocol.wire.StandbyState;
 import org.ruvale.protocol.wire.StandbyStoreRequest;
@@ -64,7 +64,11 @@ public final class StandbyPublisher {
   private record Reply(NodeDescriptor worker, Progress progress, String failure) {}
 
   public StandbyPublisher(
-      NodeContext context, StandbySettings settings, ControlClient control, LogFollower follower, Supplier<Map<String, Channel>> peers) {
+      NodeContext context,
+      StandbySettings settings,
+      ControlClient control,
+      LogFollower follower,
+      Supplier<Map<String, Channel>> peers) {
     this.peers = peers;
     this.context = context;
     this.site = context.self().organization();

@@ -1,10 +1,10 @@
 package org.ruvale.site.standby;
 
-import org.jspecify.annotations.Nullable;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.circuit.expression.CodeListCircuit;
 import org.ruvale.protocol.sharing.StandbyLayout;
 import org.ruvale.protocol.wire.StandbyColumn;
@@ -31,7 +31,9 @@ public record StandbySettings(
   private static final int MAX_PLANE_COUNT = 7500;
 
   public StandbySettings {
-    checkArgument(Boolean.TRUE.equals(setting) || !alwaysUsed, "standby_always requires standby_shares: true");
+    checkArgument(
+        Boolean.TRUE.equals(setting) || !alwaysUsed,
+        "standby_always requires standby_shares: true");
     checkArgument(
         codeSlots.values().stream().allMatch(count -> count >= 1 && count <= 200),
         "standby_code_slots must be from 1 to 200 for each column: %s",

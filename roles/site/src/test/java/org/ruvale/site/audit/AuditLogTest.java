@@ -1,10 +1,9 @@
 package org.ruvale.site.audit;
 
-import org.ruvale.protocol.wire.StandbyChunkRequest;
-import java.nio.file.Files;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import jdk.jfr.Recording;
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.security.Principal;
 import org.ruvale.protocol.wire.SiteShareRequest;
+import org.ruvale.protocol.wire.StandbyChunkRequest;
 
 class AuditLogTest {
   @Test

@@ -1,11 +1,5 @@
 package org.ruvale.site.ingest;
 
-import org.ruvale.site.segment.RowChanges;
-import org.ruvale.site.segment.RowGroup;
-import java.util.Collections;
-import java.util.Collection;
-import java.util.TreeMap;
-import java.util.Map;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.site.segment.RowGroup.NULL;
@@ -14,14 +8,20 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.encoding.Identity;
 import org.ruvale.site.segment.BatchSummary;
+import org.ruvale.site.segment.RowChanges;
+import org.ruvale.site.segment.RowGroup;
 
 /** A default birth date that only the counts show gives no age. */
 class DefaultBirthDatesTest {
@@ -58,7 +58,9 @@ class DefaultBirthDatesTest {
     ingestPersons(PERSONS.subList(DEFAULT_COUNT, PERSON_COUNT));
     ingestPersons(PERSONS.subList(2, DEFAULT_COUNT));
     assertThat(site.readValues("age")).startsWith(70L, NULL);
-    assertThat(readLiveAges(site).values()).filteredOn(age -> age == NULL).hasSize(DEFAULT_COUNT - 1);
+    assertThat(readLiveAges(site).values())
+        .filteredOn(age -> age == NULL)
+        .hasSize(DEFAULT_COUNT - 1);
 
     assertThat(ingestPersons(PERSONS.subList(0, 2)).changes())
         .isEqualTo(new RowChanges(1, 0, 0, 1, 0, 0));
@@ -180,16 +182,15 @@ class DefaultBirthDatesTest {
 
   private static String formatPersons(Collection<Identity> persons) {
     return persons.stream()
-            .map(person ->
-                String.join(
-                    ",",
-                    person.recordId(),
-                    person.givenName(),
-                    person.familyName(),
-                    person.birthDate(),
-                    "2025-06-01"))
-            .collect(
-                joining("\n", "record_id,given_name,family_name,birth_date,start_date\n", ""));
+        .map(person ->
+            String.join(
+                ",",
+                person.recordId(),
+                person.givenName(),
+                person.familyName(),
+                person.birthDate(),
+                "2025-06-01"))
+        .collect(joining("\n", "record_id,given_name,family_name,birth_date,start_date\n", ""));
   }
 
   private static Identity createPerson(int index) {

@@ -1,6 +1,5 @@
 package org.ruvale.site.ingest;
 
-import java.util.Base64;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.time.LocalDate;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -121,13 +121,13 @@ class FormatSettingsTest {
     byte[] file =
         Base64.getMimeDecoder()
             .decode(
-            """
-            UEFSMRUAFRgVGCwVAhUAFQYVBhwAAAACAAAAAgECAAAAcjEVABUkFSQsFQIVABUGFQYcAAAAAgAAAAIBAAAA
-            AAAAAAAFjCUAFQQZPDUAGAZzY2hlbWEVBAAVDCUCGAlyZWNvcmRfaWQlAEwcAAAAFQYlAhgKc3RhcnRfZGF0
-            ZQAWAhkcGSwmABwVDBklBgAZGAlyZWNvcmRfaWQVABYCFj4WPiYISRwVABUAFQIAPBYEGQYZJgACAAAAJgAc
-            FQYZJQYAGRgKc3RhcnRfZGF0ZRUAFgIWShZKJkZJHBUAFQAVAgA8KQYZJgACAAAAFogBFgImCBaIAQAoIHBh
-            cnF1ZXQtY3BwLWFycm93IHZlcnNpb24gMjUuMC4wGSwcAAAcAAAA2wAAAFBBUjE=
-            """);
+                """
+                UEFSMRUAFRgVGCwVAhUAFQYVBhwAAAACAAAAAgECAAAAcjEVABUkFSQsFQIVABUGFQYcAAAAAgAAAAIBAAAA
+                AAAAAAAFjCUAFQQZPDUAGAZzY2hlbWEVBAAVDCUCGAlyZWNvcmRfaWQlAEwcAAAAFQYlAhgKc3RhcnRfZGF0
+                ZQAWAhkcGSwmABwVDBklBgAZGAlyZWNvcmRfaWQVABYCFj4WPiYISRwVABUAFQIAPBYEGQYZJgACAAAAJgAc
+                FQYZJQYAGRgKc3RhcnRfZGF0ZRUAFgIWShZKJkZJHBUAFQAVAgA8KQYZJgACAAAAFogBFgImCBaIAQAoIHBh
+                cnF1ZXQtY3BwLWFycm93IHZlcnNpb24gMjUuMC4wGSwcAAAcAAAA2wAAAFBBUjE=
+                """);
     var western = new InputFormat(Map.of(), List.of(), null, "UTF-8", null, "America/New_York");
     assertThatThrownBy(() -> site.ingestFile(file, western)).hasMessageContaining("INT96");
     site.ingestFile(file, new InputFormat(Map.of(), List.of(), null, "UTF-8", null, "Asia/Tokyo"));

@@ -98,7 +98,14 @@ public final class TestSite {
       paddedIds.checkRows(upload.batch().rows(), log.getRowCount());
       var changes =
           new ChangeSet(
-              upload.batch(), new StoredVersions(upload.batch(), birthDates.findDefaultDates(upload.batch(), log.getRowCount()), log, index, log.getRowCount(), 3));
+              upload.batch(),
+              new StoredVersions(
+                  upload.batch(),
+                  birthDates.findDefaultDates(upload.batch(), log.getRowCount()),
+                  log,
+                  index,
+                  log.getRowCount(),
+                  3));
       if (changes.getRowCount() == 0) {
         return changes.summarizeBatch();
       }

@@ -161,7 +161,11 @@ public final class LinkReader implements AutoCloseable {
       readRows(
           site,
           rowCount,
-          (stored, _) -> output.writeRecord(stored.recordId(), stored.hasAge() ? "1" : "0", stored.isAgeCorrection() ? Long.toString(stored.batchFirstRow()) : ""));
+          (stored, _) ->
+              output.writeRecord(
+                  stored.recordId(),
+                  stored.hasAge() ? "1" : "0",
+                  stored.isAgeCorrection() ? Long.toString(stored.batchFirstRow()) : ""));
     }
     return file;
   }

@@ -1,7 +1,7 @@
 package org.ruvale.verification.oracle;
 
-import static java.util.stream.Collectors.joining;
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.stream.Collectors.joining;
 
 import java.nio.file.Path;
 import java.util.List;
@@ -89,7 +89,10 @@ final class StoredRows {
               if(list_contains([%s]::DATE[], birth_date), NULL, c_age) AS c_age), batch.c_age
             FROM %s batch JOIN (%s) ON row_key = file_key
             """
-                .formatted(defaultDates.stream().map(Database::quoteText).collect(joining(", ")), batch, keys));
+                .formatted(
+                    defaultDates.stream().map(Database::quoteText).collect(joining(", ")),
+                    batch,
+                    keys));
     checkState(
         insertedCount == changeCount,
         "a file changes %s records, but site %s has stored %s of them from row %s",

@@ -96,7 +96,8 @@ class OracleTest {
     addBatch("a", "5,,1955-05-05,F,inpatient,2025-06-01,,,\n");
     addBatch("a", "6,,1965-05-05,F,inpatient,2025-06-01,,,\n");
     oracle.addEpoch(new EpochLinks(2, new long[][] {{1, 2, 3, 4}, {1, 2, 2}}));
-    oracle.addEpoch(new EpochLinks(3, new long[][] {{1, 2, 3, EpochLinks.NO_PERSON, 5, 4, 6}, {1, 2, 2}}));
+    oracle.addEpoch(
+        new EpochLinks(3, new long[][] {{1, 2, 3, EpochLinks.NO_PERSON, 5, 4, 6}, {1, 2, 2}}));
     String query = "index: {select: first, where: age = %d}\nmeasure: {type: count}";
     assertThat(oracle.evaluateQuery(query.formatted(70), 2).listGroups())
         .containsExactly(new GroupCounts(List.of(), 1, 0));
