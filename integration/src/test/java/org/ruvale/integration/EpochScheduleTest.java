@@ -136,6 +136,28 @@ class EpochScheduleTest {
   }
 
   @Test
+  void loneWithdrawalsArePublishedOnScheduleAndReachTheLinkersOnlyWithAMix() throws Exception {
+    long epoch = researcher.fetchLatestEpoch();
+    long[] before = countLinkedRows(epoch);
+    // More rows than a batch of the site may otherwise have.
+    JsonNode batch = commitRows("clinic", createWithdrawals(20_000, 2500));
+    assertThat(waitForEpoch("clinic", batch)).isEqualTo(epoch + 1);
+    assertThat(countLinkedRows(epoch + 1))
+        .containsExactly(before[0], before[1] - 2500, before[2], 0);
+    assertThat(fetchUndisclosedCount(epoch + 1)).isEqualTo(2500);
+
+    // They postpone no mix, which takes them up to 1.15 times the site's share of about 39%.
+    ingestBatch("hospital", 100);
+    assertThat(waitForEpoch("clinic", ingestBatch("clinic", 75))).isEqualTo(epoch + 2);
+    assertThat(2500 - fetchUndisclosedCount(epoch + 2)).isBetween(1, 12);
+
+    assertThat(cluster.runCommand("site policy --site clinic --mix-delay 0").exitStatus()).isZero();
+    assertThat(fetchUndisclosedCount(waitForEpoch("clinic", ingestBatch("clinic", 1)))).isZero();
+    assertThat(cluster.runCommand("site policy --site clinic --network-mix-delay").exitStatus())
+        .isZero();
+  }
+
+  @Test
   void acknowledgedBatchIsPublishedWithoutItsSiteAndItsShuffler() throws Exception {
     long epoch = researcher.fetchLatestEpoch();
     JsonNode batch = ingestBatch("hospital", 100);
@@ -321,6 +343,11 @@ class EpochScheduleTest {
     waitUntil("the rotation", TIMEOUT, () -> readLatestEpoch().getKeyVersion() == keyVersion);
     assertThat(countLinkedRows(epoch + 3)).isEqualTo(countLinkedRows(epoch + 2));
 
+    // The backfill's withdrawals count once they are sent in a file of their own.
+    JsonNode repeated = commitRows("registry", "r35000,true,,,,,\n");
+    assertThat(waitForEpoch("registry", repeated)).isEqualTo(epoch + 4);
+    assertThat(listLinkedRecordIds(epoch + 4)).contains("r35001").doesNotContain("r35000");
+
     // A site's own choice publishes its batches alone.
     assertThat(cluster.runCommand("site policy --site late --mix-delay 0").exitStatus()).isZero();
     assertThat(countLinkedRows(waitForEpoch("late", firstLoad))[3]).isEqualTo(5000);
@@ -446,6 +473,12 @@ class EpochScheduleTest {
                 .asString("")
                 .equals(cause));
     return researcher.fetchDocument("/v1/status").path("postponement");
+  }
+
+  private static int fetchUndisclosedCount(long epoch) throws Exception {
+    waitUntil(
+        "the gauges", TIMEOUT, () -> fetchDetail(findLeaseHolder(), "epoch").asLong(0) == epoch);
+    return fetchDetail(findLeaseHolder(), "undisclosed_withdrawals").asInt();
   }
 
   private static String findLeaseHolder() {

@@ -41,7 +41,8 @@ final class RpcRules {
               Role.SITE,
               List.of(
                   SiteServiceGrpc.getPullEncodingsMethod(),
-                  SiteServiceGrpc.getCountCollisionsMethod()),
+                  SiteServiceGrpc.getCountCollisionsMethod(),
+                  SiteServiceGrpc.getComputeLiveRowDigestMethod()),
               Role.SHUFFLER),
           new Rule(
               Role.SITE, List.of(SiteServiceGrpc.getPullColumnSharesMethod()), Role.AGGREGATOR),

@@ -1,5 +1,6 @@
 package org.ruvale.shuffler;
 
+import static com.google.common.collect.Iterables.getOnlyElement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.shuffler.TestEncodings.createEncoding;
@@ -92,6 +93,75 @@ class IncrementalLinkageTest {
       assertThat(linkage.manifest.getSegmentDigestsCount()).isLessThan(10);
       assertThat(linkage.manifest.getTombstoneDigestsCount()).isLessThan(8);
     }
+  }
+
+  @ParameterizedTest(name = "seed {0}, mixes of {1}")
+  @CsvSource({"31,1000", "32,37"})
+  void undisclosedWithdrawalsLeaveTheLayoutAtOnce(long seed, int maxMixRows) throws Exception {
+    Random random = new Random(seed);
+    try (TestLinkage linkage = new TestLinkage(directory, sites, 2, maxMixRows)) {
+      for (int epoch = 0; epoch < 30; epoch++) {
+        Callable<Draft> task =
+            switch (epoch % 10) {
+              case 3 -> linkage.builder.prepareRefit(linkage.generation, epoch);
+              case 7 -> linkage.prepareRelink(1);
+              default -> null;
+            };
+        appendRows(random, epoch == 0 ? 1000 : 1 + random.nextInt(150), 600, 0);
+        Map<Integer, Long> maxCounts = Map.of(0, 0L, 1, random.nextLong(5), 2, random.nextLong(20));
+        if (random.nextInt(5) == 0) {
+          var _ = linkage.linkNewRows(maxCounts); // An epoch that is abandoned.
+        }
+        linkage.publishDraft(linkage.linkNewRows(maxCounts));
+        assertThatLayoutHasTheLiveRows(linkage);
+        if (task != null) {
+          linkage.publishDraft(linkage.catchUp(task.call()));
+          assertThatLayoutHasTheLiveRows(linkage);
+        }
+        if (random.nextInt(4) == 0) {
+          linkage.reloadState();
+        }
+        if (epoch % 10 == 9) {
+          assertThat(linkage.generation.getUndisclosedWithdrawals().countWithdrawals(0))
+              .isPositive();
+          linkage.publishDraft(linkage.linkNewRows());
+          assertThat(linkage.readPersons().keySet())
+              .isEqualTo(linkAllPairs(linkage.generation.state().getModel()));
+        }
+      }
+    }
+  }
+
+  @Test
+  void linkersReceiveNothingOfAnUndisclosedWithdrawal() throws Exception {
+    Random random = new Random(1);
+    try (TestLinkage linkage = new TestLinkage(directory, sites, 2, 100)) {
+      long first = sites.appendRow(0, createEncoding(0, 0, random, 1));
+      long second = sites.appendRow(1, createEncoding(0, 0, random, 2));
+      sites.appendRow(2, createEncoding(0, 0, random, 1, 2));
+      linkage.publishDraft(linkage.linkNewRows());
+      long personId = getOnlyElement(linkage.readPersons().values());
+      Generation before = linkage.generation;
+
+      sites.appendRow(2, null);
+      linkage.publishDraft(linkage.linkNewRows(Map.of(2, 0L)));
+      assertThat(linkage.readPersons()).isEqualTo(Map.of(List.of(first, second), personId));
+      assertThat(linkage.generation.getPosition()).isEqualTo(before.getPosition());
+      View view = View.createIncremental(linkage.generation, before.state(), 0);
+      assertThat(view.message().getNewRemovalsList()).isEmpty();
+      assertThat(view.countLiveRecords()).isEqualTo(3);
+      assertThat(View.createComplete(linkage.generation).countLiveRecords()).isEqualTo(3);
+
+      linkage.publishDraft(linkage.linkNewRows());
+      assertThat(linkage.readPersons()).containsOnlyKeys(List.of(first), List.of(second));
+    }
+  }
+
+  private void assertThatLayoutHasTheLiveRows(TestLinkage linkage) throws IOException {
+    Map<List<Long>, Long> persons = linkage.readPersons();
+    assertThat(persons.keySet().stream().flatMap(List::stream))
+        .containsExactlyInAnyOrderElementsOf(sites.getLiveEncodings().keySet());
+    assertThat(persons.values()).doesNotHaveDuplicates();
   }
 
   /** The shares vary so that the large block stays split, or crosses the limit both ways. */
@@ -454,7 +524,9 @@ class IncrementalLinkageTest {
               sites
                   .getRange(linkage.generation)
                   .countRecords(sites, linkage.builder.mixer().pool()))
-          .isEqualTo(new RowRange.Composition(List.of(0L, 1L, 0L), List.of(2L, 1L, 0L)));
+          .isEqualTo(
+              new RowRange.Composition(
+                  List.of(0L, 1L, 0L), List.of(1L, 1L, 0L), List.of(1L, 0L, 0L)));
     }
   }
 

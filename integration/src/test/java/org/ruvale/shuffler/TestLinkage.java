@@ -147,10 +147,17 @@ final class TestLinkage implements AutoCloseable {
   }
 
   Draft linkNewRows() throws Exception {
+    return linkNewRows(Map.of());
+  }
+
+  Draft linkNewRows(Map<Integer, Long> maxDisclosedCounts) throws Exception {
     return builder.linkMixedRows(
         generation,
         viewId,
-        builder.mixer().mixRows(sites.getRange(generation), Mixer.createNonce()));
+        builder
+            .mixer()
+            .mixRows(sites.getRange(generation), Mixer.createNonce())
+            .discloseWithdrawals(maxDisclosedCounts));
   }
 
   void publishDraft(Draft draft) throws Exception {

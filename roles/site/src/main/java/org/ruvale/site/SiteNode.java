@@ -246,6 +246,7 @@ public final class SiteNode implements RoleServer {
         new AccessPolicy()
             .allow(SiteServiceGrpc.getPullEncodingsMethod(), Role.SHUFFLER)
             .allow(SiteServiceGrpc.getCountCollisionsMethod(), Role.SHUFFLER)
+            .allow(SiteServiceGrpc.getComputeLiveRowDigestMethod(), Role.SHUFFLER)
             .allow(SiteServiceGrpc.getPullColumnSharesMethod(), Role.AGGREGATOR));
     var standbyShares = new StandbyShareSource(secrets.standbyMasks());
     server.register(

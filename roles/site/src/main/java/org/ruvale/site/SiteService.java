@@ -19,6 +19,8 @@ import org.ruvale.protocol.wire.SiteCollisionRequest;
 import org.ruvale.protocol.wire.SiteColumnChunk;
 import org.ruvale.protocol.wire.SiteColumnRequest;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
+import org.ruvale.protocol.wire.SiteLiveRowDigest;
+import org.ruvale.protocol.wire.SiteLiveRowRequest;
 import org.ruvale.protocol.wire.SiteRowRange;
 import org.ruvale.protocol.wire.SiteServiceGrpc;
 import org.ruvale.protocol.wire.SiteShareRequest;
@@ -99,6 +101,29 @@ final class SiteService extends SiteServiceGrpc.SiteServiceImplBase {
           checkRequest(request.getEndRow() > 0, "end_row must be positive");
           awaitRows(request.getEndRow());
           sink.accept(encodings.countCollisions(request));
+        });
+  }
+
+  @Override
+  public void computeLiveRowDigest(
+      SiteLiveRowRequest request, StreamObserver<SiteLiveRowDigest> observer) {
+    ResponseStreams.sendResponses(
+        observer,
+        executor,
+        sink -> {
+          checkRequest(request.getEndRow() > 0, "end_row must be positive");
+          for (SiteRowRange range : request.getExcludedRowsList()) {
+            checkRequest(
+                range.getFirstRow() >= 0
+                    && range.getFirstRow() < range.getEndRow()
+                    && range.getEndRow() <= request.getEndRow(),
+                "excluded_rows must be non-empty ranges before end_row");
+          }
+          awaitRows(request.getEndRow());
+          sink.accept(
+              SiteLiveRowDigest.newBuilder()
+                  .setDigest(encodings.computeLiveRowDigest(request))
+                  .build());
         });
   }
 

@@ -80,7 +80,7 @@ public record EpochSchedule(NetworkConfig network, NetworkState state) {
 
   /** Returns why the deferred batches of {@code site} wait, and the remedy, for a person. */
   public static String explainDeferral(String site) {
-    return "A batch far above the usual volume of %s would show the linkers which encodings come from that site, so it is deferred, with the batches that repeat rows of it. A backlog of ordinary files is published over the next epochs. A backfill or first load waits until a mix has room for all of it, which may never happen. To accept that disclosure and publish it in the next epoch, the site runs `ruvale site policy --site %s --mix-delay 0`."
+    return "A batch far above the usual volume of %s would show the linkers which encodings come from that site, so it is deferred, with the batches that repeat rows of it. A backlog of ordinary files is published over the next epochs. A backfill or first load waits until a mix has room for all of it, which may never happen. To accept that disclosure and publish it in the next epoch, the site runs `ruvale site policy --site %s --mix-delay 0`. Its withdrawals need not wait: send them again in a file of withdrawals alone."
         .formatted(site, site);
   }
 

@@ -135,8 +135,9 @@ final class Acknowledger implements AutoCloseable {
     while (count < batches.size()
         && Collections.disjoint(deferred, batches.get(count).getRequiredSequencesList())
         && (acceptsAnySize
-            || policy.isUsualBatch(siteIndex, batches.get(count).getRowCount(), waitingRowCount))) {
-      waitingRowCount += batches.get(count++).getRowCount();
+            || policy.isUsualBatch(
+                siteIndex, Backlog.countMixedRows(batches.get(count)), waitingRowCount))) {
+      waitingRowCount += Backlog.countMixedRows(batches.get(count++));
     }
     return count;
   }

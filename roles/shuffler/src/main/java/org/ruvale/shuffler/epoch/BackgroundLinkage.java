@@ -168,7 +168,7 @@ final class BackgroundLinkage implements AutoCloseable {
     if (generation.hasObsoleteEncodings(generation.getNetworkSize())) {
       return Optional.of("the network now uses other blocks");
     }
-    if (generation.state().getRemovalCount()
+    if (generation.getUndisclosedWithdrawals().listDisclosedRemovals().cardinality()
         > Math.max(MIN_PURGED_RECORD_COUNT, generation.countLiveRecords() / 4)) {
       return Optional.of("a fifth of the stored encodings are removed");
     }

@@ -85,9 +85,14 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
     return StandbySites.getPublishableHead(getState(), site).toBuilder().clearDeferred().build();
   }
 
-  /** Returns the rows of the acknowledged batches that are in no epoch. */
+  /** Returns the rows of the acknowledged batches that are in no epoch, and that need a mix. */
   long countWaitingRows(String site) {
-    return BatchSelection.countRows(listNewParts(getAcknowledged(site)));
+    return listNewParts(getAcknowledged(site)).stream().mapToLong(Backlog::countMixedRows).sum();
+  }
+
+  /** Returns the rows of {@code batch} that count towards its site's volume. */
+  static long countMixedRows(ControlBatch batch) {
+    return batch.getHasOnlyWithdrawals() ? 0 : batch.getRowCount();
   }
 
   /** Returns the deferred batches; of one that release 0.2.0 has partly published, the rest. */

@@ -3,6 +3,7 @@ package org.ruvale.shuffler.epoch;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.wire.ControlWatermark;
@@ -136,6 +137,9 @@ public record EpochBuilder(
         base.getPosition().getGeneration() == published.getPosition().getGeneration()
             ? published.withModelOf(base.state())
             : mixer.remixRows(new RowRange(withBlocks, watermarks));
+    if (published.getUndisclosedWithdrawals().isEmpty()) {
+      next = next.discloseWithdrawals(Map.of());
+    }
     next.rollBackLedger();
     View view = View.createIncremental(next, base.state(), 0);
     ClusterSet clusters = LinkJob.computeClusters(linkers, view);

@@ -2,6 +2,7 @@ package org.ruvale.shuffler.epoch;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.wire.ControlBatch;
@@ -14,9 +15,14 @@ import org.ruvale.protocol.wire.ShufflerState;
 import org.ruvale.shuffler.layout.LayoutEditor;
 import org.ruvale.shuffler.layout.StoredRows;
 import org.ruvale.shuffler.ledger.Generation;
+import org.ruvale.shuffler.mix.SiteUnavailableException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Stores the layout of a draft, and publishes it in one fenced control entry. */
 final class EpochCommitter {
+  private static final Logger LOGGER = LoggerFactory.getLogger(EpochCommitter.class);
+
   /** The clusters do not cover the live records exactly once, so they must not be published. */
   static final class InconsistentClustersException extends IOException {
     private static final long serialVersionUID = 1;
@@ -50,7 +56,8 @@ final class EpochCommitter {
     LayoutManifest manifest =
         editor.applyClusters(
             draft.clusters(), draft.removedSerials(), draft.generation(), isNewGeneration);
-    checkLiveRows(editor.summarizeStoredRows(manifest), draft.generation(), plan);
+    StoredRows.Summary rows = editor.summarizeStoredRows(manifest);
+    checkLiveRows(rows, draft.generation(), plan, isNewGeneration);
     context.status().recordPhase("layout", startNanos);
     Failpoints.hit("shuffler.layout-replicated");
 
@@ -76,6 +83,7 @@ final class EpochCommitter {
                 .setGeneration(generation)
                 .setNextPersonId(editor.getNextPersonId())
                 .addAllRecentRowCounts(recentRowCounts)
+                .putAllLiveRowDigests(rows.digestsBySite())
                 .build());
     context.status().recordPhase("publish", startNanos);
     Failpoints.hit("shuffler.epoch-published");
@@ -83,8 +91,9 @@ final class EpochCommitter {
   }
 
   /** Compares the stored layout with the ledger, and with what each site's last batch says. */
-  private void checkLiveRows(StoredRows.Summary rows, Generation generation, ShufflerPlan plan)
-      throws InconsistentClustersException {
+  private void checkLiveRows(
+      StoredRows.Summary rows, Generation generation, ShufflerPlan plan, boolean isNewGeneration)
+      throws IOException, InterruptedException {
     if (rows.rowCount() != generation.countLiveRecords()) {
       throw new InconsistentClustersException(
           "The layout has %d live rows, expected %d"
@@ -92,19 +101,53 @@ final class EpochCommitter {
     }
     for (int site = 0; site < plan.getWatermarksCount(); site++) {
       ControlWatermark end = plan.getWatermarks(site);
-      // A batch's digest covers all earlier batches, also the deferred ones.
-      if (end.getBatchCount() == 0 || end.getDeferredCount() > 0) {
-        continue;
-      }
-      ControlBatch last =
-          context.control().listBatches(end.getSite(), end.getBatchCount() - 1).getFirst();
-      if (last.hasLiveRowDigest()
-          && last.getLiveRowDigest() != rows.digestsBySite().getOrDefault(site, 0L)) {
+      OptionalLong expected =
+          end.getDeferredCount() == 0
+              ? findRecordedDigest(end)
+              : findDigestWithoutDeferredRows(site, end, isNewGeneration);
+      if (expected.isPresent()
+          && expected.getAsLong() != rows.digestsBySite().getOrDefault(site, 0L)) {
         throw new InconsistentClustersException(
             "The layout's rows of %s differ from the live_row_digest of its batch %d"
-                .formatted(end.getSite(), last.getSequence()));
+                .formatted(end.getSite(), end.getBatchCount() - 1));
       }
     }
+  }
+
+  private OptionalLong findRecordedDigest(ControlWatermark end) {
+    if (end.getBatchCount() == 0) {
+      return OptionalLong.empty();
+    }
+    ControlBatch last =
+        context.control().listBatches(end.getSite(), end.getBatchCount() - 1).getFirst();
+    return last.hasLiveRowDigest()
+        ? OptionalLong.of(last.getLiveRowDigest())
+        : OptionalLong.empty();
+  }
+
+  /**
+   * A batch's digest also covers the deferred batches, so the site computes this one. No epoch
+   * waits for it: without the site, rows that have not changed must be those of the previous epoch.
+   */
+  private OptionalLong findDigestWithoutDeferredRows(
+      int siteIndex, ControlWatermark end, boolean isNewGeneration)
+      throws IOException, InterruptedException {
+    if (context.sites().isAvailable(end.getSite())) {
+      try {
+        return OptionalLong.of(context.sites().computeLiveRowDigest(end));
+      } catch (SiteUnavailableException e) {
+        LOGGER.warn("Checking the layout without a site: {}", e.getMessage());
+      }
+    }
+    NetworkState network = context.control().getState();
+    ControlWatermark previous = NetworkState.getWatermark(network.latestEpoch(), end.getSite());
+    Long digest = LinkageRegisters.parseState(network).getLiveRowDigestsMap().get(siteIndex);
+    return digest != null
+            && !isNewGeneration
+            && previous.getBatchCount() == end.getBatchCount()
+            && previous.getDeferredList().equals(end.getDeferredList())
+        ? OptionalLong.of(digest)
+        : OptionalLong.empty();
   }
 
   private ControlEpoch publishEpoch(ControlEpoch epoch, ShufflerState state) {

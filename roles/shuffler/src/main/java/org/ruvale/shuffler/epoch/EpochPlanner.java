@@ -47,6 +47,14 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
 
   record Postpone(Cause cause, List<String> sites) implements Decision {}
 
+  /**
+   * The records of a mix, by site index.
+   *
+   * @param views the two that linkers have: the added records, and all records
+   * @param withdrawnCounts the withdrawals, old and new, that linkers receive only if there is room
+   */
+  private record MixRecords(List<long[]> views, long[] withdrawnCounts) {}
+
   /** Returns the next step; {@code previousMillis} is the time of this holder's previous call. */
   Decision planEpoch(long previousMillis) throws IOException, InterruptedException {
     // A recorded plan is repeated, because a linker could compare two mixes of the same rows.
@@ -152,8 +160,18 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
   private Decision planSelection(MixPolicy policy, BatchSelection selection)
       throws IOException, InterruptedException {
     List<String> sites = backlog.listSites();
-    List<long[]> required = countRecords(listWatermarks(selection::listDueBatches));
-    List<long[]> mixes = fitOptionalBatches(selection, required);
+    MixRecords dueRecords = countRecords(listWatermarks(selection::listDueBatches));
+    MixRecords records = fitOptionalBatches(selection, dueRecords);
+    List<long[]> required = dueRecords.views();
+    long[] changed = records.views().getLast();
+    long[] disclosed =
+        policy.fitWithdrawals(required.getLast(), changed, records.withdrawnCounts());
+    List<long[]> mixes =
+        List.of(
+            records.views().getFirst(),
+            IntStream.range(0, changed.length)
+                .mapToLong(site -> changed[site] + disclosed[site])
+                .toArray());
     SortedSet<String> singledOutSites = new TreeSet<>();
     for (int view = 0; view < mixes.size(); view++) {
       policy
@@ -177,13 +195,17 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
     }
     List<ControlWatermark> watermarks = listWatermarks(selection::listTakenBatches);
     StoredCiphertexts rows = openRows(watermarks);
+    ShufflerPlan.Builder plan = createPlan(watermarks).toBuilder();
     for (int site = 0; site < sites.size(); site++) {
       if (!selection.listTakenBatches(site).isEmpty()) {
         rows.storeFiles(site);
       }
+      if (disclosed[site] < records.withdrawnCounts()[site]) {
+        plan.putMaxDisclosedCounts(site, disclosed[site]);
+      }
     }
     return new RowRange(base, watermarks).countRows() > 0
-        ? new Cut(createPlan(watermarks), rows)
+        ? new Cut(plan.build(), rows)
         : new Wait();
   }
 
@@ -191,29 +213,40 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
    * Drops the optional batches for which the mix has no room, and returns the mix's records. At
    * first each row counts as a new record, so that a batch that cannot fit is not pulled.
    */
-  private List<long[]> fitOptionalBatches(BatchSelection selection, List<long[]> required)
+  private MixRecords fitOptionalBatches(BatchSelection selection, MixRecords dueRecords)
       throws IOException, InterruptedException {
+    List<long[]> required = dueRecords.views();
     required.forEach(selection::fitBatches);
     while (selection.hasOptionalBatches()) {
-      List<long[]> mixes = countRecords(listWatermarks(selection::listTakenBatches));
+      MixRecords records = countRecords(listWatermarks(selection::listTakenBatches));
+      List<long[]> mixes = records.views();
       if (IntStream.range(0, mixes.size())
           .noneMatch(view -> selection.dropExcessBatches(required.get(view), mixes.get(view)))) {
-        return mixes;
+        return records;
       }
     }
-    return required;
+    return dueRecords;
   }
 
   /**
-   * Returns the two views that linkers have of a mix: its added records, and all its records. This
-   * stores any missing ciphertexts, so that a recorded plan needs no site.
+   * Counts a mix, which has all withdrawals of a site that has consented. This stores any missing
+   * ciphertexts, so that a recorded plan needs no site.
    */
-  private List<long[]> countRecords(List<ControlWatermark> watermarks)
+  private MixRecords countRecords(List<ControlWatermark> watermarks)
       throws IOException, InterruptedException {
     RowRange.Composition counts =
         new RowRange(base, watermarks)
             .countRecords(openRows(watermarks), context.files().getPool());
-    return List.of(Longs.toArray(counts.addedCounts()), Longs.toArray(counts.changedCounts()));
+    long[] changed = Longs.toArray(counts.changedCounts());
+    long[] withdrawn = Longs.toArray(counts.withdrawnCounts());
+    for (int site = 0; site < withdrawn.length; site++) {
+      withdrawn[site] += base.getUndisclosedWithdrawals().countWithdrawals(site);
+      if (backlog.hasConsented(backlog.listSites().get(site))) {
+        changed[site] += withdrawn[site];
+        withdrawn[site] = 0;
+      }
+    }
+    return new MixRecords(List.of(Longs.toArray(counts.addedCounts()), changed), withdrawn);
   }
 
   private boolean areAvailable(List<ControlWatermark> watermarks)

@@ -19,6 +19,7 @@ import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.protocol.wire.ShufflerPlan;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
 import org.ruvale.shuffler.ledger.Generation;
+import org.ruvale.shuffler.ledger.UndisclosedWithdrawals;
 import org.ruvale.shuffler.linkers.LinkerClient;
 import org.ruvale.shuffler.linkers.ShardRepairer;
 import org.ruvale.shuffler.linkers.Shards;
@@ -239,7 +240,10 @@ public final class EpochPublisher {
         builder
             .mixer()
             .withSource(cut.source(), () -> recordPlan(plan, planner.backlog().getState()));
-    Generation mixed = mixer.mixRows(new RowRange(base, plan.getWatermarksList()), plan.getNonce());
+    Generation mixed =
+        mixer
+            .mixRows(new RowRange(base, plan.getWatermarksList()), plan.getNonce())
+            .discloseWithdrawals(plan.getMaxDisclosedCountsMap());
     context.status().recordPhase("mix", mixStartNanos);
 
     Draft draft = builder.linkMixedRows(base, current.viewId(), mixed);
@@ -304,9 +308,12 @@ public final class EpochPublisher {
     Draft assessed =
         QualityMonitor.assessDraft(draft, current.generation().state(), builder.models());
     published = null;
+    // An epoch without a mix, as one of withdrawals alone, is no sample of the sites' volumes.
     List<Double> recentRowCounts =
-        backlog.computeRecentRowCounts(
-            new RowRange(current.generation(), plan.getWatermarksList()));
+        draft.generation().getPosition().equals(current.generation().getPosition())
+            ? LinkageRegisters.parseState(backlog.getState()).getRecentRowCountsList()
+            : backlog.computeRecentRowCounts(
+                new RowRange(current.generation(), plan.getWatermarksList()));
     try {
       setPublished(committer.publishDraft(current, assessed, plan, recentRowCounts));
     } catch (EpochCommitter.InconsistentClustersException e) {
@@ -321,12 +328,18 @@ public final class EpochPublisher {
     published = state;
 
     shardsSeenNanos = System.nanoTime();
-    context.status().setValue("epoch", state.epoch().getNumber());
     ShufflerGeneration generation = state.generation().state();
     context.status().setValue("key_version", generation.getKeyVersion());
     context.status().setValue("narrow_blocks", generation.getBlocks().getNarrow() ? 1 : 0);
     context.status().setValue("stale_blocks", generation.getHasStaleBlocks() ? 1 : 0);
+    context
+        .status()
+        .setValue(
+            "undisclosed_withdrawals",
+            generation.getRemovalCount()
+                - new UndisclosedWithdrawals(generation).listDisclosedRemovals().cardinality());
     context.status().setValue("model_version", state.epoch().getModelVersion());
+    context.status().setValue("epoch", state.epoch().getNumber());
     context.status().reportClusters(state.editor().listSegments(), generation.getQuality());
   }
 

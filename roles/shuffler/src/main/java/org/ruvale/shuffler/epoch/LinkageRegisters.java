@@ -13,7 +13,7 @@ import org.ruvale.protocol.wire.ShufflerState;
 
 /** The registers in which the lease holder keeps what a successor needs. */
 public final class LinkageRegisters {
-  public static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 4;
   static final String STATE_KEY = "linkage/state";
   static final String PLAN_KEY = "linkage/plan";
   static final String RESTORE_FLOOR_KEY = "linkage/restore-floor";

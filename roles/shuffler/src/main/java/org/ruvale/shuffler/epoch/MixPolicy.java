@@ -80,6 +80,17 @@ public final class MixPolicy {
     }
   }
 
+  /**
+   * Returns how many {@code withdrawn} records fit beside {@code mix}, which has {@code required}.
+   */
+  public long[] fitWithdrawals(long[] required, long[] mix, long[] withdrawn) {
+    long[] counts = new long[mix.length];
+    Arrays.setAll(counts, site -> mix[site] + withdrawn[site]);
+    long[] allowed = fillMix(required, counts);
+    Arrays.setAll(counts, site -> Math.max(0, allowed[site] - mix[site]));
+    return counts;
+  }
+
   /** Returns the sites whose {@code required} records break the rule in {@code mix}. */
   public List<Integer> listSingledOutSites(long[] required, long[] mix, IntPredicate isLive) {
     double[] maxShares = computeMaxShares(required, isLive);

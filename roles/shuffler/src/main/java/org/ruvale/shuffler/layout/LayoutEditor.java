@@ -1,8 +1,13 @@
 package org.ruvale.shuffler.layout;
 
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 
+import com.google.common.collect.FluentIterable;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -10,6 +15,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -18,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.protocol.layout.Bucket;
 import org.ruvale.protocol.layout.Layout;
 import org.ruvale.protocol.layout.LayoutReader;
 import org.ruvale.protocol.layout.RowIds;
@@ -30,6 +37,7 @@ import org.ruvale.protocol.wire.ShufflerPersons;
 import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.shuffler.layout.PersonFinder.Person;
 import org.ruvale.shuffler.ledger.Generation;
+import org.ruvale.shuffler.ledger.LedgerFiles;
 import org.ruvale.shuffler.linkers.ClusterSet;
 import org.ruvale.shuffler.runtime.OrderedTasks;
 
@@ -106,7 +114,9 @@ public final class LayoutEditor implements AutoCloseable {
 
   /**
    * Stores the layout in which {@code clusters} replace the persons that have their rows or a
-   * removed row. A cluster that equals a person leaves that person where it is.
+   * removed row. A cluster that equals a person leaves that person where it is. The records of
+   * undisclosed withdrawals are taken out of the clusters, and out of the persons that none
+   * replaces.
    *
    * @param isComplete whether {@code clusters} have all live records, and so replace all persons,
    *     whatever rows those have
@@ -131,7 +141,9 @@ public final class LayoutEditor implements AutoCloseable {
     try (SegmentWriter writer = new SegmentWriter(files, policy, ledgerFiles)) {
       // Largest first, so that the largest part of a person who splits keeps the id.
       finder.visitClusters(
-          clusters.listLargestFirst(),
+          excludeSerials(
+              clusters.listLargestFirst(),
+              generation.getUndisclosedWithdrawals().listSerials(generation.ledger())),
           (serials, persons) -> {
             Person person = persons.size() == 1 ? persons.getFirst() : null;
             if (person != null
@@ -144,6 +156,9 @@ public final class LayoutEditor implements AutoCloseable {
               writer.addPerson(takePersonId(serials, persons, personsByCorrection), serials);
             }
           });
+      if (!isComplete) {
+        addReducedPersons(personsWithRemovals, removedSerials, ledgerFiles, writer);
+      }
       personsWithRemovals.forEach(this::maskPerson);
       if (isComplete) {
         for (StoredSegment segment : segments) {
@@ -171,6 +186,56 @@ public final class LayoutEditor implements AutoCloseable {
   @Override
   public void close() {
     tasks.close();
+  }
+
+  private static Iterable<int[]> excludeSerials(Iterable<int[]> clusters, BitSet serials) {
+    return serials.isEmpty()
+        ? clusters
+        : FluentIterable.from(clusters)
+            .transform(
+                cluster -> Arrays.stream(cluster).filter(serial -> !serials.get(serial)).toArray())
+            .filter(cluster -> cluster.length > 0);
+  }
+
+  /**
+   * Writes the persons that no cluster has replaced, and that keep a row, without their removed
+   * rows.
+   *
+   * @param personsWithRemovals has each person once for each of its removed rows
+   */
+  private void addReducedPersons(
+      List<Person> personsWithRemovals,
+      int[] removedSerials,
+      List<ShufflerLedgerFile> ledgerFiles,
+      SegmentWriter writer)
+      throws IOException, InterruptedException {
+    Multiset<Person> removals =
+        HashMultiset.create(Iterables.filter(personsWithRemovals, Person::isLive));
+    Map<StoredSegment, List<Person>> personsBySegment =
+        removals.elementSet().stream()
+            .filter(person -> removals.count(person) < person.rowCount())
+            .collect(groupingBy(Person::segment));
+    if (personsBySegment.isEmpty()) {
+      return;
+    }
+    List<BitSet> removedRows = new ArrayList<>();
+    new LedgerFiles(files.getPool(), ledgerFiles)
+        .visitRowIds(removedSerials, (_, rowId) -> RowSets.addRow(removedRows, rowId));
+    for (StoredSegment segment : segments) {
+      BitSet otherPersons = new BitSet();
+      otherPersons.set(0, segment.getPersonCount());
+      long slotCount = 0;
+      for (Person person : personsBySegment.getOrDefault(segment, List.of())) {
+        otherPersons.clear(person.index());
+        slotCount += Bucket.computeSlotCount(person.rowCount() - removals.count(person));
+      }
+      if (slotCount > 0) {
+        writer.addReducedSegment(
+            StoredSegment.describeSegment(segment.getDigest(), otherPersons),
+            slotCount,
+            RowSets.encodeRows(removedRows));
+      }
+    }
   }
 
   /**

@@ -4,7 +4,6 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -94,8 +93,17 @@ public final class SegmentTasks {
       batches.submitTask(() -> resolveRows(request.getClusters(), ledger));
       batches.awaitCompletion();
     }
+    List<BitSet> removedRows = RowSets.decodeRows(request.getRemovedRows());
     for (ShufflerMaskedSegment source : request.getMergedSegmentsList()) {
-      applyMask(readSegment(source.getDigest()), source).forEachPerson(builder::addPerson);
+      applyMask(readSegment(source.getDigest()), source)
+          .forEachPerson((personId, rowIds) ->
+              builder.addPerson(
+                  personId,
+                  removedRows.isEmpty()
+                      ? rowIds
+                      : Arrays.stream(rowIds)
+                          .filter(rowId -> !RowSets.containsRow(removedRows, rowId))
+                          .toArray()));
     }
     return builder.buildBuckets();
   }
@@ -142,15 +150,10 @@ public final class SegmentTasks {
     applyMask(cache.getContent(request.getDigest()), request)
         .forEachPerson((_, rowIds) -> {
           for (long rowId : rowIds) {
-            while (rowsBySite.size() <= RowIds.getSiteIndex(rowId)) {
-              rowsBySite.add(new BitSet());
-            }
-            rowsBySite.get(RowIds.getSiteIndex(rowId)).set(RowIds.getRowIndex(rowId));
+            RowSets.addRow(rowsBySite, rowId);
           }
         });
-    ShufflerRowSets.Builder sets = ShufflerRowSets.newBuilder();
-    rowsBySite.forEach(rows -> sets.addRows(UnsafeByteOperations.unsafeWrap(rows.toByteArray())));
-    return sets.build();
+    return RowSets.encodeRows(rowsBySite);
   }
 
   private ShufflerPersons findPersons(ShufflerPersonRequest request) throws IOException {

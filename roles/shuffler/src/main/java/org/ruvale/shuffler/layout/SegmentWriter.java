@@ -8,6 +8,7 @@ import org.ruvale.protocol.layout.Bucket;
 import org.ruvale.protocol.wire.ShufflerClusters;
 import org.ruvale.protocol.wire.ShufflerLedgerFile;
 import org.ruvale.protocol.wire.ShufflerMaskedSegment;
+import org.ruvale.protocol.wire.ShufflerRowSets;
 import org.ruvale.protocol.wire.ShufflerSegmentRequest;
 import org.ruvale.protocol.wire.ShufflerSegmentSummary;
 import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
@@ -63,6 +64,13 @@ final class SegmentWriter implements AutoCloseable {
       reserveSlots(liveSlotCount);
       request.addMergedSegments(segment);
     }
+  }
+
+  /** Like {@link #addSegment}, without {@code removedRows}, which are the same in each call. */
+  void addReducedSegment(ShufflerMaskedSegment segment, long slotCount, ShufflerRowSets removedRows)
+      throws IOException, InterruptedException {
+    addSegment(segment, slotCount);
+    request.setRemovedRows(removedRows);
   }
 
   long getTotalSlotCount() {

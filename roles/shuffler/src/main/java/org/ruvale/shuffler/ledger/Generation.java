@@ -5,6 +5,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import com.google.protobuf.ByteString;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.ruvale.protocol.mix.CollisionEstimate;
 import org.ruvale.protocol.wire.ControlWatermark;
@@ -171,6 +172,19 @@ public record Generation(ShufflerGeneration state, RecordLedger ledger) {
     return getPosition().getMixCount() > 0
         ? this
         : new Generation(state.toBuilder().setKeyVersion(keyVersion).build(), ledger);
+  }
+
+  public UndisclosedWithdrawals getUndisclosedWithdrawals() {
+    return new UndisclosedWithdrawals(state);
+  }
+
+  /**
+   * Returns this generation with withdrawals that its next view shows to the linkers.
+   *
+   * @param maxCounts by site index; all withdrawals of an absent site are disclosed
+   */
+  public Generation discloseWithdrawals(Map<Integer, Long> maxCounts) {
+    return new Generation(getUndisclosedWithdrawals().discloseOldest(maxCounts), ledger);
   }
 
   /** Undoes whatever was added to the ledger after this position. */

@@ -3,9 +3,11 @@ package org.ruvale.shuffler.ledger;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.ruvale.protocol.wire.ShufflerLedgerFile;
@@ -41,6 +43,18 @@ public record LedgerFiles(ShufflerPool pool, List<ShufflerLedgerFile> files) {
       reads.awaitCompletion();
     }
     return ledger;
+  }
+
+  /** Passes each of any number of {@code serials} to {@code visitor}, with its row id. */
+  public void visitRowIds(int[] serials, BiConsumer<Integer, Long> visitor)
+      throws IOException, InterruptedException {
+    for (List<Integer> batch :
+        Lists.partition(Ints.asList(serials), LedgerWriter.MAX_LOOKUP_TOKENS)) {
+      long[] rowIds = readRowIds(batch.size(), batch::get);
+      for (int index = 0; index < rowIds.length; index++) {
+        visitor.accept(batch.get(index), rowIds[index]);
+      }
+    }
   }
 
   /** Returns the row id of the serial that {@code getSerial} returns for each index. */

@@ -3,16 +3,22 @@ package org.ruvale.shuffler.ledger;
 import com.google.common.collect.ListMultimap;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.ruvale.protocol.layout.RowIds;
 import org.ruvale.protocol.wire.ShufflerFileRequest;
 import org.ruvale.protocol.wire.ShufflerLedgerFile;
 import org.ruvale.protocol.wire.ShufflerLedgerMerge;
 import org.ruvale.protocol.wire.ShufflerLedgerPart;
 import org.ruvale.protocol.wire.ShufflerPreparedMix;
+import org.ruvale.protocol.wire.ShufflerRemovalRange;
 import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
 import org.ruvale.protocol.wire.ShufflerTokens;
 import org.ruvale.shuffler.runtime.OrderedTasks;
@@ -39,6 +45,12 @@ public final class LedgerWriter implements AutoCloseable {
   private final List<ShufflerLedgerPart> unmergedParts = new ArrayList<>();
 
   private final List<Replacements> replacements = new ArrayList<>();
+  private final int storedSerialCount;
+
+  /** The serials of earlier epochs that the mixes withdraw. */
+  private final BitSet withdrawnSerials = new BitSet();
+
+  private final List<ShufflerRemovalRange> withdrawalRanges = new ArrayList<>();
   private int serialCount;
   private int mergeCount;
 
@@ -53,7 +65,8 @@ public final class LedgerWriter implements AutoCloseable {
     files = new ArrayList<>(base.state().getLedgerFilesList());
     merges = new OrderedTasks<>(pool.listLiveShufflers().size(), files::add);
     storedRemovalCount = ledger.getRemovalCount();
-    serialCount = getEnd(files.size()).getEndSerial();
+    storedSerialCount = getEnd(files.size()).getEndSerial();
+    serialCount = storedSerialCount;
   }
 
   /** Gives the rows of {@code mix} the next serials. */
@@ -90,6 +103,7 @@ public final class LedgerWriter implements AutoCloseable {
         part -> files.add(describeFile(part.getDigest(), part.getEndSerial(), storedRemovalCount)));
     LedgerFiles unmerged = new LedgerFiles(pool, List.copyOf(files));
     removeReplacedSerials(unmerged);
+    removeWithdrawnSerials(unmerged);
     long entryCount = (long) serialCount + ledger.getRemovalCount();
     while (keptCount > 0) {
       long lastEnd = countEntries(getEnd(keptCount));
@@ -111,6 +125,11 @@ public final class LedgerWriter implements AutoCloseable {
     }
     merges.awaitCompletion();
     return files;
+  }
+
+  /** Returns the removals of {@link #finishLedger} that withdraw a record of an earlier epoch. */
+  public List<ShufflerRemovalRange> listWithdrawalRanges() {
+    return List.copyOf(withdrawalRanges);
   }
 
   @Override
@@ -141,8 +160,35 @@ public final class LedgerWriter implements AutoCloseable {
       serials.get(new RecordToken(tokens.getTokenHighs(index), tokens.getTokenLows(index))).stream()
           .filter(serial -> serial < mix.firstSerial())
           .max(Comparator.naturalOrder())
-          .ifPresent(serial -> ledger.removeSerial(serial, successor));
+          .filter(serial -> !ledger.isRemoved(serial) && !withdrawnSerials.get(serial))
+          .ifPresent(serial -> {
+            if (successor == RecordLedger.ABSENT && serial < storedSerialCount) {
+              withdrawnSerials.set(serial);
+            } else {
+              ledger.removeSerial(serial, successor);
+            }
+          });
     }
+  }
+
+  /** Removes them after all others and by site, so that each site's are one range. */
+  private void removeWithdrawnSerials(LedgerFiles allFiles)
+      throws IOException, InterruptedException {
+    Map<Integer, IntArrayList> serialsBySite = new TreeMap<>();
+    allFiles.visitRowIds(
+        withdrawnSerials.stream().toArray(),
+        (serial, rowId) ->
+            serialsBySite
+                .computeIfAbsent(RowIds.getSiteIndex(rowId), _ -> new IntArrayList())
+                .add((int) serial));
+    serialsBySite.forEach((site, serials) -> {
+      var range =
+          ShufflerRemovalRange.newBuilder()
+              .setSiteIndex(site)
+              .setFirstRemoval(ledger.getRemovalCount());
+      serials.forEach((int serial) -> ledger.removeSerial(serial, RecordLedger.ABSENT));
+      withdrawalRanges.add(range.setEndRemoval(ledger.getRemovalCount()).build());
+    });
   }
 
   /** Starts to write a file that ends at the current serial. */

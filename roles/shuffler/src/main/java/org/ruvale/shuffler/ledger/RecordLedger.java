@@ -27,6 +27,14 @@ public final class RecordLedger {
     return Arrays.copyOfRange(removals.elements(), start, end);
   }
 
+  public int getRemoval(int index) {
+    return removals.getInt(index);
+  }
+
+  public boolean isRemoved(int serial) {
+    return removedSerials.get(serial);
+  }
+
   public BitSet copyRemovedSerials() {
     return (BitSet) removedSerials.clone();
   }

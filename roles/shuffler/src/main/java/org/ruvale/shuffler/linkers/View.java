@@ -13,15 +13,17 @@ import org.ruvale.protocol.wire.LinkerShards;
 import org.ruvale.protocol.wire.LinkerView;
 import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.shuffler.ledger.Generation;
+import org.ruvale.shuffler.ledger.UndisclosedWithdrawals;
 
 /**
  * An immutable snapshot of a generation's live records, and of the changes whose clusters are to be
- * computed. It does not refer to the ledger, so any thread can use it.
+ * computed. It does not refer to the ledger, so any thread can use it. Undisclosed withdrawals
+ * count as live records.
  */
 public record View(LinkerView message, BitSet removedSerials) {
   /** Returns a view in which every live record is new. */
   public static View createComplete(Generation generation) {
-    return new View(createMessage(generation).build(), generation.ledger().copyRemovedSerials());
+    return new View(createMessage(generation).build(), listRemovedSerials(generation));
   }
 
   /**
@@ -32,10 +34,9 @@ public record View(LinkerView message, BitSet removedSerials) {
   public static View createIncremental(
       Generation generation, ShufflerGeneration previous, long previousViewId) {
     int firstNewSerial = previous.getPosition().getSerialCount();
-    int[] removals =
-        generation
-            .ledger()
-            .getRemovals(previous.getRemovalCount(), generation.state().getRemovalCount());
+    BitSet newIndexes = generation.getUndisclosedWithdrawals().listDisclosedRemovals();
+    newIndexes.andNot(new UndisclosedWithdrawals(previous).listDisclosedRemovals());
+    int[] removals = newIndexes.stream().map(generation.ledger()::getRemoval).toArray();
     // The ledger has withdrawals in site order, which a linker must not see.
     Arrays.sort(removals);
     return new View(
@@ -44,7 +45,13 @@ public record View(LinkerView message, BitSet removedSerials) {
             .addAllNewRemovals(Ints.asList(removals))
             .setBaseViewId(previousViewId)
             .build(),
-        generation.ledger().copyRemovedSerials());
+        listRemovedSerials(generation));
+  }
+
+  private static BitSet listRemovedSerials(Generation generation) {
+    BitSet serials = generation.ledger().copyRemovedSerials();
+    serials.andNot(generation.getUndisclosedWithdrawals().listSerials(generation.ledger()));
+    return serials;
   }
 
   private static LinkerView.Builder createMessage(Generation generation) {

@@ -62,7 +62,7 @@ public record Mixer(
 
   /**
    * Mixes the new rows of an epoch. Each mix has the same fraction of every site's rows. The same
-   * arguments give the same mixes, on any shufflers.
+   * arguments give the same mixes, on any shufflers. The result's new withdrawals are undisclosed.
    */
   public Generation mixRows(RowRange range, ByteString nonce)
       throws IOException, InterruptedException {
@@ -149,6 +149,7 @@ public record Mixer(
         mixes.awaitCompletion();
       }
       state.clearLedgerFiles().addAllLedgerFiles(ledger.finishLedger());
+      state.addAllUndisclosedWithdrawals(ledger.listWithdrawalRanges());
       pipeline.awaitCompletion();
     }
     Failpoints.hit("shuffler.mixes-sent");

@@ -11,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -50,9 +51,11 @@ public record RowRange(
    * What linkers would see of each site: its distinct records, by their last row.
    *
    * @param addedCounts encodings with a record token that the linkers have not seen
-   * @param changedCounts those, and the replaced and withdrawn records, which linkers recognize
+   * @param changedCounts those, and the replaced records, which linkers recognize
+   * @param withdrawnCounts the live records that are withdrawn, which linkers need not see yet
    */
-  public record Composition(List<Long> addedCounts, List<Long> changedCounts) {}
+  public record Composition(
+      List<Long> addedCounts, List<Long> changedCounts, List<Long> withdrawnCounts) {}
 
   public RowRange(Generation base, List<ControlWatermark> end) {
     this(
@@ -86,7 +89,8 @@ public record RowRange(
   public Composition countRecords(EncodingSource source, ShufflerPool pool)
       throws IOException, InterruptedException {
     LedgerFiles ledger = new LedgerFiles(pool, base.state().getLedgerFilesList());
-    Composition composition = new Composition(new ArrayList<>(), new ArrayList<>());
+    base.rollBackLedger();
+    var composition = new Composition(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     // 64 bits of each token. A collision only changes a count by one.
     List<Long2ObjectMap<Boolean>> tokensBySite = new ArrayList<>();
     LongArrayList tokenLows = new LongArrayList();
@@ -94,20 +98,34 @@ public record RowRange(
       tokensBySite.add(readTokens(source, site));
       tokenLows.addAll(tokensBySite.getLast().keySet());
       if (tokenLows.size() >= LedgerWriter.MAX_LOOKUP_TOKENS || site == endRows.size() - 1) {
-        LongSet knownTokens =
-            LongOpenHashSet.toSet(
-                ledger.findSerials(tokenLows).keySet().stream().mapToLong(RecordToken::low));
+        LongSet knownTokens = new LongOpenHashSet();
+        LongSet liveTokens = new LongOpenHashSet();
+        ledger
+            .findSerials(tokenLows)
+            .forEach((token, serial) -> {
+              knownTokens.add(token.low());
+              if (!base.ledger().isRemoved(serial)) {
+                liveTokens.add(token.low());
+              }
+            });
         for (Long2ObjectMap<Boolean> tokens : tokensBySite) {
-          long addedCount =
-              tokens
-                  .keySet()
-                  .longStream()
-                  .filter(token -> !knownTokens.contains(token) && !tokens.get(token))
-                  .count();
-          composition.addedCounts().add(addedCount);
+          long[] encodedTokens =
+              tokens.keySet().longStream().filter(token -> !tokens.get(token)).toArray();
           composition
-              .changedCounts()
-              .add(addedCount + tokens.keySet().longStream().filter(knownTokens::contains).count());
+              .addedCounts()
+              .add(
+                  Arrays.stream(encodedTokens)
+                      .filter(token -> !knownTokens.contains(token))
+                      .count());
+          composition.changedCounts().add((long) encodedTokens.length);
+          composition
+              .withdrawnCounts()
+              .add(
+                  tokens
+                      .keySet()
+                      .longStream()
+                      .filter(token -> tokens.get(token) && liveTokens.contains(token))
+                      .count());
         }
         tokensBySite.clear();
         tokenLows.clear();

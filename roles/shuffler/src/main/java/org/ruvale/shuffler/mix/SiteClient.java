@@ -20,13 +20,16 @@ import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.mix.TransportCipher;
 import org.ruvale.protocol.node.Backoff;
+import org.ruvale.protocol.wire.ControlDeferredRows;
 import org.ruvale.protocol.wire.ControlRegister;
+import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.SiteCiphertextRun;
 import org.ruvale.protocol.wire.SiteCollisionCounts;
 import org.ruvale.protocol.wire.SiteCollisionRequest;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
 import org.ruvale.protocol.wire.SiteKeyRing;
 import org.ruvale.protocol.wire.SiteKeyVersion;
+import org.ruvale.protocol.wire.SiteLiveRowRequest;
 import org.ruvale.protocol.wire.SiteServiceGrpc;
 import org.ruvale.protocol.wire.SiteServiceGrpc.SiteServiceBlockingStub;
 import org.ruvale.shuffler.runtime.HealthMonitor;
@@ -103,6 +106,19 @@ public final class SiteClient implements EncodingSource {
       throw new SiteUnavailableException(site, "it is down, or has just failed a call");
     }
     return callSite(siteIndex, stub -> stub.countCollisions(request));
+  }
+
+  /** Asks a site for the digest of the live rows that an epoch with {@code watermark} must have. */
+  public long computeLiveRowDigest(ControlWatermark watermark)
+      throws SiteUnavailableException, InterruptedException {
+    var request = SiteLiveRowRequest.newBuilder().setEndRow(watermark.getRowCount());
+    for (ControlDeferredRows rows : watermark.getDeferredList()) {
+      request.addExcludedRowsBuilder().setFirstRow(rows.getFirstRow()).setEndRow(rows.getEndRow());
+    }
+    return callSite(
+            network.get().sites().indexOf(watermark.getSite()),
+            stub -> stub.computeLiveRowDigest(request.build()))
+        .getDigest();
   }
 
   private <T> T callSite(int siteIndex, Function<SiteServiceBlockingStub, T> call)

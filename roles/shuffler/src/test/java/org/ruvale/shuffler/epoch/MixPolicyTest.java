@@ -80,6 +80,23 @@ class MixPolicyTest {
         .isEqualTo(parseNumbers(expected));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          # other records | withdrawals | disclosed
+          0 0 0           | 0 0 1       | 0 0 0
+          0 0 0           | 90000 0 0   | 0 0 0
+          6000 3800 200   | 60 38 2     | 60 38 2
+          6000 3800 200   | 0 0 5000    | 0 0 30
+          """)
+  void disclosesWithdrawalsOnlyUpToTheLimit(String mix, String withdrawn, String expected) {
+    MixPolicy policy = new MixPolicy(parseNumbers("600000 380000 20000"), RECENT_ROW_COUNTS, 1);
+    assertThat(policy.fitWithdrawals(parseNumbers(mix), parseNumbers(mix), parseNumbers(withdrawn)))
+        .isEqualTo(parseNumbers(expected));
+  }
+
   @Test
   @ExpectedToFail("A site alone waits without bound, unless it sets a mix delay")
   void publishesALoneSitesBatchWithinAYear() {

@@ -15,11 +15,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
+import org.ruvale.protocol.control.EpochSchedule;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.control.Restores;
 import org.ruvale.protocol.error.ErrorCode;
@@ -51,6 +54,7 @@ public final class BatchCommitter {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
 
   private final String site;
+  private final Supplier<NetworkConfig> network;
   private final SiteSecrets secrets;
   private final ReplicatedStore store;
   private final ControlClient control;
@@ -88,6 +92,7 @@ public final class BatchCommitter {
       LogFollower follower,
       PeerHistoryCheck peerCheck) {
     site = environment.site();
+    network = environment.network();
     secrets = environment.secrets();
     threadCount = environment.threadCount();
     this.store = store;
@@ -158,6 +163,8 @@ public final class BatchCommitter {
                   .addAllRequiredSequences(
                       changes.listRequiredSequences(
                           NetworkState.getWatermark(control.getState().latestEpoch(), site)))
+                  .setHasOnlyWithdrawals(changes.hasOnlyWithdrawals())
+                  .addAllOvertakenSequences(changes.listOvertakenSequences())
                   .setMetadata(uploadDigest),
               batch,
               changes,
@@ -234,7 +241,7 @@ public final class BatchCommitter {
     if (!entry.getMetadata().equals(uploadDigest)) {
       throw refusal;
     }
-    ChangeSet changes = findChanges(batch, entry.getFirstRow());
+    ChangeSet changes = findChanges(batch, entry.getFirstRow(), entry.getOvertakenSequencesList());
     try (FileOutput segment = store.getLocalStore().create(Segment.FORMAT)) {
       changes.writeSegment(segment, threadCount);
       segment.commit(digest -> {
@@ -292,11 +299,16 @@ public final class BatchCommitter {
   }
 
   private ChangeSet findChanges(ParsedBatch batch, long endRow) {
+    EpochSchedule schedule = new EpochSchedule(network.get(), control.getState());
+    return findChanges(batch, endRow, schedule.getStatus(site).getDeferredSequencesList());
+  }
+
+  private ChangeSet findChanges(ParsedBatch batch, long endRow, List<Long> deferredSequences) {
     recordLimit.checkRows(batch.rows(), endRow);
     return new ChangeSet(
         batch,
         new StoredVersions(
-            batch, birthDates.findDefaultDates(batch, endRow), log, index, endRow, threadCount));
+            batch, birthDates.findDefaultDates(batch, endRow), log, index, endRow, deferredSequences, threadCount));
   }
 
   private boolean hasRecordOf(ParsedBatch batch, long firstRow, long endRow) {

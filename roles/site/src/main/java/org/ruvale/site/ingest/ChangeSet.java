@@ -37,6 +37,7 @@ final class ChangeSet {
   private final SortedRows rows;
   private final DefaultBirthDates defaultBirthDates;
   private final List<Long> repeatedSequences;
+  private final List<Long> overtakenSequences;
 
   /** The rows to store, by key. A negative value is the complement of a correction's index. */
   private final IntArrayList changedIndexes = new IntArrayList();
@@ -94,6 +95,7 @@ final class ChangeSet {
             .distinct()
             .sorted()
             .toList();
+    overtakenSequences = versions.listOvertakenSequences();
     errors.checkErrors();
   }
 
@@ -141,6 +143,15 @@ final class ChangeSet {
     return repeatedSequences.stream()
         .filter(sequence -> !NetworkState.containsBatch(published, sequence))
         .toList();
+  }
+
+  /** Returns the deferred batches whose withdrawals are stored again. */
+  List<Long> listOvertakenSequences() {
+    return overtakenSequences;
+  }
+
+  boolean hasOnlyWithdrawals() {
+    return effects.count(Effect.WITHDRAWN) == getRowCount();
   }
 
   DefaultBirthDates getDefaultBirthDates() {

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import org.ruvale.site.ingest.RecordSchema.StoredColumn;
 import org.ruvale.site.input.Header;
 import org.ruvale.site.log.BatchLog;
@@ -30,6 +31,8 @@ final class StoredVersions {
   private final Int2ObjectMap<Map<String, Version>> otherIds = new Int2ObjectOpenHashMap<>();
 
   private final Set<Long> repeatedSequences = ConcurrentHashMap.newKeySet();
+  private final Set<Long> overtakableSequences;
+  private final Set<Long> overtakenSequences = ConcurrentHashMap.newKeySet();
 
   enum Version {
     ABSENT,
@@ -63,15 +66,25 @@ final class StoredVersions {
     }
   }
 
-  /** Compares {@code batch} with the first {@code endRow} rows of the log. */
+  /**
+   * Compares {@code batch} with the first {@code endRow} rows of the log.
+   *
+   * @param deferredSequences the batches whose withdrawals a file of withdrawals alone stores
+   *     again, since it would otherwise wait for them
+   */
   StoredVersions(
       ParsedBatch batch,
       DefaultBirthDates defaultBirthDates,
       BatchLog log,
       RecordIndex index,
       long endRow,
+      List<Long> deferredSequences,
       int threadCount) {
     rows = batch.rows();
+    overtakableSequences =
+        IntStream.range(0, rows.getRowCount()).allMatch(row -> rows.getRow(row).isWithdrawal())
+            ? Set.copyOf(deferredSequences)
+            : Set.of();
     this.defaultBirthDates = defaultBirthDates;
     columns = batch.schema().listStoredColumns();
     versions = new Version[rows.getRowCount()];
@@ -106,6 +119,13 @@ final class StoredVersions {
     return repeatedSequences.stream().sorted().toList();
   }
 
+  /**
+   * Returns those of the deferred sequences with a withdrawal that counts as a change, ascending.
+   */
+  List<Long> listOvertakenSequences() {
+    return overtakenSequences.stream().sorted().toList();
+  }
+
   private void recordVersion(Pair pair) {
     if (pair.hasSameId) {
       versions[pair.index] = pair.version;
@@ -132,11 +152,18 @@ final class StoredVersions {
       }
     }
     compareAges(rowGroup.readValues(columns.getLast().name()), pairs);
+    long sequence = indexed.reference().batch().entry().getSequence();
+    for (Pair pair : pairs) {
+      if (pair.version == Version.WITHDRAWN && overtakableSequences.contains(sequence)) {
+        pair.version = Version.DIFFERENT;
+        overtakenSequences.add(sequence);
+      }
+    }
     if (pairs.stream()
         .anyMatch(pair ->
             pair.version == Version.EQUAL
                 || (pair.version == Version.WITHDRAWN && pair.row.isWithdrawal()))) {
-      repeatedSequences.add(indexed.reference().batch().entry().getSequence());
+      repeatedSequences.add(sequence);
     }
     return pairs;
   }

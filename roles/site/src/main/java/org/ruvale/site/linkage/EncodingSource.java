@@ -32,8 +32,10 @@ import org.ruvale.protocol.wire.SiteCiphertextRun;
 import org.ruvale.protocol.wire.SiteCollisionCounts;
 import org.ruvale.protocol.wire.SiteCollisionRequest;
 import org.ruvale.protocol.wire.SiteEncodingRequest;
+import org.ruvale.protocol.wire.SiteLiveRowRequest;
 import org.ruvale.site.SiteSecrets;
 import org.ruvale.site.log.BatchLog;
+import org.ruvale.site.log.LiveRows;
 import org.ruvale.site.log.RecordIndex;
 import org.ruvale.site.log.RowGroupReference;
 import org.ruvale.site.log.StoredBatch;
@@ -133,6 +135,11 @@ public final class EncodingSource {
     BitSet liveRows = recordIndex.findLiveRows(endRow);
     return new SiteCollisionSource(settings, getNameCounts(endRow))
         .countCollisions(readIdentities(liveRows), liveRows.cardinality());
+  }
+
+  /** Returns the digest of the requested live rows, which the log must hold. */
+  public long computeLiveRowDigest(SiteLiveRowRequest request) {
+    return new LiveRows(log, recordIndex).computeDigest(request);
   }
 
   private NameCounts getNameCounts(long endRow) {

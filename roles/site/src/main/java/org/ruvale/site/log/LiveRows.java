@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.ruvale.protocol.control.LiveRowDigest;
 import org.ruvale.protocol.wire.ControlBatch;
+import org.ruvale.protocol.wire.SiteLiveRowRequest;
 import org.ruvale.site.input.Header;
 import org.ruvale.site.log.RecordIndex.IndexedRowGroup;
 
@@ -40,15 +42,41 @@ public record LiveRows(BatchLog log, RecordIndex index) {
                 index.listRowGroups(coveredRowCount, endRow),
                 index.indexBatch(log.openBatch(entry)).stream())
             .toList();
-    long digest = previous.getLiveRowDigest();
+    return previous.getLiveRowDigest() + sumChanges(covered, added, coveredRowCount, _ -> true);
+  }
+
+  /** Returns the digest of a log that has only the requested rows, which this log must hold. */
+  public long computeDigest(SiteLiveRowRequest request) {
+    BitSet rows = new BitSet();
+    rows.set(0, Math.toIntExact(request.getEndRow()));
+    request
+        .getExcludedRowsList()
+        .forEach(range ->
+            rows.clear(Math.toIntExact(range.getFirstRow()), Math.toIntExact(range.getEndRow())));
+    return sumChanges(
+        List.of(),
+        index.listRowGroups(0, request.getEndRow()).toList(),
+        0,
+        row -> rows.get((int) row));
+  }
+
+  /** Returns what the included rows of {@code added} add to the digest of {@code covered}. */
+  private long sumChanges(
+      List<IndexedRowGroup> covered,
+      List<IndexedRowGroup> added,
+      long coveredRowCount,
+      LongPredicate isIncludedRow) {
+    long digest = 0;
     for (IndexedRowGroup group : added) {
       for (int row = 0; row < group.keys().length; row++) {
-        digest += hashRow(group, row);
+        if (isIncludedRow.test(group.reference().getFirstRow() + row)) {
+          digest += hashRow(group, row);
+        }
       }
     }
     var replacedDigest = new LongAdder();
     visitReplacedRows(
-        covered, added, coveredRowCount, row -> replacedDigest.add(LiveRowDigest.hashRow(row)));
+        covered, added, coveredRowCount, isIncludedRow, row -> replacedDigest.add(LiveRowDigest.hashRow(row)));
     return digest - replacedDigest.sum();
   }
 
@@ -61,7 +89,7 @@ public record LiveRows(BatchLog log, RecordIndex index) {
       visitReplacedRows(
           index.listRowGroups(0, firstRow).toList(),
           index.listRowGroups(firstRow, endRow).toList(),
-          firstRow,
+          firstRow, _ -> true,
           consumer);
     }
   }
@@ -69,7 +97,7 @@ public record LiveRows(BatchLog log, RecordIndex index) {
   private void visitReplacedRows(
       List<IndexedRowGroup> covered,
       List<IndexedRowGroup> added,
-      long coveredRowCount,
+      long coveredRowCount, LongPredicate isIncludedRow,
       LongConsumer consumer) {
     LongSet keys = findRepeatedKeys(covered, added);
     int passCount = Math.ceilDiv(keys.size(), MAX_KEYS_PER_PASS);
@@ -77,7 +105,7 @@ public record LiveRows(BatchLog log, RecordIndex index) {
       int remainder = pass;
       visitSelectedRows(
           Stream.concat(covered.stream(), added.stream()).toList(),
-          coveredRowCount,
+          coveredRowCount, isIncludedRow,
           key -> Math.floorMod(key, passCount) == remainder && keys.contains(key),
           consumer);
     }
@@ -105,7 +133,7 @@ public record LiveRows(BatchLog log, RecordIndex index) {
   private void visitSelectedRows(
       List<IndexedRowGroup> groups,
       long firstAddedRow,
-      LongPredicate isSelected,
+      LongPredicate isIncludedRow, LongPredicate isSelected,
       LongConsumer consumer) {
     Map<String, Long> liveRowsByRecordId = new HashMap<>();
     for (IndexedRowGroup group : groups) {
@@ -118,7 +146,7 @@ public record LiveRows(BatchLog log, RecordIndex index) {
               .readTexts(Header.RECORD_ID, row -> isSelected.test(keys[row]));
       for (int row = 0; row < keys.length; row++) {
         long logRow = group.reference().getFirstRow() + row;
-        if (isSelected.test(keys[row])) {
+        if (isSelected.test(keys[row]) && isIncludedRow.test(logRow)) {
           Long replacedRow =
               group.withdrawals().get(row)
                   ? liveRowsByRecordId.remove(recordIds[row])

@@ -105,7 +105,8 @@ public final class TestSite {
                   log,
                   index,
                   log.getRowCount(),
-                  3));
+                  List.of(),
+3));
       if (changes.getRowCount() == 0) {
         return changes.summarizeBatch();
       }
