@@ -348,6 +348,22 @@ class EpochScheduleTest {
     assertThat(waitForEpoch("registry", repeated)).isEqualTo(epoch + 4);
     assertThat(listLinkedRecordIds(epoch + 4)).contains("r35001").doesNotContain("r35000");
 
+    // A wrong row of a site with a deferred batch is repaired before its publication.
+    for (NodeProcess shuffler : cluster.local.getNodes(Role.SHUFFLER)) {
+      shuffler.kill();
+      shuffler.start(
+          List.of(), List.of("-D" + Failpoints.DIRECTORY_PROPERTY + "=" + cluster.directory));
+    }
+    // The failpoint changes a row of the largest new person.
+    List<String> ids = List.of("same-1", "same-2", "same-3");
+    liveRecordCount += ids.size();
+    String row = ",false,Odile,Vantongeren,1961-03-04,outpatient,2025-03-01\n";
+    JsonNode onePerson = commitRows("registry", String.join(row, ids) + row);
+    cluster.createSiteClient("registry").waitUntilAcknowledged(onePerson, Instant.now().plus(TIMEOUT));
+    Path armedFile = Files.createFile(cluster.directory.resolve("shuffler.row-id"));
+    assertThat(listLinkedRecordIds(publishUsualBatches())).containsAll(ids);
+    assertThat(armedFile).doesNotExist();
+
     // A site's own choice publishes its batches alone.
     assertThat(cluster.runCommand("site policy --site late --mix-delay 0").exitStatus()).isZero();
     assertThat(countLinkedRows(waitForEpoch("late", firstLoad))[3]).isEqualTo(5000);
