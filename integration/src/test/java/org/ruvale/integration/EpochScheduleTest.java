@@ -269,6 +269,40 @@ class EpochScheduleTest {
     assertThat(readLatestEpoch().getKeyVersion()).isEqualTo(keyVersion);
   }
 
+  @Test
+  @Order(Integer.MAX_VALUE - 2)
+  void noMixGivesASiteMoreThanItsShare() throws Exception {
+    long epoch = readLatestEpoch().getNumber();
+    JsonNode equalBatch = ingestBatch("registry", 100);
+    ingestBatch("hospital", 100);
+    ingestBatch("clinic", 100);
+    Thread.sleep(INTERVAL.multipliedBy(2));
+    assertThat(waitForPostponement("mix_singles_out_site").path("sites").toString())
+        .contains("registry");
+    JsonNode deferred = commitBatch("registry", 2001);
+    waitUntil(
+        "a deferred batch", TIMEOUT, () -> fetchReceipt("registry", deferred).has("deferred"));
+    assertThat(publishUsualBatches())
+        .isEqualTo(epoch + 1)
+        .isEqualTo(waitForEpoch("registry", equalBatch));
+
+    // Large batches of the other sites make room for the deferred one, without any consent.
+    commitBatch("hospital", 28_000);
+    commitBatch("clinic", 21_000);
+    assertThat(waitForEpoch("registry", deferred)).isEqualTo(epoch + 2);
+    // The shares of the first loads, and of all other traffic of the two large sites.
+    double[] usualShares = {100.0 / 175, 75.0 / 175, 3.0 / 38, 0};
+    for (long number = epoch + 1; number <= epoch + 2; number++) {
+      long[] previous = countLinkedRows(number - 1);
+      long[] current = countLinkedRows(number);
+      double mixSize = LongStream.of(current).sum() - LongStream.of(previous).sum();
+      for (int site = 0; site < SITES.size(); site++) {
+        assertThat((current[site] - previous[site]) / mixSize)
+            .isBetween(0.0, 1.15 * usualShares[site]);
+      }
+    }
+  }
+
   /** It runs late, because it changes the sites' shares. */
   @Test
   @Order(Integer.MAX_VALUE - 1)
@@ -359,7 +393,9 @@ class EpochScheduleTest {
     liveRecordCount += ids.size();
     String row = ",false,Odile,Vantongeren,1961-03-04,outpatient,2025-03-01\n";
     JsonNode onePerson = commitRows("registry", String.join(row, ids) + row);
-    cluster.createSiteClient("registry").waitUntilAcknowledged(onePerson, Instant.now().plus(TIMEOUT));
+    cluster
+        .createSiteClient("registry")
+        .waitUntilAcknowledged(onePerson, Instant.now().plus(TIMEOUT));
     Path armedFile = Files.createFile(cluster.directory.resolve("shuffler.row-id"));
     assertThat(listLinkedRecordIds(publishUsualBatches())).containsAll(ids);
     assertThat(armedFile).doesNotExist();

@@ -8,12 +8,14 @@ import static org.ruvale.shuffler.TestEncodings.createEncoding;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.Graphs;
 import com.google.common.graph.MutableGraph;
+import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -51,6 +53,8 @@ import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.linkers.ClusterSet;
 import org.ruvale.shuffler.linkers.LinkJob;
 import org.ruvale.shuffler.linkers.LinkerClient;
+import org.ruvale.shuffler.linkers.ShardRepairer;
+import org.ruvale.shuffler.linkers.Shards;
 import org.ruvale.shuffler.linkers.View;
 import org.ruvale.shuffler.mix.Mixer;
 import org.ruvale.shuffler.mix.RowRange;
@@ -433,6 +437,30 @@ class IncrementalLinkageTest {
   }
 
   @Test
+  void shardsOfALinkerThatCannotWriteHaveTwoCopiesElsewhere() throws Exception {
+    try (TestLinkage linkage = new TestLinkage(directory, sites, 3, 200);
+        ShardRepairer repairer = new ShardRepairer(linkage.linkerClient, Duration.ofMillis(100))) {
+      appendRows(new Random(23), 300, 300, 0);
+      linkage.publishDraft(linkage.linkNewRows());
+      linkage.stopLinker("linker-2");
+      Path shardDirectory = linkage.getShardDirectory("linker-2");
+      MoreFiles.deleteRecursively(shardDirectory);
+      linkage.startLinker("linker-2");
+      Files.delete(shardDirectory);
+
+      var position = linkage.generation.getPosition();
+      var expectedMasks = Map.of("linker-1", -1L, "linker-2", 0L, "linker-3", -1L);
+      TestLinkage.waitUntil(() -> repairer.repairShards(position, Set.of()).equals(expectedMasks));
+
+      Files.createDirectory(shardDirectory);
+      TestLinkage.waitUntil(() ->
+          repairer
+              .repairShards(position, Set.of())
+              .equals(Shards.assignShards(linkage.linkerNames)));
+    }
+  }
+
+  @Test
   void refusesToLinkWithoutEveryShard() throws Exception {
     Random random = new Random(11);
     try (TestLinkage linkage = new TestLinkage(directory, sites, 3, 200)) {
@@ -502,6 +530,25 @@ class IncrementalLinkageTest {
           .isBetween(400.0, 600.0);
       TestLinkage.SHUFFLERS.forEach(
           name -> assertThat(directory.resolve(name, "scratch")).isEmptyDirectory());
+    }
+  }
+
+  @Test
+  void uniformShuffleSpreadsTheEncodingsAfterALargeWithdrawal() throws Exception {
+    Random random = new Random(24);
+    try (TestLinkage linkage = new TestLinkage(directory, sites, 2, 400)) {
+      IntStream.range(0, 1000).forEach(id -> sites.appendRow(3 * id, createEncoding(0, 0, random)));
+      linkage.publishDraft(linkage.linkNewRows());
+      IntStream.range(0, 1000).forEach(id -> sites.appendRow(3 * id, null));
+      IntStream.range(3000, 3600).forEach(id -> sites.appendRow(id, createEncoding(0, 0, random)));
+      Generation mixed = linkage.builder.mixer().remixRows(sites.getRange(linkage.generation));
+      assertThat(mixed.getUndisclosedWithdrawals().countWithdrawals(0)).isEqualTo(1000);
+      // A third of the first half is from that site. Consecutive parts would have none there.
+      assertThat(
+              Arrays.stream(linkage.readRowIds(mixed), 1000, 1300)
+                  .filter(rowId -> RowIds.getSiteIndex(rowId) == 0)
+                  .count())
+          .isBetween(60L, 140L);
     }
   }
 

@@ -37,6 +37,12 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
   /** Between the attempts at batches that were acknowledged before the interval was set to 0. */
   private static final Duration UNSCHEDULED_RETRY_INTERVAL = Duration.ofSeconds(5);
 
+  /**
+   * Of a site's rows. Below it, consecutive parts of them could concentrate the site's encodings in
+   * some mixes, as after a large batch of withdrawals.
+   */
+  private static final double MIN_ENCODED_FRACTION = 0.9;
+
   /** What the lease holder does next. */
   sealed interface Decision {}
 
@@ -195,6 +201,7 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
     }
     List<ControlWatermark> watermarks = listWatermarks(selection::listTakenBatches);
     StoredCiphertexts rows = openRows(watermarks);
+    RowRange range = new RowRange(base, watermarks);
     ShufflerPlan.Builder plan = createPlan(watermarks).toBuilder();
     for (int site = 0; site < sites.size(); site++) {
       if (!selection.listTakenBatches(site).isEmpty()) {
@@ -203,10 +210,11 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
       if (disclosed[site] < records.withdrawnCounts()[site]) {
         plan.putMaxDisclosedCounts(site, disclosed[site]);
       }
+      if (changed[site] < MIN_ENCODED_FRACTION * range.countRows(site)) {
+        plan.setShufflesAllRows(true);
+      }
     }
-    return new RowRange(base, watermarks).countRows() > 0
-        ? new Cut(plan.build(), rows)
-        : new Wait();
+    return range.countRows() > 0 ? new Cut(plan.build(), rows) : new Wait();
   }
 
   /**

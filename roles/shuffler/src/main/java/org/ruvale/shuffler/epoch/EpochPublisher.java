@@ -240,9 +240,9 @@ public final class EpochPublisher {
         builder
             .mixer()
             .withSource(cut.source(), () -> recordPlan(plan, planner.backlog().getState()));
+    RowRange range = new RowRange(base, plan.getWatermarksList());
     Generation mixed =
-        mixer
-            .mixRows(new RowRange(base, plan.getWatermarksList()), plan.getNonce())
+        (plan.getShufflesAllRows() ? mixer.remixRows(range) : mixer.mixRows(range, plan.getNonce()))
             .discloseWithdrawals(plan.getMaxDisclosedCountsMap());
     context.status().recordPhase("mix", mixStartNanos);
 

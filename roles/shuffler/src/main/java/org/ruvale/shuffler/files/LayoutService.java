@@ -48,7 +48,7 @@ public final class LayoutService extends LayoutServiceGrpc.LayoutServiceImplBase
       MappedFile file = mapOwnFile(request.getDigest());
       new FileStream(file.getPayload(), file::close, observer).startSending();
     } catch (IOException | IllegalArgumentException e) {
-      sendNotFound(observer, e);
+      sendFailure(observer, request.getDigest(), e);
     }
   }
 
@@ -58,7 +58,7 @@ public final class LayoutService extends LayoutServiceGrpc.LayoutServiceImplBase
     try {
       new FileStream(MemorySegment.ofArray(readRanges(request)), () -> {}, observer).startSending();
     } catch (IOException | IllegalArgumentException e) {
-      sendNotFound(observer, e);
+      sendFailure(observer, request.getDigest(), e);
     }
   }
 
@@ -99,8 +99,13 @@ public final class LayoutService extends LayoutServiceGrpc.LayoutServiceImplBase
     }
   }
 
-  private static void sendNotFound(StreamObserver<?> observer, Exception cause) {
-    observer.onError(Status.NOT_FOUND.withDescription(cause.getMessage()).asRuntimeException());
+  /** NOT_FOUND from all shufflers ends a paid query, so a read error must not give it. */
+  private void sendFailure(StreamObserver<?> observer, ByteString digest, Exception cause) {
+    Status status = Status.INVALID_ARGUMENT;
+    if (cause instanceof IOException) {
+      status = files.isLocalCopyLost(digest) ? Status.NOT_FOUND : Status.UNAVAILABLE;
+    }
+    observer.onError(status.withDescription(cause.getMessage()).asRuntimeException());
   }
 
   /** Sends a file as fast as the client reads it. gRPC serializes the calls to its methods. */

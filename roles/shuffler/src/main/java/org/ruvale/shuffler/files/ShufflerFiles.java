@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.grpc.BindableService;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -124,6 +125,16 @@ public final class ShufflerFiles implements LayoutFileSource {
 
   public boolean containsFile(ByteString digest) {
     return localStore.contains(getFileName(digest));
+  }
+
+  /** Returns whether this node's copy is absent or corrupt, and not merely unreadable now. */
+  boolean isLocalCopyLost(ByteString digest) {
+    try {
+      var _ = localStore.verify(getFileName(digest));
+      return false;
+    } catch (IOException e) {
+      return e instanceof NoSuchFileException || e instanceof CorruptFileException;
+    }
   }
 
   public MappedFile mapFile(ByteString digest) throws IOException {

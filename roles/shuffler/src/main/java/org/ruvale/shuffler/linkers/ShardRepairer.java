@@ -27,6 +27,9 @@ public final class ShardRepairer implements AutoCloseable {
   private final TaskGroup tasks = new TaskGroup();
   private final Map<String, Future<?>> copyTasks = new ConcurrentHashMap<>();
 
+  /** The time of the first failed copy to each linker that has lacked a shard ever since. */
+  private final Map<String, Long> failingSinceNanos = new ConcurrentHashMap<>();
+
   /** Creates a repairer; a linker keeps its shards while it is down for {@code gracePeriod}. */
   public ShardRepairer(LinkerClient linkers, Duration gracePeriod) {
     this.linkers = linkers;
@@ -42,11 +45,7 @@ public final class ShardRepairer implements AutoCloseable {
   public Map<String, Long> repairShards(LinkerPosition position, Set<Long> otherGenerations)
       throws IOException, InterruptedException {
     Map<String, Long> currentMasks = linkers.locateShards(position);
-    Map<String, Long> assignedMasks =
-        Shards.assignShards(
-            linkers.linkerNames().get().stream()
-                .filter(linker -> linkers.health().getDowntime(linker).compareTo(gracePeriod) < 0)
-                .toList());
+    Map<String, Long> assignedMasks = assignShards(currentMasks);
     long incompleteMask = 0;
     for (Map.Entry<String, Long> assignment : assignedMasks.entrySet()) {
       String linker = assignment.getKey();
@@ -80,6 +79,33 @@ public final class ShardRepairer implements AutoCloseable {
     return currentMasks;
   }
 
+  /**
+   * Returns each linker's shards. One whose copies have failed for the grace period, as on a full
+   * disk, keeps its own and retries them; until it has all, the others also hold two copies of
+   * each.
+   */
+  private Map<String, Long> assignShards(Map<String, Long> currentMasks) {
+    List<String> members =
+        linkers.linkerNames().get().stream()
+            .filter(linker -> linkers.health().getDowntime(linker).compareTo(gracePeriod) < 0)
+            .toList();
+    Map<String, Long> masks = Shards.assignShards(members);
+    failingSinceNanos
+        .keySet()
+        .removeIf(linker ->
+            (masks.getOrDefault(linker, 0L) & ~currentMasks.getOrDefault(linker, 0L)) == 0);
+    long nowNanos = System.nanoTime();
+    List<String> writableMembers =
+        members.stream()
+            .filter(linker ->
+                nowNanos - failingSinceNanos.getOrDefault(linker, nowNanos)
+                    <= gracePeriod.toNanos())
+            .toList();
+    Shards.assignShards(writableMembers)
+        .forEach((linker, mask) -> masks.merge(linker, mask, (own, added) -> own | added));
+    return masks;
+  }
+
   private int copyShards(
       LinkerPosition position, String target, long missingMask, Map<String, Long> currentMasks) {
     int copiedCount = 0;
@@ -103,6 +129,7 @@ public final class ShardRepairer implements AutoCloseable {
           copiedCount++;
         } catch (StatusRuntimeException e) {
           LOGGER.warn("Copy of shard {} to {} failed: {}", shard, target, e.getMessage());
+          failingSinceNanos.putIfAbsent(target, System.nanoTime());
           break;
         }
       }

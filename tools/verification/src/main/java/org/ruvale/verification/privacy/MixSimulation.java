@@ -9,6 +9,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -85,15 +86,27 @@ final class MixSimulation {
 
   /** Runs a year, in which the first registry sends a backfill of half its rows. */
   Outcome simulateYear() {
-    int backfillSite = Math.max(0, Iterables.indexOf(sites, MixSimulation::isRegistry));
+    int site = Math.max(0, Iterables.indexOf(sites, MixSimulation::isRegistry));
+    return simulateYear(site, BACKFILL_DAY, () -> committed[site] / 2);
+  }
+
+  /** Runs a year that starts with the first load of {@code lateSite}, which has no mix delay. */
+  Outcome simulateLateFirstLoad(int lateSite) {
+    long rowCount = committed[lateSite];
+    committed[lateSite] = 0;
+    return simulateYear(lateSite, 0, () -> rowCount);
+  }
+
+  private Outcome simulateYear(
+      int backfillSite, int backfillDay, LongSupplier getBackfillRowCount) {
     List<BitSet> outageDays = Stream.generate(this::drawOutageDays).limit(sites.size()).toList();
     ListMultimap<Integer, Long> unsentRowCounts = ArrayListMultimap.create();
     for (int day = 0; day < DAY_COUNT; day++) {
       int today = day;
       IntPredicate isLive = site -> !outageDays.get(site).get(today);
-      if (day == BACKFILL_DAY) {
+      if (day == backfillDay) {
         backfillSequence = nextSequence;
-        sendBatch(backfillSite, committed[backfillSite] / 2, day);
+        sendBatch(backfillSite, getBackfillRowCount.getAsLong(), day);
       }
       for (int site = 0; site < sites.size(); site++) {
         unsentRowCounts.put(site, drawRowCount(site, day, scenario.dailyRowCount()));

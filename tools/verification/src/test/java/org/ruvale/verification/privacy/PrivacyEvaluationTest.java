@@ -88,12 +88,23 @@ class PrivacyEvaluationTest {
             .filter(year -> year.scenario().equals(scenario))
             .findFirst()
             .orElseThrow();
-    assertThat(daily.maxDeferredDays()).isLessThan(2 * 28);
+    assertThat(daily.maxDeferredDays()).isLessThanOrEqualTo(28);
     assertThat(daily.registries())
         .hasSize(3)
         .allSatisfy((_, result) -> {
           assertThat(result.ratio()).isBetween(1.0, 1.5);
           assertThat(result.meanRatio()).isBetween(1.0, 1.5);
+          assertThat(result.nearlyCertain()).isZero();
+        });
+  }
+
+  @Test
+  void lateFirstLoadIsNotAttributedWithoutConsent() {
+    assertThat(report.mixes().lateFirstLoads())
+        .hasSize(3)
+        .allSatisfy((_, load) -> {
+          MixInference.Result result = requireNonNull(load.methods().get("deferred"));
+          assertThat(result.ratio()).isBetween(1.0, 1.5);
           assertThat(result.nearlyCertain()).isZero();
         });
   }

@@ -1,0 +1,32 @@
+package org.ruvale.shuffler.epoch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.ruvale.protocol.wire.LinkerPosition;
+import org.ruvale.protocol.wire.ShufflerGeneration;
+import org.ruvale.shuffler.ledger.Generation;
+import org.ruvale.shuffler.ledger.RecordLedger;
+
+class BackgroundLinkageTest {
+  @ParameterizedTest
+  @CsvSource({
+    "1000000, 150000, 0, false",
+    "1000000, 250000, 0, true",
+    "1000000, 250000, 100000, false",
+    "490000000, 40000000, 0, false",
+    "501000000, 51000000, 0, true",
+    "501000000, 1000, 0, false"
+  })
+  void purgesAFifthOfDisclosedRemovalsOrBeforeTheLimitOfSerials(
+      int serialCount, int removalCount, int undisclosedCount, boolean expected) {
+    var state =
+        ShufflerGeneration.newBuilder()
+            .setPosition(LinkerPosition.newBuilder().setSerialCount(serialCount))
+            .setRemovalCount(removalCount);
+    state.addUndisclosedWithdrawalsBuilder().setEndRemoval(undisclosedCount);
+    Generation generation = new Generation(state.build(), new RecordLedger());
+    assertThat(BackgroundLinkage.findPurgeReason(generation).isPresent()).isEqualTo(expected);
+  }
+}
