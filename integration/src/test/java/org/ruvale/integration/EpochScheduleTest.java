@@ -146,10 +146,11 @@ class EpochScheduleTest {
         .containsExactly(before[0], before[1] - 2500, before[2], 0);
     assertThat(fetchUndisclosedCount(epoch + 1)).isEqualTo(2500);
 
-    // They postpone no mix, which takes them up to 1.15 times the site's share of about 39%.
+    // They postpone no mix. The site's usual share is at most 75/175, and 1.15 times that allows
+    // 22.
     ingestBatch("hospital", 100);
     assertThat(waitForEpoch("clinic", ingestBatch("clinic", 75))).isEqualTo(epoch + 2);
-    assertThat(2500 - fetchUndisclosedCount(epoch + 2)).isBetween(1, 12);
+    assertThat(2500 - fetchUndisclosedCount(epoch + 2)).isBetween(1, 22);
 
     assertThat(cluster.runCommand("site policy --site clinic --mix-delay 0").exitStatus()).isZero();
     assertThat(fetchUndisclosedCount(waitForEpoch("clinic", ingestBatch("clinic", 1)))).isZero();

@@ -98,7 +98,7 @@ class MixPolicyTest {
   }
 
   @Test
-  @ExpectedToFail("A site alone waits without bound, unless it sets a mix delay")
+  @ExpectedToFail("A lone site's additions wait without bound, unless it sets a mix delay")
   void publishesALoneSitesBatchWithinAYear() {
     long[] mix = {0, 0, 1};
     MixPolicy policy = new MixPolicy(parseNumbers("600000 380000 20000"), RECENT_ROW_COUNTS, 365);

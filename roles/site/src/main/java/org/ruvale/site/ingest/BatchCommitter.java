@@ -308,7 +308,13 @@ public final class BatchCommitter {
     return new ChangeSet(
         batch,
         new StoredVersions(
-            batch, birthDates.findDefaultDates(batch, endRow), log, index, endRow, deferredSequences, threadCount));
+            batch,
+            birthDates.findDefaultDates(batch, endRow),
+            log,
+            index,
+            endRow,
+            deferredSequences,
+            threadCount));
   }
 
   private boolean hasRecordOf(ParsedBatch batch, long firstRow, long endRow) {

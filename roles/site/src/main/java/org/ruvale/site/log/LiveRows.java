@@ -76,7 +76,11 @@ public record LiveRows(BatchLog log, RecordIndex index) {
     }
     var replacedDigest = new LongAdder();
     visitReplacedRows(
-        covered, added, coveredRowCount, isIncludedRow, row -> replacedDigest.add(LiveRowDigest.hashRow(row)));
+        covered,
+        added,
+        coveredRowCount,
+        isIncludedRow,
+        row -> replacedDigest.add(LiveRowDigest.hashRow(row)));
     return digest - replacedDigest.sum();
   }
 
@@ -89,7 +93,8 @@ public record LiveRows(BatchLog log, RecordIndex index) {
       visitReplacedRows(
           index.listRowGroups(0, firstRow).toList(),
           index.listRowGroups(firstRow, endRow).toList(),
-          firstRow, _ -> true,
+          firstRow,
+          _ -> true,
           consumer);
     }
   }
@@ -97,7 +102,8 @@ public record LiveRows(BatchLog log, RecordIndex index) {
   private void visitReplacedRows(
       List<IndexedRowGroup> covered,
       List<IndexedRowGroup> added,
-      long coveredRowCount, LongPredicate isIncludedRow,
+      long coveredRowCount,
+      LongPredicate isIncludedRow,
       LongConsumer consumer) {
     LongSet keys = findRepeatedKeys(covered, added);
     int passCount = Math.ceilDiv(keys.size(), MAX_KEYS_PER_PASS);
@@ -105,7 +111,8 @@ public record LiveRows(BatchLog log, RecordIndex index) {
       int remainder = pass;
       visitSelectedRows(
           Stream.concat(covered.stream(), added.stream()).toList(),
-          coveredRowCount, isIncludedRow,
+          coveredRowCount,
+          isIncludedRow,
           key -> Math.floorMod(key, passCount) == remainder && keys.contains(key),
           consumer);
     }
@@ -133,7 +140,8 @@ public record LiveRows(BatchLog log, RecordIndex index) {
   private void visitSelectedRows(
       List<IndexedRowGroup> groups,
       long firstAddedRow,
-      LongPredicate isIncludedRow, LongPredicate isSelected,
+      LongPredicate isIncludedRow,
+      LongPredicate isSelected,
       LongConsumer consumer) {
     Map<String, Long> liveRowsByRecordId = new HashMap<>();
     for (IndexedRowGroup group : groups) {

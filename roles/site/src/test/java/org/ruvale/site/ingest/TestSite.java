@@ -106,7 +106,7 @@ public final class TestSite {
                   index,
                   log.getRowCount(),
                   List.of(),
-3));
+                  3));
       if (changes.getRowCount() == 0) {
         return changes.summarizeBatch();
       }
