@@ -15,7 +15,7 @@ Revoking all tokens in every restore would be simpler, but would lock out every 
 The independent test of this fix found three gaps, now closed: a skipped node's late copy reopened a budget that `--exhaust-budgets`
 had closed; a recovered raise undid an exhaustion on the restored control; and projects of release 0.2.0 had no copy.
 
-A command that is given while no worker or gateway runs has no second copy until one starts.
+For a command that is given while no worker or gateway runs, see [the administrator's copy](bug-restore-loses-unjournaled-revocation.md).
 
 **Tests.** `RestoreStateTest.recoversRevocationsExhaustionsGrantsAndEndedPinsInAnyOrder`, the tests after it, and `RestoreTest`.
 

@@ -109,14 +109,16 @@ fetch_schema <- function(client) {
 
 retry_while_overloaded <- function(client, text, epoch, timeout) {
   deadline <- get_time() + timeout
+  is_outcome_unknown <- FALSE
   repeat {
-    outcome <- tryCatch(submit_query(client, text, epoch, timeout), ruvale_overloaded = identity)
-    if (!inherits(outcome, "ruvale_overloaded")) {
+    outcome <- tryCatch(submit_query(client, text, epoch, timeout), ruvale_refusal = identity)
+    if (!inherits(outcome, "ruvale_refusal")) {
       return(outcome)
     }
+    is_outcome_unknown <- is_outcome_unknown || isTRUE(outcome$problem[["outcome_unknown"]])
     timeout <- deadline - get_time() - outcome$retry_delay_seconds
-    if (outcome$retry_delay_seconds == 0 || timeout <= 0) {
-      stop(outcome)
+    if (outcome$code != "overloaded" || outcome$retry_delay_seconds == 0 || timeout <= 0) {
+      stop(if (is_outcome_unknown) add_possible_debit(outcome) else outcome)
     }
     Sys.sleep(outcome$retry_delay_seconds)
   }
@@ -151,12 +153,10 @@ mark_unknown_outcome <- function(error, query_id, deadline) {
     if (!may_be_admitted || !is.null(error$problem[["debited"]])) {
       return(error)
     }
-    error$problem[c("debited", "outcome_unknown")] <- TRUE
   } else if (!is.null(query_id) && get_time() > deadline) {
     error$message <- paste("query", query_id, "did not finish within its timeout")
   }
-  error$message <- paste0(error$message, ". The query may be debited; if so, repeating it is free")
-  error
+  add_possible_debit(error)
 }
 
 format_query <- function(query) {

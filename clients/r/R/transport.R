@@ -20,6 +20,8 @@ send_request <- function(client, path, body = NULL, timeout = 0, method = NULL) 
   attempt_timeout <- initial_timeout_seconds
   outcome <- simpleError("timeout")
   is_refusal <- FALSE
+  has_abandoned_copy <- FALSE
+  request <- list(body = body, method = method, key = create_idempotency_key())
   repeat {
     delay <- retry_delay_seconds
     for (gateway in client$gateways) {
@@ -29,15 +31,18 @@ send_request <- function(client, path, body = NULL, timeout = 0, method = NULL) 
       }
       timeouts <- list(idle = attempt_timeout, total = deadline - start)
       url <- paste0(gateway, path)
-      outcome <- tryCatch(send_to_gateway(client, url, body, method, timeouts), error = identity)
+      outcome <- tryCatch(send_to_gateway(client, url, request, timeouts), error = identity)
       if (!inherits(outcome, "error")) {
         return(outcome)
       }
       is_refusal <- inherits(outcome, "ruvale_refusal")
       if (is_refusal && !outcome$code %in% gateway_failure_codes) {
-        stop(outcome)
+        # The ledger has no entry of such a refusal, so it would admit a late copy of the request.
+        is_unrecorded <- outcome$code == "overloaded" && is.null(outcome$problem[["debited"]])
+        stop(if (has_abandoned_copy && is_unrecorded) add_possible_debit(outcome) else outcome)
       }
       if (is_refusal || get_time() - start > max_immediate_failure_seconds) {
+        has_abandoned_copy <- TRUE
         last_contact <- get_time()
       }
       delay <- max(delay, outcome$retry_delay_seconds)
@@ -59,7 +64,7 @@ send_request <- function(client, path, body = NULL, timeout = 0, method = NULL) 
 }
 
 # `timeouts` has the seconds without progress, `idle`, and those of the whole transfer, `total`.
-send_to_gateway <- function(client, url, body, method, timeouts) {
+send_to_gateway <- function(client, url, request, timeouts) {
   handle <- curl::new_handle(
     cainfo = client$ca_certificate,
     followlocation = FALSE,
@@ -78,13 +83,14 @@ send_to_gateway <- function(client, url, body, method, timeouts) {
     handle,
     Authorization = paste("Bearer", client$token),
     `Content-Type` = "application/yaml",
+    `Idempotency-Key` = request$key,
     Prefer = paste0("wait=", wait_seconds)
   )
-  if (!is.null(body)) {
-    curl::handle_setopt(handle, copypostfields = charToRaw(enc2utf8(body)))
+  if (!is.null(request$body)) {
+    curl::handle_setopt(handle, copypostfields = charToRaw(enc2utf8(request$body)))
   }
-  if (!is.null(method)) {
-    curl::handle_setopt(handle, customrequest = method)
+  if (!is.null(request$method)) {
+    curl::handle_setopt(handle, customrequest = request$method)
   }
   response <- curl::curl_fetch_memory(url, handle)
   text <- rawToChar(response$content)
@@ -95,6 +101,23 @@ send_to_gateway <- function(client, url, body, method, timeouts) {
     stop(create_refusal(document, headers[["retry-after"]]))
   }
   list(status = response$status_code, headers = headers, document = document)
+}
+
+# R's random numbers would repeat after set.seed(), and a draw would change the caller's stream.
+create_idempotency_key <- function() {
+  paste0(basename(tempfile("")), format(Sys.time(), "-%Y%m%d%H%M%OS6"))
+}
+
+# Adds to `error` that the query may be debited, unless it reports a debit already.
+add_possible_debit <- function(error) {
+  if (isTRUE(error$problem[["debited"]])) {
+    return(error)
+  }
+  if (inherits(error, "ruvale_refusal")) {
+    error$problem[c("debited", "outcome_unknown")] <- TRUE
+  }
+  error$message <- paste0(error$message, ". The query may be debited; if so, repeating it is free")
+  error
 }
 
 create_refusal <- function(problem, retry_after) {

@@ -17,6 +17,7 @@ from urllib.parse import quote, urlencode
 import pandas as pd
 
 from ruvale.errors import (
+    UNKNOWN_OUTCOME_SUFFIX,
     GatewayUnreachableError,
     OverloadedError,
     RefusalError,
@@ -28,7 +29,6 @@ from ruvale.transport import GATEWAY_FAILURE_CODES, Response, Transport
 Query = str | os.PathLike[str] | Mapping[str, Any]
 """A query as YAML or JSON text, as the path of a file, or as a mapping."""
 
-_UNKNOWN_OUTCOME_SUFFIX = ". The query may be debited; if so, repeating it is free"
 _ATTRITION_COLUMNS = ["step", "count", "excluded", "warning"]
 _HISTORY_COLUMNS = [
     "query_id",
@@ -138,12 +138,17 @@ class Client:
 
     def _retry_while_overloaded(self, text: str, epoch: int | None, timeout: float) -> Response:
         deadline = time.monotonic() + timeout
+        is_outcome_unknown = False
         while True:
             try:
                 return self._submit_query(text, epoch, timeout)
-            except OverloadedError as refusal:
+            except RefusalError as refusal:
+                is_outcome_unknown |= refusal.problem.get("outcome_unknown", False)
                 timeout = deadline - time.monotonic() - refusal.retry_delay_seconds
-                if refusal.retry_delay_seconds == 0 or timeout <= 0:
+                is_overloaded = isinstance(refusal, OverloadedError)
+                if not is_overloaded or refusal.retry_delay_seconds == 0 or timeout <= 0:
+                    if is_outcome_unknown:
+                        refusal.mark_outcome_unknown()
                     raise
                 time.sleep(refusal.retry_delay_seconds)
 
@@ -162,15 +167,14 @@ class Client:
                 response = self._transport.send_request(path, None, deadline - time.monotonic())
         except RefusalError as refusal:
             # Such a refusal says nothing of an earlier attempt, which a gateway may have admitted.
-            problem = refusal.problem
-            if "debited" not in problem and (query_id or refusal.code in GATEWAY_FAILURE_CODES):
-                detail = problem.get("detail", "") + _UNKNOWN_OUTCOME_SUFFIX
-                problem.update(debited=True, outcome_unknown=True, detail=detail)
+            may_be_admitted = query_id or refusal.code in GATEWAY_FAILURE_CODES
+            if may_be_admitted and "debited" not in refusal.problem:
+                refusal.mark_outcome_unknown()
             raise
         except GatewayUnreachableError as error:
             is_late = query_id and time.monotonic() > deadline
             cause = f"query {query_id} did not finish within its timeout" if is_late else error
-            raise GatewayUnreachableError(f"{cause}{_UNKNOWN_OUTCOME_SUFFIX}") from error
+            raise GatewayUnreachableError(f"{cause}{UNKNOWN_OUTCOME_SUFFIX}") from error
         return response
 
 

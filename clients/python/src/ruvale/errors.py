@@ -2,6 +2,8 @@
 
 from typing import Any
 
+UNKNOWN_OUTCOME_SUFFIX = ". The query may be debited; if so, repeating it is free"
+
 
 class ResultWarning(UserWarning):
     """A released result has a null estimate, or may be biased; the message says why."""
@@ -28,6 +30,12 @@ class RefusalError(RuvaleError):
 
     def __str__(self) -> str:
         return f"{self.code}: {self.problem.get('detail', '')}"
+
+    def mark_outcome_unknown(self) -> None:
+        """Add that the query may be debited, unless the problem reports a debit already."""
+        if not self.problem.get("debited"):
+            detail = self.problem.get("detail", "") + UNKNOWN_OUTCOME_SUFFIX
+            self.problem.update(debited=True, outcome_unknown=True, detail=detail)
 
 
 class InvalidQueryError(RefusalError):

@@ -6,6 +6,7 @@ import random
 import ssl
 import time
 import urllib.request
+import uuid
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -63,6 +64,9 @@ class Transport:
         deadline = last_contact + timeout + _RESPONSE_TIMEOUT_SECONDS
         socket_timeout = _INITIAL_SOCKET_TIMEOUT_SECONDS
         failure: Exception | None = None
+        headers = {**self._headers, "Idempotency-Key": str(uuid.uuid4())}
+        data = None if body is None else body.encode()
+        has_abandoned_copy = False
         while True:
             delay = _RETRY_DELAY_SECONDS
             for gateway in self._gateways:
@@ -70,16 +74,17 @@ class Transport:
                 if start >= deadline:
                     break
                 try:
+                    url = gateway.rstrip("/") + path
+                    request = urllib.request.Request(url, data, headers, method=method)
                     return self._send_to_gateway(
-                        gateway.rstrip("/") + path,
-                        body,
-                        method,
-                        min(socket_timeout, deadline - start),
-                        deadline,
+                        request, min(socket_timeout, deadline - start), deadline
                     )
                 except RefusalError as refusal:
                     if refusal.code not in GATEWAY_FAILURE_CODES:
+                        if has_abandoned_copy:
+                            _mark_unrecorded_refusal(refusal)
                         raise
+                    has_abandoned_copy = True
                     failure = refusal
                     delay = max(delay, refusal.retry_delay_seconds)
                     last_contact = time.monotonic()
@@ -91,6 +96,7 @@ class Transport:
                 ) as error:
                     failure = error
                     if time.monotonic() - start > _MAX_IMMEDIATE_FAILURE_SECONDS:
+                        has_abandoned_copy = True
                         last_contact = time.monotonic()
                 self._gateways = sorted(self._gateways, key=gateway.__eq__)
             now = time.monotonic()
@@ -103,10 +109,8 @@ class Transport:
         raise GatewayUnreachableError(f"no answer from {self._gateways}: {failure}") from failure
 
     def _send_to_gateway(
-        self, url: str, body: str | None, method: str | None, timeout: float, deadline: float
+        self, request: urllib.request.Request, timeout: float, deadline: float
     ) -> Response:
-        data = None if body is None else body.encode()
-        request = urllib.request.Request(url, data, self._headers, method=method)
         with self._opener.open(request, timeout=timeout) as response:
             # `timeout` limits each read, not their sum.
             content = bytearray()
@@ -119,3 +123,9 @@ class Transport:
             retry_after = response.headers.get("Retry-After", "")
             raise create_refusal(document, int(retry_after) if retry_after.isdecimal() else 0)
         return Response(response.status, response.headers, document)
+
+
+def _mark_unrecorded_refusal(refusal: RefusalError) -> None:
+    """The ledger has no entry of such a refusal, so it would admit a late copy of the request."""
+    if refusal.code == "overloaded" and "debited" not in refusal.problem:
+        refusal.mark_outcome_unknown()

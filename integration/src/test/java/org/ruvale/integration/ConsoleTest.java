@@ -578,6 +578,18 @@ class ConsoleTest {
   }
 
   @Test
+  void offersNoFreeRunOfAQueryThatIsOnlyReserved() {
+    Object label =
+        browser.driver.executeAsyncScript(
+            """
+            const estimate = {free: true, debited: false, epsilon: 2};
+            import("/console/budget.js").then(budget => arguments[0](budget.formatCost(estimate)));
+            """);
+
+    assertThat(label).isEqualTo("for epsilon 2");
+  }
+
+  @Test
   void disablesRunAfterARevocation() throws Exception {
     browser.driver.executeScript("sessionStorage.setItem('token', 'ruvale_revoked')");
 

@@ -314,6 +314,44 @@ class GatewayApiTest {
   }
 
   @Test
+  void lateCopyOfARefusedSubmissionCostsNothing() throws Exception {
+    String query = createQuery(1, "0.25");
+    EXECUTORS[0].beforeDebit = GatewayApiTest::failSite;
+    assertThat(submitCopy(0, query, "first").getCode()).isEqualTo("503 site_unavailable");
+
+    assertThat(submitCopy(1, query, "first").getCode()).isEqualTo("503 site_unavailable");
+
+    assertBudget("0", "0");
+    assertThat(submitCopy(1, createQuery(2, "0.5"), "first").getCode()).isEqualTo("200 released");
+    assertThat(submitCopy(1, query, "second").getCode()).isEqualTo("200 released");
+    assertThat(submitCopy(0, query, "first").getCode()).isEqualTo("200 released");
+    assertBudget("0.75", "0");
+  }
+
+  @Test
+  void lateCopiesNeitherRestartACancelledQueryNorCancelARestartedOne() throws Exception {
+    String query = createQuery(1, "1");
+    var inputs = new CompletableFuture<Void>();
+    EXECUTORS[0].beforeDebit = inputs::join;
+    String location = submitCopy(0, query, "submission", 1).getHeader("Location");
+    HttpRequest.Builder cancellation =
+        createRequest(1, location, 0).header("Idempotency-Key", "cancellation").DELETE();
+    assertThat(formatFields(submitQuery(1, query, "?dry_run=true", 0).json(), "free", "debited"))
+        .isEqualTo("free=true debited=false");
+    assertThat(sendRequest(cancellation).getCode()).isEqualTo("200 query_cancelled");
+
+    assertThat(submitCopy(1, query, "submission").getCode()).isEqualTo("410 query_cancelled");
+    assertBudget("0", "0");
+
+    assertThat(submitCopy(0, query, "restart", 1).getCode()).isEqualTo("202 running");
+    sendRequest(cancellation);
+    inputs.complete(null);
+    assertThat(getPath(0, location, 20).getCode()).isEqualTo("200 released");
+    assertThat(submitQuery(1, query, "?dry_run=true", 0).json().path("debited").asBoolean())
+        .isTrue();
+  }
+
+  @Test
   void defectAfterDebitEndsTheQuery() throws Exception {
     EXECUTORS[0].afterDebit =
         () -> {
@@ -526,6 +564,19 @@ class GatewayApiTest {
     return sendRequest(
         createRequest(gateway, getProjectPath() + "/queries" + parameters, waitSeconds)
             .header("Content-Type", query.startsWith("{") ? "application/json" : "application/yaml")
+            .POST(HttpRequest.BodyPublishers.ofString(query)));
+  }
+
+  private Reply submitCopy(int gateway, String query, String idempotencyKey) throws Exception {
+    return submitCopy(gateway, query, idempotencyKey, 20);
+  }
+
+  private Reply submitCopy(int gateway, String query, String idempotencyKey, int waitSeconds)
+      throws Exception {
+    return sendRequest(
+        createRequest(gateway, getProjectPath() + "/queries", waitSeconds)
+            .header("Content-Type", "application/yaml")
+            .header("Idempotency-Key", idempotencyKey)
             .POST(HttpRequest.BodyPublishers.ofString(query)));
   }
 

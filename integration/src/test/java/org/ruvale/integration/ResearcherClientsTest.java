@@ -1,5 +1,6 @@
 package org.ruvale.integration;
 
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -294,10 +295,29 @@ class ResearcherClientsTest {
   }
 
   @Test
+  void clientsKeyTheCopiesOfARequestAndReportOneThatTheLedgerMayStillAdmit() throws Exception {
+    // The first responses are for a client that is still starting, as above.
+    String[] codes = {DISCONNECT, DISCONNECT, "unavailable", "overloaded", "site_unavailable"};
+
+    checkEveryClient(client -> {
+      List<String> keys =
+          runOnScriptedGateway(
+                  client, "site_unavailable: scripted. " + POSSIBLE_DEBIT_MESSAGE, codes)
+              .listIdempotencyKeys();
+      assertThat(keys).hasSize(codes.length).doesNotContainNull();
+      assertThat(keys.subList(0, 4)).containsOnly(keys.getFirst()).doesNotContain(keys.getLast());
+    });
+  }
+
+  @Test
   void clientsRetryAnOverloadedQueryUntilItsTimeout() throws Exception {
+    // The keys count the submissions, without the copies that a starting client repeats.
     checkEveryClient(client ->
-        assertThat(listRetryIntervals(client, "overloaded: scripted", "overloaded"))
-            .hasSizeBetween(2, QUERY_TIMEOUT_SECONDS / 2 + 1));
+        assertThat(
+                Set.copyOf(
+                    runOnScriptedGateway(client, "overloaded: scripted", "overloaded")
+                        .listIdempotencyKeys()))
+            .hasSizeBetween(3, QUERY_TIMEOUT_SECONDS / 2));
   }
 
   @Test
@@ -378,8 +398,13 @@ class ResearcherClientsTest {
     }
   }
 
-  /** Runs a query at a gateway that refuses with {@code codes}, until {@code expectedError}. */
   private static List<Duration> listRetryIntervals(
+      Client client, String expectedError, String... codes) throws Exception {
+    return runOnScriptedGateway(client, expectedError, codes).listRequestIntervals();
+  }
+
+  /** Runs a query at a gateway that refuses with {@code codes}, until {@code expectedError}. */
+  private static ScriptedGateway runOnScriptedGateway(
       Client client, String expectedError, String... codes) throws Exception {
     try (var gateway = new ScriptedGateway(cluster.local.getNode("gateway-1"), codes)) {
       Profile profile =
@@ -388,7 +413,7 @@ class ResearcherClientsTest {
       profile.saveProjectToken(PROJECT, "token");
       Files.copy(cluster.local.getProfile().getCaCertificateFile(), profile.getCaCertificateFile());
       assertThat(runQuery(client, profile.directory(), Map.of())).contains(expectedError);
-      return gateway.listRequestIntervals();
+      return gateway;
     }
   }
 

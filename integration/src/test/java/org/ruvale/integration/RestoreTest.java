@@ -83,6 +83,8 @@ class RestoreTest {
     cluster.createProject("later", new BigDecimal("5")).runQuery(createQuery("B", 2));
     runCommand("project revoke revoked --member token-1");
     runCommand("project exhaust exhausted");
+    // As if another administrator had given these commands, only the nodes' journals have them.
+    deleteDirectory(cluster.local.getProfile().directory().resolve("restrictions"));
     runCommand("site policy --site north --deny denied");
     TestCluster.waitUntil(
         "a replica stores the policy",

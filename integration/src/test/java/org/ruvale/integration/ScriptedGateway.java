@@ -38,6 +38,7 @@ final class ScriptedGateway implements AutoCloseable {
   static final String SLOW_TRANSFER = "slow_transfer";
 
   private final List<Long> requestNanos = new CopyOnWriteArrayList<>();
+  private final List<String> idempotencyKeys = new CopyOnWriteArrayList<>();
   private final HttpsServer server;
   private final List<String> codes;
 
@@ -74,10 +75,15 @@ final class ScriptedGateway implements AutoCloseable {
         .toList();
   }
 
+  List<String> listIdempotencyKeys() {
+    return idempotencyKeys;
+  }
+
   private void refuseRequest(HttpExchange exchange) throws IOException {
     exchange.getRequestBody().readAllBytes();
     String code = codes.get(Math.min(requestNanos.size(), codes.size() - 1));
     requestNanos.add(System.nanoTime());
+    idempotencyKeys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
     if (code.equals(DISCONNECT)) {
       throw new IOException("the script closes the connection");
     }

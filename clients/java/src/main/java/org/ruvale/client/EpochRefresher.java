@@ -3,9 +3,15 @@ package org.ruvale.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
@@ -15,6 +21,9 @@ import tools.jackson.databind.JsonNode;
  * #confirmDelivery}, so that a rerun after a failure returns the result that is already paid for.
  */
 public record EpochRefresher(Profile profile, String project, GatewayClient client) {
+  /** The content of a file in {@code pending/}. Release 0.2.0 wrote no {@code queryId}. */
+  private record PendingRefresh(Path file, long epoch, String queryId) {}
+
   /** With {@code options.dryRun()}, reports on the same epoch and changes no file. */
   public QueryResponse runQuery(
       String query, QueryOptions options, Consumer<JsonNode> reportProgress)
@@ -24,7 +33,8 @@ public record EpochRefresher(Profile profile, String project, GatewayClient clie
       return client.runQuery(query, options, reportProgress);
     }
     if (!options.dryRun()) {
-      Profile.replaceFile(getPendingFile(query), Long.toString(epoch));
+      storePendingRefresh(
+          query, epoch, previewQuery(query, options, epoch).path("query_id").asString());
     }
     try {
       return client.runQuery(query, options.withEpoch(epoch), reportProgress);
@@ -39,19 +49,29 @@ public record EpochRefresher(Profile profile, String project, GatewayClient clie
 
   /** Records that the user has received the result of {@code query} at {@code epoch}. */
   public void confirmDelivery(String query, long epoch) throws IOException {
-    if (readPendingEpoch(query) == epoch) {
+    if (readPendingRefresh(getPendingFile(query))
+        .filter(pending -> pending.epoch() == epoch)
+        .isPresent()) {
       Files.deleteIfExists(getPendingFile(query));
     }
   }
 
-  /** Returns the pending epoch if the ledger has a debit for it, else the newest, or 0 if none. */
+  /**
+   * Returns the epoch of a pending refresh of this query, in any formatting, if the ledger has a
+   * debit for it; else the newest epoch, or 0 if none.
+   */
   private long selectEpoch(String query, QueryOptions options)
       throws IOException, InterruptedException {
-    long pendingEpoch = readPendingEpoch(query);
-    if (pendingEpoch != 0) {
-      var dryRun = new QueryOptions(pendingEpoch, true, options.timeout());
-      if (client.runQuery(query, dryRun, _ -> {}).parseBody().path("free").asBoolean(false)) {
-        return pendingEpoch;
+    Map<Long, JsonNode> previews = new HashMap<>();
+    for (PendingRefresh pending : listPendingRefreshes()) {
+      if (!previews.containsKey(pending.epoch())) {
+        previews.put(pending.epoch(), previewQuery(query, options, pending.epoch()));
+      }
+      JsonNode preview = previews.get(pending.epoch());
+      if (preview.path("free").asBoolean(false)
+          && (pending.file().equals(getPendingFile(query))
+              || pending.queryId().equals(preview.path("query_id").asString()))) {
+        return pending.epoch();
       }
     }
     long latestEpoch = client.fetchLatestEpoch();
@@ -64,16 +84,56 @@ public record EpochRefresher(Profile profile, String project, GatewayClient clie
     return latestEpoch;
   }
 
-  private long readPendingEpoch(String query) throws IOException {
-    try {
-      return Long.parseLong(Files.readString(getPendingFile(query)));
-    } catch (NoSuchFileException e) {
-      return 0;
+  private JsonNode previewQuery(String query, QueryOptions options, long epoch)
+      throws IOException, InterruptedException {
+    return client
+        .runQuery(query, new QueryOptions(epoch, true, options.timeout()), _ -> {})
+        .parseBody();
+  }
+
+  /**
+   * Replaces the file of another formatting of the query, which {@link #confirmDelivery} would
+   * miss.
+   */
+  private void storePendingRefresh(String query, long epoch, String queryId) throws IOException {
+    Path file = getPendingFile(query);
+    Profile.replaceFile(file, epoch + " " + queryId);
+    for (PendingRefresh pending : listPendingRefreshes()) {
+      if (pending.queryId().equals(queryId) && !pending.file().equals(file)) {
+        Files.deleteIfExists(pending.file());
+      }
     }
+  }
+
+  private List<PendingRefresh> listPendingRefreshes() throws IOException {
+    List<PendingRefresh> refreshes = new ArrayList<>();
+    // The pattern excludes the temporary files of Profile.replaceFile.
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(getPendingDirectory(), "[!.]*")) {
+      for (Path file : files) {
+        readPendingRefresh(file).ifPresent(refreshes::add);
+      }
+    } catch (NoSuchFileException e) {
+      return List.of();
+    }
+    return refreshes;
+  }
+
+  private static Optional<PendingRefresh> readPendingRefresh(Path file) throws IOException {
+    try {
+      String[] fields = Files.readString(file).split(" ", 2);
+      return Optional.of(
+          new PendingRefresh(file, Long.parseLong(fields[0]), fields.length > 1 ? fields[1] : ""));
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    }
+  }
+
+  private Path getPendingDirectory() {
+    return profile.directory().resolve("pending");
   }
 
   private Path getPendingFile(String query) {
     UUID name = UUID.nameUUIDFromBytes((project + "\n" + query).getBytes(UTF_8));
-    return profile.directory().resolve("pending").resolve(name.toString());
+    return getPendingDirectory().resolve(name.toString());
   }
 }

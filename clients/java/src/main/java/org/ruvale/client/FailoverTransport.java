@@ -53,6 +53,7 @@ final class FailoverTransport {
     Instant lastContact = Instant.now();
     Instant nextRoundStart = lastContact;
     int index = preferredIndex.get();
+    boolean hasAbandonedCopy = false;
     for (int attempt = 1; ; attempt++) {
       URI server = servers.get(index);
       Instant attemptStart = Instant.now();
@@ -66,14 +67,19 @@ final class FailoverTransport {
       } catch (IOException failure) {
         if (failure instanceof RefusalException refusal
             && !SERVER_FAILURE_CODES.contains(refusal.getCode())) {
-          throw failure;
+          // The ledger does not record this refusal, so it would admit a late copy.
+          throw hasAbandonedCopy && refusal.isOverloaded() && !refusal.getProblem().has("debited")
+              ? refusal.markOutcomeUnknown()
+              : refusal;
         }
         Instant now = Instant.now();
         if (failure instanceof RefusalException refusal) {
           lastContact = now;
+          hasAbandonedCopy = true;
           nextRoundStart = getLater(nextRoundStart, now.plus(refusal.getRetryDelay()));
         } else if (now.isAfter(attemptStart.plus(MAX_IMMEDIATE_FAILURE_TIME))) {
           lastContact = now;
+          hasAbandonedCopy = true;
         }
         Instant nextAttemptStart = now;
         if (attempt % servers.size() == 0) {

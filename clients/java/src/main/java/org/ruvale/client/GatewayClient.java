@@ -11,6 +11,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -58,15 +59,17 @@ public final class GatewayClient {
       throws IOException, InterruptedException {
     Instant deadline = Instant.now().plus(options.timeout());
     Duration timeout = options.timeout();
+    boolean isOutcomeUnknown = false;
     while (true) {
       try {
         return submitQuery(query, options.withTimeout(timeout), reportProgress);
       } catch (RefusalException refusal) {
         Duration delay = refusal.getRetryDelay();
         timeout = Duration.between(Instant.now(), deadline).minus(delay);
-        boolean isOverloaded = refusal.getCode().equals("overloaded") && delay.isPositive();
+        isOutcomeUnknown |= refusal.isOutcomeUnknown();
+        boolean isOverloaded = refusal.isOverloaded() && delay.isPositive();
         if (!isOverloaded || !options.retryOverloaded() || !timeout.isPositive()) {
-          throw refusal;
+          throw isOutcomeUnknown ? refusal.markOutcomeUnknown() : refusal;
         }
         reportProgress.accept(refusal.getProblem());
         Thread.sleep(delay);
@@ -169,6 +172,7 @@ public final class GatewayClient {
   private HttpRequest.Builder createRequest() {
     return HttpRequest.newBuilder()
         .header("Authorization", "Bearer " + token)
+        .header("Idempotency-Key", UUID.randomUUID().toString())
         .header("Prefer", "wait=" + WAIT_SECONDS)
         .timeout(RESPONSE_TIMEOUT);
   }

@@ -42,8 +42,22 @@ public final class RefusalException extends IOException {
     }
   }
 
-  /** Returns this refusal with the fields that a gateway sends if it cannot reach the ledger. */
+  boolean isOverloaded() {
+    return getCode().equals("overloaded");
+  }
+
+  boolean isOutcomeUnknown() {
+    return problem.path("outcome_unknown").asBoolean(false);
+  }
+
+  /**
+   * Returns this refusal with the fields that a gateway sends if it cannot reach the ledger, unless
+   * it reports a debit already.
+   */
   RefusalException markOutcomeUnknown() {
+    if (problem.path("debited").asBoolean(false)) {
+      return this;
+    }
     return new RefusalException(
         httpStatus,
         retryDelay,

@@ -82,6 +82,21 @@ class GatewayClientTest {
   }
 
   @Test
+  void refreshOfAReformattedQueryFindsItsDebitAndOtherQueriesDoNot() throws Exception {
+    EpochRefresher refresher = createRefresher();
+    nextRefusal = "{\"code\":\"aggregator_unavailable\",\"retryable\":true,\"debited\":true}";
+    assertThatThrownBy(() -> refreshQuery(refresher))
+        .hasMessageContaining("aggregator_unavailable");
+    latestEpoch = 6;
+
+    assertThat(refreshQuery(refresher, "{}\n")).isEqualTo(5);
+    assertThat(debitedEpochs).containsExactly(5);
+    assertThat(refreshQuery(refresher, "{\"other\":1}")).isEqualTo(6);
+    refresher.confirmDelivery("{}\n", 5);
+    assertThat(refreshQuery(refresher)).isEqualTo(6);
+  }
+
+  @Test
   void refreshUsesTheNewestEpochAfterARefusalWithoutADebit() throws Exception {
     EpochRefresher refresher = createRefresher();
     nextRefusal = "{\"code\":\"site_unavailable\",\"retryable\":true,\"debited\":false}";
@@ -118,7 +133,15 @@ class GatewayClientTest {
   }
 
   private static int refreshQuery(EpochRefresher refresher) throws Exception {
-    return refresher.runQuery("{}", QueryOptions.DEFAULT, _ -> {}).parseBody().get("epoch").asInt();
+    return refreshQuery(refresher, "{}");
+  }
+
+  private static int refreshQuery(EpochRefresher refresher, String query) throws Exception {
+    return refresher
+        .runQuery(query, QueryOptions.DEFAULT, _ -> {})
+        .parseBody()
+        .get("epoch")
+        .asInt();
   }
 
   private EpochRefresher createRefresher() throws IOException {
@@ -139,7 +162,13 @@ class GatewayClientTest {
     }
     int epoch = Integer.parseInt(uri.replaceAll(".*epoch=", ""));
     if (uri.contains("dry_run=true")) {
-      sendResponse(exchange, 200, "{\"free\":" + debitedEpochs.contains(epoch) + "}");
+      // Like a query id, this one ignores the formatting.
+      String identity = new String(exchange.getRequestBody().readAllBytes(), UTF_8).strip();
+      sendResponse(
+          exchange,
+          200,
+          "{\"free\":%b,\"query_id\":\"%d-%d\"}"
+              .formatted(debitedEpochs.contains(epoch), identity.hashCode(), epoch));
       return;
     }
     String refusal = nextRefusal;

@@ -86,7 +86,7 @@ final class ProjectCommand {
   void exhaustBudget(@Mixin Target target, @Mixin OutputOption output) throws IOException {
     try (AdminClient admin = target.profile.connectAdmin()) {
       output.printDocument(
-          AuditEntries.describeProject(admin.getProjects().exhaustBudget(target.name)));
+          AuditEntries.describeProject(admin.getRestrictions().exhaustBudget(target.name)));
     }
   }
 
@@ -135,7 +135,7 @@ final class ProjectCommand {
       try (AdminClient admin = target.profile.connectAdmin()) {
         entry =
             AuditEntries.describeQuery(
-                admin.getProjects().cancelQuery(target.name, new QueryId(queryId)));
+                admin.getProjects().cancelQuery(target.name, new QueryId(queryId), ""));
       }
     } else {
       entry = target.profile.connectGateway(target.name).cancelQuery(queryId);
@@ -169,7 +169,7 @@ final class ProjectCommand {
           String member)
       throws IOException {
     try (AdminClient admin = target.profile.connectAdmin()) {
-      admin.getProjects().revokeTokens(target.name, member);
+      admin.getRestrictions().revokeTokens(target.name, member);
     }
   }
 
@@ -177,7 +177,8 @@ final class ProjectCommand {
   void showProject(@Mixin Target target, @Mixin OutputOption output)
       throws IOException, InterruptedException {
     Profile profile = target.profile.readProfile();
-    if (profile.hasProjectToken(target.name)) {
+    // An administrator's own token may be revoked, as after `restore finish --exhaust-budgets`.
+    if (profile.hasProjectToken(target.name) && !AdminClient.hasCertificate(profile)) {
       output.printDocument(target.profile.connectGateway(target.name).fetchProject());
       return;
     }

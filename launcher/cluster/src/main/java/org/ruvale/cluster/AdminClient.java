@@ -68,6 +68,10 @@ public final class AdminClient implements AutoCloseable {
     return new ProjectClient(control);
   }
 
+  public ProjectRestrictions getRestrictions() {
+    return new ProjectRestrictions(profile.directory().resolve("restrictions"), getProjects());
+  }
+
   /** Creates a project, and saves a token for it in the profile. */
   public void createProject(String project, BigDecimal epsilon, BigDecimal delta)
       throws IOException {

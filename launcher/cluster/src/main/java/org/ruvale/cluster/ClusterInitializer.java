@@ -109,11 +109,14 @@ final class ClusterInitializer {
     return nodes;
   }
 
-  private List<NodeDescriptor> assignAddresses(List<NodeDescriptor> nodes) {
+  private List<NodeDescriptor> assignAddresses(List<NodeDescriptor> nodes) throws IOException {
     int port =
         options.firstPort != null
             ? options.firstPort
-            : PortAllocator.allocateRange(nodes.size() * NodeDescriptor.PORT_COUNT);
+            : PortAllocator.reserveRange(
+                nodes.size() * NodeDescriptor.PORT_COUNT,
+                PortAllocator.RESERVATION_DIRECTORY,
+                directory);
     Map<String, Integer> assignedCounts = new HashMap<>();
     List<NodeDescriptor> assigned = new ArrayList<>();
     for (NodeDescriptor node : nodes) {

@@ -129,6 +129,9 @@ public record RestoreProcedure(AdminClient admin) {
                       .formatted(String.join(", ", progress.outdatedWorkers())))
               + "Give --exhaust-budgets to count every budget as spent and to revoke every token");
     }
+    if (progress.phase().equals("collecting")) {
+      admin.getRestrictions().repeatLostRestrictions();
+    }
     advancePhase(
         ControlAdvanceRestore.newBuilder()
             .setPhase(Phase.PUBLISHING)

@@ -46,6 +46,20 @@ public final class ControlDigests {
     return finishDigest(startDigest("query-text", ByteString.copyFromUtf8(canonicalText)));
   }
 
+  /**
+   * Identifies the copies of a client's request for {@code content}; empty if {@code
+   * idempotencyKey} is.
+   */
+  public static ByteString hashClientRequest(String idempotencyKey, String content) {
+    return idempotencyKey.isEmpty()
+        ? ByteString.EMPTY
+        : finishDigest(
+            startDigest(
+                "client-request",
+                ByteString.copyFromUtf8(idempotencyKey),
+                ByteString.copyFromUtf8(content)));
+  }
+
   /** Returns the 32 hexadecimal digits that identify a query. */
   public static QueryId computeQueryId(
       String project, ByteString identityDigest, EpochNumber epoch) {

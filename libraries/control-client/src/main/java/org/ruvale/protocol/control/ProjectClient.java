@@ -73,9 +73,17 @@ public record ProjectClient(ControlClient control) {
     return executeCommand(ControlRequest.newBuilder().setPinEpoch(pin));
   }
 
-  /** Ends the query if it is open, and returns its ledger entry either way. */
-  public ControlQuery cancelQuery(String project, QueryId queryId) {
-    var cancel = ControlCancelQuery.newBuilder().setProject(project).setQueryId(queryId.text());
+  /**
+   * Ends the query if it is open, and returns its ledger entry either way.
+   *
+   * @param idempotencyKey that of the client's request, or empty
+   */
+  public ControlQuery cancelQuery(String project, QueryId queryId, String idempotencyKey) {
+    var cancel =
+        ControlCancelQuery.newBuilder()
+            .setProject(project)
+            .setQueryId(queryId.text())
+            .setRequestDigest(ControlDigests.hashClientRequest(idempotencyKey, queryId.text()));
     control.executeOrderedCommand(ControlRequest.newBuilder().setCancelQuery(cancel));
     return control.getQuery(queryId);
   }

@@ -37,11 +37,18 @@ record Admission(Transaction transaction, ControlLogEntry entry, long logIndex) 
 
   ControlQuery admitQuery(ControlAdmitQuery request) {
     checkRequest(request);
-    Projects projects = new Projects(transaction);
-    ControlProject project = projects.authenticateCredential(request.getCredential());
+    ControlProject project =
+        new Projects(transaction).authenticateCredential(request.getCredential());
     if (entry.getFormatVersion() == 1) {
       return replayVersion1(request, project);
     }
+    return new ClientRequests(transaction, logIndex)
+        .applyOnce(
+            project.getName(), request.getRequestDigest(), () -> findOrAddQuery(request, project));
+  }
+
+  private ControlQuery findOrAddQuery(ControlAdmitQuery request, ControlProject project) {
+    Projects projects = new Projects(transaction);
     QueryTable queries = new QueryTable(transaction);
     ByteString identity = QueryTable.getIdentityDigest(request.getQuery());
     List<ControlQuery> submissions =
@@ -215,6 +222,7 @@ record Admission(Transaction transaction, ControlLogEntry entry, long logIndex) 
     Checks.checkSize("title", query.getTitleBytes().size(), MAX_TITLE_BYTES);
     Checks.checkSize("plan_digest", query.getPlanDigest().size(), MAX_DIGEST_BYTES);
     Checks.checkSize("identity_digest", query.getIdentityDigest().size(), MAX_DIGEST_BYTES);
+    Checks.checkSize("request_digest", request.getRequestDigest().size(), MAX_DIGEST_BYTES);
     Checks.checkRequest(
         request.getTimeoutMillis() > 0 && request.getTimeoutMillis() <= MAX_TIMEOUT_MILLIS,
         "timeout_millis is %d; it must be from 1 to %d",

@@ -2,7 +2,6 @@ package org.ruvale.control.state;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.StringValue;
 import com.google.protobuf.UInt64Value;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,9 +20,6 @@ import org.ruvale.protocol.wire.ControlUpdate;
 /** The replicated state: applies each log entry once and deterministically, and answers reads. */
 public final class ControlState implements AutoCloseable {
   public static final int FORMAT_VERSION = 3;
-
-  /** A retry within this many later commands gets the first response. */
-  private static final int REMEMBERED_COMMAND_COUNT = 1 << 16;
 
   private static final String POSITION_KEY = "position";
   private static final String FORMAT_KEY = "format-version";
@@ -135,7 +131,7 @@ public final class ControlState implements AutoCloseable {
       response = ControlResponse.newBuilder().setError(refusal.getError());
     }
     if (earlier.isEmpty()) {
-      rememberResponse(transaction, responseKey, response.build(), logIndex);
+      transaction.putRecentMessage("response-slot/", logIndex, responseKey, response.build());
     }
     ControlPosition position =
         ControlPosition.newBuilder().setIndex(logIndex).setProposer(entry.getProposer()).build();
@@ -194,17 +190,6 @@ public final class ControlState implements AutoCloseable {
       response.setPosition(view.position());
     }
     return response.setLatestEpoch(view.network().latestEpoch().getNumber()).build();
-  }
-
-  /** Stores a response in a ring of slots, which evicts the oldest one. */
-  private static void rememberResponse(
-      Transaction transaction, String responseKey, ControlResponse response, long logIndex) {
-    String slotKey = "response-slot/" + logIndex % REMEMBERED_COMMAND_COUNT;
-    transaction
-        .findMessage(slotKey, StringValue.parser())
-        .ifPresent(evicted -> transaction.deleteMessage(evicted.getValue()));
-    transaction.putMessage(slotKey, StringValue.of(responseKey));
-    transaction.putMessage(responseKey, response);
   }
 
   /** Returns the index of the last command of {@code proposer} in this history, or 0. */

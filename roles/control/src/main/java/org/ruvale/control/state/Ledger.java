@@ -120,7 +120,7 @@ record Ledger(Transaction transaction, QueryTable queries) {
     for (ControlQuery query : queries.listOpenQueries()) {
       Optional<ControlError> expiry = findExpiry(query, entry);
       if (expiry.isPresent()) {
-        closeQuery(query, expiry.get(), entry.getTimeMillis());
+        closeQuery(queries.getQuery(query.getId()), expiry.get(), entry.getTimeMillis());
         expired = true;
       } else {
         pinnedEpochs.add(query.getEpoch());

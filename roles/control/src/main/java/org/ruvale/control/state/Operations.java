@@ -2,6 +2,7 @@ package org.ruvale.control.state;
 
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
 
+import org.ruvale.protocol.wire.ControlCancelQuery;
 import org.ruvale.protocol.wire.ControlFindBatch;
 import org.ruvale.protocol.wire.ControlListBatches;
 import org.ruvale.protocol.wire.ControlLogEntry;
@@ -74,7 +75,15 @@ record Operations(Transaction transaction) {
       case ADOPT_QUERY -> respondWith(ledger.adoptQuery(request.getAdoptQuery(), caller, time));
       case DEBIT_QUERY -> respondWith(ledger.debitQuery(request.getDebitQuery()));
       case REFUND_QUERY -> respondWith(ledger.refundQuery(request.getRefundQuery(), time));
-      case CANCEL_QUERY -> respondWith(ledger.cancelQuery(request.getCancelQuery(), time));
+      case CANCEL_QUERY -> {
+        ControlCancelQuery cancel = request.getCancelQuery();
+        yield respondWith(
+            new ClientRequests(transaction, logIndex)
+                .applyOnce(
+                    cancel.getProject(),
+                    cancel.getRequestDigest(),
+                    () -> ledger.cancelQuery(cancel, time)));
+      }
       case STORE_RESULT -> respondWith(ledger.storeResult(request.getStoreResult(), time));
       case ADVANCE_RESTORE -> {
         restore.advancePhase(request.getAdvanceRestore(), entry, logIndex);
@@ -132,9 +141,7 @@ record Operations(Transaction transaction) {
           respondWith(
               new Admission(transaction, ControlLogEntry.getDefaultInstance(), 0)
                   .admitQuery(request.getPreviewQuery()));
-      case LIST_OPEN_QUERIES ->
-          response.addAllQueries(
-              queries.listOpenQueries().stream().map(Operations::omitText).toList());
+      case LIST_OPEN_QUERIES -> response.addAllQueries(queries.listOpenQueries());
       default -> throw new IllegalStateException("Unknown read " + request.getOperationCase());
     };
   }
@@ -160,12 +167,8 @@ record Operations(Transaction transaction) {
             .setLease(new LinkageLease(transaction).getLease());
   }
 
-  private static ControlResponse.Builder respondWith(ControlQuery query) {
-    return ControlResponse.newBuilder().addQueries(omitText(query));
-  }
-
   /** A text can be large, and control remembers the responses to recent commands. */
-  private static ControlQuery omitText(ControlQuery query) {
-    return query.toBuilder().clearText().build();
+  private static ControlResponse.Builder respondWith(ControlQuery query) {
+    return ControlResponse.newBuilder().addQueries(QueryTable.omitText(query));
   }
 }

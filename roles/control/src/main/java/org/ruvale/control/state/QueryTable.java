@@ -22,6 +22,7 @@ record QueryTable(Transaction transaction) {
   private static final int MAX_PAGE_SIZE = 100;
   private static final int MAX_PAGE_BYTES = 2 << 20;
   private static final int SCAN_SIZE = 256;
+  private static final String OPEN_SUMMARY_PREFIX = "open-query-summary/";
 
   /** A project keeps its newest refusals up to this size, which makes at most 1,024. */
   private static final long MAX_REFUSAL_BYTES = 4 << 20;
@@ -66,8 +67,19 @@ record QueryTable(Transaction transaction) {
     return query;
   }
 
+  /** Omits the texts, of which thousands of 1 MiB can be open. */
   List<ControlQuery> listOpenQueries() {
-    return scanQueries("open-query/", Integer.MAX_VALUE);
+    return transaction.scanMessages("open-query/", StringValue.parser()).stream()
+        .map(id ->
+            transaction
+                .findMessage(OPEN_SUMMARY_PREFIX + id.getValue(), ControlQuery.parser())
+                // A checkpoint before format version 3 has no summaries.
+                .orElseGet(() -> omitText(getQuery(id.getValue()))))
+        .toList();
+  }
+
+  static ControlQuery omitText(ControlQuery query) {
+    return query.toBuilder().clearText().build();
   }
 
   /** Returns the entries of one identity that are not refused, from the newest epoch down. */
@@ -118,11 +130,15 @@ record QueryTable(Transaction transaction) {
 
   private void addToIndexes(ControlQuery query) {
     listIndexKeys(query).forEach(key -> transaction.putMessage(key, StringValue.of(query.getId())));
+    if (QueryStates.isOpen(query)) {
+      transaction.putMessage(OPEN_SUMMARY_PREFIX + query.getId(), omitText(query));
+    }
     countRefusalBytes(query, 1);
   }
 
   private void removeFromIndexes(ControlQuery query) {
     listIndexKeys(query).forEach(transaction::deleteMessage);
+    transaction.deleteMessage(OPEN_SUMMARY_PREFIX + query.getId());
     countRefusalBytes(query, -1);
   }
 

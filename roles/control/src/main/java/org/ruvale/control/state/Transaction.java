@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import com.google.protobuf.StringValue;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -14,6 +15,8 @@ import org.ruvale.protocol.wire.ControlUpdate;
 
 /** The reads and buffered writes of one request. A refused command's writes are discarded. */
 final class Transaction {
+  private static final int RECENT_COMMAND_COUNT = 1 << 16;
+
   private final StateStore store;
   private final Map<String, Optional<byte[]>> writes = new HashMap<>();
   private final ControlUpdate.Builder update = ControlUpdate.newBuilder();
@@ -54,6 +57,18 @@ final class Transaction {
 
   void putMessage(String key, MessageLite message) {
     writes.put(key, Optional.of(message.toByteArray()));
+  }
+
+  /**
+   * Stores a message for at least 65,536 log entries, in the ring of slots under {@code
+   * slotPrefix}, and deletes the slot's previous message.
+   */
+  void putRecentMessage(String slotPrefix, long logIndex, String key, MessageLite message) {
+    String slotKey = slotPrefix + logIndex % RECENT_COMMAND_COUNT;
+    findMessage(slotKey, StringValue.parser())
+        .ifPresent(evicted -> deleteMessage(evicted.getValue()));
+    putMessage(slotKey, StringValue.of(key));
+    putMessage(key, message);
   }
 
   void deleteMessage(String key) {

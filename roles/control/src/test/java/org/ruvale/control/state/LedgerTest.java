@@ -8,7 +8,9 @@ import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,6 +38,7 @@ import org.ruvale.protocol.wire.ControlAttempt;
 import org.ruvale.protocol.wire.ControlBudget;
 import org.ruvale.protocol.wire.ControlCancelQuery;
 import org.ruvale.protocol.wire.ControlCredential;
+import org.ruvale.protocol.wire.ControlEmpty;
 import org.ruvale.protocol.wire.ControlListQueries;
 import org.ruvale.protocol.wire.ControlPinEpoch;
 import org.ruvale.protocol.wire.ControlProject;
@@ -122,6 +125,31 @@ class LedgerTest {
         .setFirstRow(firstRow)
         .setEndRow(20);
     driver.executeRequest("shuffler-1", createRequest().setPublishEpoch(publish));
+  }
+
+  @Test
+  void listsAndExpiresOpenQueriesWithoutReadingTheirTexts() {
+    String text = "x".repeat(1 << 20);
+    List<ControlQuery> queries = new ArrayList<>();
+    for (int plan = 0; plan < 50; plan++) {
+      queries.add(admitQuery(text.substring(plan), 0, "0.01"));
+    }
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    driver.expireEntries();
+    ControlResponse open =
+        driver.executeRequest(
+            createRequest().setListOpenQueries(ControlEmpty.getDefaultInstance()));
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(25 << 20);
+    assertThat(open.getQueriesList()).containsExactlyInAnyOrderElementsOf(queries);
+    driver.timeMillis += Duration.ofMinutes(2).toMillis();
+    driver.expireEntries();
+    ControlQuery expired =
+        driver.executeRequest(createRequest().setGetQuery(queries.getLast().getId())).getQueries(0);
+    assertThat(expired.getRefusal().getCode()).isEqualTo("reservation_expired");
+    assertThat(expired.getText()).hasSize(text.length() - 49);
   }
 
   @Test

@@ -110,6 +110,7 @@ final class ResultDocuments {
             .put("query_id", preview.getId())
             .put("epoch", preview.getEpoch())
             .put("stored", preview.getState() == CONTROL_QUERY_RELEASED)
+            .put("debited", QueryStates.isDebited(preview))
             .put("free", QueryStates.isDebited(preview) || reservedEarlier)
             .put("within_budget", !ErrorCode.BUDGET_EXCEEDED.matchesError(preview.getRefusal()));
     if (preview.hasRefusal()) {

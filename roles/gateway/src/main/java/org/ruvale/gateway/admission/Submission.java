@@ -16,9 +16,14 @@ import org.ruvale.query.syntax.CanonicalQuery;
  *
  * @param epoch overrides the document's epoch unless it is {@code NONE}
  * @param timeout the time after which a query that is not debited is refused
+ * @param idempotencyKey is equal in the copies of one request, or empty
  */
 public record Submission(
-    ControlCredential credential, String document, EpochNumber epoch, Duration timeout) {
+    ControlCredential credential,
+    String document,
+    EpochNumber epoch,
+    Duration timeout,
+    String idempotencyKey) {
 
   /** Returns a request that has the query's identity, and nothing that needs the compiler. */
   ControlAdmitQuery.Builder createLookup(CanonicalQuery canonical) {
@@ -48,6 +53,9 @@ public record Submission(
         .addAllSites(compiled.plan().sites())
         .setSiteCount(settings.sites().size())
         .setMinCellSize(settings.minCellSize());
-    return request.addAllColumnDigests(AdmittedPlans.listColumnDigests(compiled));
+    return request
+        .addAllColumnDigests(AdmittedPlans.listColumnDigests(compiled))
+        .setRequestDigest(
+            ControlDigests.hashClientRequest(idempotencyKey, epoch.value() + "\n" + document));
   }
 }

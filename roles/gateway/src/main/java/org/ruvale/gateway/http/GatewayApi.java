@@ -142,8 +142,8 @@ public final class GatewayApi {
             text,
             new EpochNumber(Requests.readNumber(http, "epoch", 0, Long.MAX_VALUE)),
             Duration.ofSeconds(
-                Requests.readNumber(
-                    http, "timeout", DEFAULT_TIMEOUT_SECONDS, MAX_TIMEOUT_SECONDS)));
+                Requests.readNumber(http, "timeout", DEFAULT_TIMEOUT_SECONDS, MAX_TIMEOUT_SECONDS)),
+            Requests.readIdempotencyKey(http));
     if (Requests.readFlag(http, "dry_run")) {
       sendJson(http, Documents.toBytes(queries.previewQuery(submission)));
     } else {
@@ -153,7 +153,10 @@ public final class GatewayApi {
 
   private JsonNode cancelQuery(Context http, ControlProject project) {
     return AuditEntries.describeQuery(
-        projects.cancelQuery(project.getName(), new QueryId(http.pathParam("id"))));
+        projects.cancelQuery(
+            project.getName(),
+            new QueryId(http.pathParam("id")),
+            Requests.readIdempotencyKey(http)));
   }
 
   private JsonNode listEpochs(ControlProject project) {

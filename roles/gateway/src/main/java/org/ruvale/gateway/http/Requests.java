@@ -47,6 +47,10 @@ final class Requests {
         wait.find() ? Math.min(Long.parseLong(wait.group(1)), MAX_WAIT_SECONDS) : 0);
   }
 
+  static String readIdempotencyKey(Context http) {
+    return Objects.toString(http.header("Idempotency-Key"), "");
+  }
+
   static String readQueryText(Context http) throws IOException {
     String mediaType = Objects.toString(http.contentType(), "").split(";", 2)[0].strip();
     if (!QUERY_MEDIA_TYPES.contains(Ascii.toLowerCase(mediaType))) {

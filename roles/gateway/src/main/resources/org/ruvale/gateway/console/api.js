@@ -46,6 +46,7 @@ export async function sendRequest(
   const headers = new Headers({
     Authorization: `Bearer ${encodeURI(sessionStorage.getItem("token"))}`,
     "Content-Type": "application/yaml",
+    "Idempotency-Key": crypto.randomUUID(),
     Prefer: `wait=${WAIT_SECONDS}`,
   });
   do {

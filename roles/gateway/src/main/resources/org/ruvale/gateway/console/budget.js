@@ -34,5 +34,5 @@ export function findRefusal(estimate) {
 }
 
 export function formatCost(estimate) {
-  return estimate.free ? "for free" : `for epsilon ${estimate.epsilon}`;
+  return estimate.debited ? "for free" : `for epsilon ${estimate.epsilon}`;
 }

@@ -203,7 +203,7 @@ function updateControls() {
   const errorMessage = error?.message ?? (estimate ? findRefusal(estimate) : null);
   const validMessage =
     estimate &&
-    (estimate.free ? "The query is valid, and already paid for." : "The query is valid.");
+    (estimate.debited ? "The query is valid, and already paid for." : "The query is valid.");
   getElement("validation").textContent =
     state.progress ?? errorMessage ?? validMessage ?? "Checking…";
   getElement("validation").classList.toggle(

@@ -1,0 +1,142 @@
+package org.ruvale.integration;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.ruvale.integration.CommandResult.runProgram;
+import static org.ruvale.integration.CommandResult.runSuccessfully;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.ruvale.client.GatewayClient;
+import org.ruvale.cluster.NodeProcess;
+import org.ruvale.protocol.config.Role;
+import tools.jackson.databind.JsonNode;
+
+/** A restore of control after changes of which no worker or gateway has a copy. */
+class RestoredRestrictionsTest {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final String QUERY = "measure: {type: count}\nepsilon: 1";
+
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() throws Exception {
+    cluster =
+        TestCluster.start(
+            "restored-restrictions",
+            TestCluster.createOptions()
+                .setSites(List.of("north"))
+                .setNodeCount(Role.AGGREGATOR, 1)
+                .setNodeCount(Role.GATEWAY, 1)
+                .setNodeCount(Role.CONTROL, 3));
+    cluster.loadPopulation(200, 1);
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @Test
+  void restoreRepeatsCommandsThatWereGivenWhileOnlyControlRan() throws Exception {
+    for (String project : List.of("revoked", "exhausted", "raised")) {
+      cluster.admin.createProject(project, BigDecimal.TEN, new BigDecimal("1e-6"));
+    }
+    cluster.admin.getProjects().createToken("revoked", "ada");
+    NodeProcess member = cluster.local.getNode("control-1");
+    Path backup = cluster.directory.resolve("raft-backup");
+    cluster.local.stop(List.of(member));
+    copyDirectory(getRaftDirectory(member), backup);
+    cluster.startNodes("control-1");
+    runCommand("project exhaust raised");
+    runCommand("project raise raised --epsilon 12");
+    GatewayClient.create(cluster.local.getProfile(), "raised").runQuery(QUERY);
+    List<NodeProcess> members = cluster.local.getNodes(Role.CONTROL);
+    List<NodeProcess> others =
+        cluster.local.getNodes().stream()
+            .filter(node -> node.getDescriptor().role() != Role.CONTROL)
+            .toList();
+    cluster.local.stop(others);
+
+    runCommand("project revoke revoked --member ada");
+    runCommand("project exhaust exhausted");
+    cluster.local.stop(members);
+    for (NodeProcess node : members) {
+      copyDirectory(backup, getRaftDirectory(node));
+    }
+    cluster.local.start(members, TIMEOUT, _ -> {});
+    runCommand("restore begin");
+    runSuccessfully(
+        Stream.concat(
+                Stream.of("restore", "reset"),
+                others.stream().map(node -> node.getDirectory().path()))
+            .toArray());
+    cluster.local.start(others, TIMEOUT, _ -> {});
+    runCommand("restore finish");
+
+    assertThat(runCommand("project members revoked --json").parseOutput().path("tokens"))
+        .map(token -> token.path("member").asString() + " " + token.path("revoked"))
+        .containsExactly("admin false", "ada true");
+    assertThat(fetchRemainingEpsilon("exhausted")).isZero();
+    assertThat(fetchRemainingEpsilon("raised")).isEqualTo(1);
+    assertThat(fetchRemainingEpsilon("revoked")).isEqualTo(10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no node can tell that every disk is an older copy",
+      withExceptions = AssertionError.class)
+  void debitSurvivesARollbackOfAllDisks() throws Exception {
+    GatewayClient researcher = cluster.createProject("rolled-back", BigDecimal.TEN);
+    List<NodeProcess> nodes = cluster.local.getNodes();
+    cluster.local.stop(nodes);
+    for (NodeProcess node : nodes) {
+      copyDirectory(node.getDirectory().getDataDirectory(), getCopyDirectory(node));
+    }
+    cluster.local.start(nodes, TIMEOUT, _ -> {});
+    researcher.runQuery(QUERY);
+
+    cluster.local.stop(nodes);
+    for (NodeProcess node : nodes) {
+      copyDirectory(getCopyDirectory(node), node.getDirectory().getDataDirectory());
+    }
+    cluster.local.start(nodes, TIMEOUT, _ -> {});
+
+    assertThat(researcher.fetchProject().path("epsilon_spent").asInt()).isEqualTo(1);
+  }
+
+  private static int fetchRemainingEpsilon(String project) throws Exception {
+    JsonNode budget = runCommand("project show " + project + " --json").parseOutput();
+    return budget.required("epsilon_remaining").asInt();
+  }
+
+  private static CommandResult runCommand(String arguments) throws Exception {
+    CommandResult result = cluster.runCommand(arguments);
+    assertThat(result.exitStatus()).as(result.errorOutput()).isZero();
+    return result;
+  }
+
+  private static Path getRaftDirectory(NodeProcess member) {
+    return member.getDirectory().getDataDirectory().resolve("raft");
+  }
+
+  private static Path getCopyDirectory(NodeProcess node) {
+    return node.getDirectory().path().resolve("data-copy");
+  }
+
+  /** Replaces {@code target}. */
+  private static void copyDirectory(Path source, Path target) throws Exception {
+    if (target.toFile().exists()) {
+      MoreFiles.deleteRecursively(target, RecursiveDeleteOption.ALLOW_INSECURE);
+    }
+    runProgram(new ProcessBuilder("cp", "-aT", source.toString(), target.toString()));
+  }
+}
