@@ -1,6 +1,7 @@
 package org.ruvale.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.integration.CommandResult.runProgram;
 import static org.ruvale.integration.CommandResult.runSuccessfully;
 
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.client.GatewayClient;
+import org.ruvale.client.QueryOptions;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.protocol.config.Role;
 import tools.jackson.databind.JsonNode;
@@ -79,8 +81,24 @@ class RestoredRestrictionsTest {
                 Stream.of("restore", "reset"),
                 others.stream().map(node -> node.getDirectory().path()))
             .toArray());
-    cluster.local.start(others, TIMEOUT, _ -> {});
-    runCommand("restore finish");
+    cluster.local.start(
+        others.stream().filter(node -> !node.getDescriptor().name().equals("north-2")).toList(),
+        TIMEOUT,
+        _ -> {});
+    runCommand("restore finish --without north-2");
+
+    GatewayClient researcher = GatewayClient.create(cluster.local.getProfile(), "revoked");
+    assertThatThrownBy(() -> researcher.runQuery(QUERY))
+        .hasMessageContaining("without a replica of north");
+    cluster.startNodes("north-2");
+    TestCluster.waitUntil(
+        "north-2 has reported",
+        TIMEOUT,
+        () ->
+            !researcher
+                .runQuery(QUERY, new QueryOptions(null, true, TIMEOUT), _ -> {})
+                .parseBody()
+                .has("refusal"));
 
     assertThat(runCommand("project members revoked --json").parseOutput().path("tokens"))
         .map(token -> token.path("member").asString() + " " + token.path("revoked"))

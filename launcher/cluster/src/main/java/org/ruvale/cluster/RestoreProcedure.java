@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.ruvale.cluster.provision.NodeDirectory;
 import org.ruvale.protocol.config.ConfigException;
 import org.ruvale.protocol.config.NetworkConfig;
@@ -198,18 +199,16 @@ public record RestoreProcedure(AdminClient admin) {
     }
   }
 
-  /** Returns the site of each replica whose site has no replica that has reported. */
+  /**
+   * Returns the site of each replica that has not reported. Any one of them can have the only copy
+   * of a policy, since the others may have been down when it changed.
+   */
   private Map<String, String> findMissingReplicas() {
     List<String> reported =
         Restores.getRestore(admin.getControl().readState()).getReportedNodesList();
-    Map<String, String> sitesByReplica = new HashMap<>();
-    for (String site : admin.getNetwork().sites()) {
-      List<NodeDescriptor> replicas = admin.getNetwork().getNodes(Role.SITE, site);
-      if (replicas.stream().map(NodeDescriptor::name).noneMatch(reported::contains)) {
-        replicas.forEach(replica -> sitesByReplica.put(replica.name(), site));
-      }
-    }
-    return sitesByReplica;
+    return admin.getNetwork().getNodes(Role.SITE).stream()
+        .filter(replica -> !reported.contains(replica.name()))
+        .collect(Collectors.toMap(NodeDescriptor::name, NodeDescriptor::organization));
   }
 
   private List<String> listAwaitedNodes(ControlRestore restore) {

@@ -3,7 +3,6 @@ package org.ruvale.control.state;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_ENDED;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
 
-import com.google.common.collect.Maps;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -173,26 +172,27 @@ record Restore(Transaction transaction) {
   }
 
   /**
-   * Refuses a query of sites whose batches since the backup {@code epoch} may lack, although an
-   * earlier epoch had them.
+   * Refuses a query of sites whose policy may be lost, or whose batches since the backup {@code
+   * epoch} may lack, although an earlier epoch had them.
    */
   void checkSitesRecovered(ControlEpoch epoch, List<String> sites) {
     ControlRestore restore = getRestore();
-    if (epoch.getNumber() <= restore.getBackupEpoch()
-        && epoch.getNumber() != new Epochs(transaction).getLatestNumber()) {
-      return;
-    }
+    boolean needsLostBatches =
+        epoch.getNumber() > restore.getBackupEpoch()
+            || epoch.getNumber() == new Epochs(transaction).getLatestNumber();
     List<String> missing =
         sites.stream()
             .filter(site ->
                 restore.getSitesByMissingReplicaMap().containsValue(site)
-                    || NetworkState.findFirstIncompleteBatch(NetworkState.getWatermark(epoch, site))
-                        < restore.getLateBatchCountsOrDefault(site, 0))
+                    || (needsLostBatches
+                        && NetworkState.findFirstIncompleteBatch(
+                                NetworkState.getWatermark(epoch, site))
+                            < restore.getLateBatchCountsOrDefault(site, 0)))
             .toList();
     if (!missing.isEmpty()) {
       throw new ControlException(
           ErrorCode.SITE_UNAVAILABLE,
-          "Control was restored without %s, so epoch %d may lack batches that were published. List the other sites under `sites`, or wait until they are reset and an epoch has all their batches"
+          "Control was restored without a replica of %s, so it may lack a denial, and epoch %d batches that were published. List the other sites under `sites`, or wait until they are reset and an epoch has all their batches"
               .formatted(String.join(", ", missing), epoch.getNumber()),
           missing);
     }
@@ -263,10 +263,7 @@ record Restore(Transaction transaction) {
     String site = restore.getSitesByMissingReplicaMap().get(node);
     if (site != null) {
       next.putLateBatchCounts(site, new BatchLog(transaction).getHead(site).getBatchCount())
-          .clearSitesByMissingReplica()
-          .putAllSitesByMissingReplica(
-              Maps.filterValues(
-                  restore.getSitesByMissingReplicaMap(), other -> !other.equals(site)));
+          .removeSitesByMissingReplica(node);
     }
     putRestore(next, logIndex);
   }

@@ -350,6 +350,32 @@ class RestoreStateTest {
   }
 
   @Test
+  void siteIsRefusedAtEveryEpochUntilItsLastSkippedReplicaHasReported() {
+    driver.commitBatch("south", 0, "in-backup");
+    driver.publishNextEpoch();
+    long oldEpoch = driver.getNetwork().latestEpoch().getNumber();
+    driver.publishNextEpoch();
+    advancePhase(Phase.COLLECTING, false);
+    var advance = ControlAdvanceRestore.newBuilder().setPhase(Phase.PUBLISHING);
+    List.of("south-1", "south-2")
+        .forEach(
+            replica -> advance.addSkippedNodes(replica).putSitesByMissingReplica(replica, "south"));
+    driver.executeRequest(createRequest().setAdvanceRestore(advance));
+    advancePhase(Phase.FINISHED, false);
+    var report = createRequest().setReportRestore(ControlRestoreReport.getDefaultInstance());
+
+    driver.executeRequest("south-1", report.clone());
+
+    for (long epoch : List.of(0L, oldEpoch)) {
+      assertThat(
+              admitQuery(createQuery("a").addSites("south").setEpoch(epoch)).getRefusal().getCode())
+          .isEqualTo(ErrorCode.SITE_UNAVAILABLE.getText());
+    }
+    driver.executeRequest("south-2", report.clone());
+    assertThat(admitQuery(createQuery("a").addSites("south")).hasRefusal()).isFalse();
+  }
+
+  @Test
   void lateCopyDoesNotReopenABudgetThatTheRestoreExhausted() {
     advancePhase(Phase.COLLECTING, false);
     var advance =
