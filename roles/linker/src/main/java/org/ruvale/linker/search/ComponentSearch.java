@@ -61,10 +61,10 @@ final class ComponentSearch {
   private long comparisonCount;
 
   /** Runs the search; {@code seeds} are live, or were removed since the previous clusters. */
-  ComponentSearch(View view, ShardReader shards, int[] seeds) {
+  ComponentSearch(View view, ShardReader shards, int[] seeds, SearchMemory.Reservation memory) {
     this.view = view;
     this.shards = shards;
-    graph = new RecordGraph(4 * seeds.length);
+    graph = new RecordGraph(4 * seeds.length, memory);
     blocks = new Long2ObjectOpenHashMap<>(16 * seeds.length);
     for (int seed : seeds) {
       reachNode(graph.getOrAddNode(seed));

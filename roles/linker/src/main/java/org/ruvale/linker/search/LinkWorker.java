@@ -25,6 +25,7 @@ import org.ruvale.protocol.wire.LinkerLinkResponse;
 /** Computes clusters, statistics and models. Thread-safe. */
 public final class LinkWorker {
   private final int workerCount;
+  private final SearchMemory memory;
   private final LongSupplier getExpectedPeople;
   private final Counter comparisons;
   private final Counter clusteredRecords;
@@ -32,6 +33,7 @@ public final class LinkWorker {
   public LinkWorker(int workerCount, LongSupplier getExpectedPeople, MeterRegistry metrics) {
     this.workerCount = workerCount;
     this.getExpectedPeople = getExpectedPeople;
+    memory = new SearchMemory(Runtime.getRuntime().maxMemory(), workerCount);
     comparisons = metrics.counter("ruvale.linker.comparisons");
     clusteredRecords = metrics.counter("ruvale.linker.clustered.records");
   }
@@ -42,10 +44,12 @@ public final class LinkWorker {
 
   public LinkerLinkResponse linkSeeds(LinkerLinkRequest request, View view, ShardReader shards) {
     int[] seeds = Ints.toArray(request.getSeedsList());
-    ComponentSearch search = new ComponentSearch(view, shards, seeds);
-    return request.getCollectStatistics()
-        ? collectStatistics(search, view, new IntOpenHashSet(seeds))
-        : computeClusters(search, view);
+    try (SearchMemory.Reservation reservation = memory.openReservation()) {
+      ComponentSearch search = new ComponentSearch(view, shards, seeds, reservation);
+      return request.getCollectStatistics()
+          ? collectStatistics(search, view, new IntOpenHashSet(seeds))
+          : computeClusters(search, view);
+    }
   }
 
   private static LinkerLinkResponse collectStatistics(

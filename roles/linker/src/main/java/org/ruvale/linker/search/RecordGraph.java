@@ -13,8 +13,11 @@ final class RecordGraph {
   private final IntArrayList serials = new IntArrayList();
   private final IntArrayList parents = new IntArrayList();
   private final List<byte[]> encodings = new ArrayList<>();
+  private final SearchMemory.Reservation memory;
+  private long encodingBytes;
 
-  RecordGraph(int expectedNodeCount) {
+  RecordGraph(int expectedNodeCount, SearchMemory.Reservation memory) {
+    this.memory = memory;
     nodesBySerial = new Int2IntOpenHashMap(expectedNodeCount);
     nodesBySerial.defaultReturnValue(-1);
   }
@@ -44,8 +47,13 @@ final class RecordGraph {
 
   void loadEncodings(ShardReader shards) {
     if (encodings.size() < serials.size()) {
+      // Only the seeds are loaded before the size of an encoding is known.
+      memory.reserveBytes(encodingBytes * serials.size() / Math.max(1, encodings.size()));
       int[] newSerials = Arrays.copyOfRange(serials.elements(), encodings.size(), serials.size());
-      encodings.addAll(Arrays.asList(shards.readEncodings(newSerials)));
+      for (byte[] encoding : shards.readEncodings(newSerials)) {
+        encodings.add(encoding);
+        encodingBytes += encoding.length;
+      }
     }
   }
 

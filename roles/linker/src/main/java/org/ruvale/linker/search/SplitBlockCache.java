@@ -14,6 +14,10 @@ import org.ruvale.linker.shard.ShardReader;
  */
 final class SplitBlockCache {
   private static final int BYTES_PER_RECORD = 160;
+
+  /** Bounds the encodings that a worker holds while it loads a block. */
+  private static final int MAX_READ_RECORD_COUNT = 1 << 14;
+
   private static final long MAX_RECORD_COUNT =
       Runtime.getRuntime().maxMemory() / 4 / BYTES_PER_RECORD;
 
@@ -66,8 +70,13 @@ final class SplitBlockCache {
     int[] newSerials =
         Arrays.stream(serials).takeWhile(serial -> serial >= knownSerialCount).sorted().toArray();
     SortedNeighbourhoods neighbourhoods =
-        (previous == null ? SortedNeighbourhoods.EMPTY : previous.neighbourhoods())
-            .addRecords(blockKey, newSerials, shards.readEncodings(newSerials));
+        previous == null ? SortedNeighbourhoods.EMPTY : previous.neighbourhoods();
+    for (int start = 0; start < newSerials.length; start += MAX_READ_RECORD_COUNT) {
+      int end = Math.min(newSerials.length, start + MAX_READ_RECORD_COUNT);
+      int[] readSerials = Arrays.copyOfRange(newSerials, start, end);
+      neighbourhoods =
+          neighbourhoods.addRecords(blockKey, readSerials, shards.readEncodings(readSerials));
+    }
     Block block = Block.createSplit(serials, neighbourhoods, view);
     int serialCount = Math.max(knownSerialCount, view.getPosition().getSerialCount());
     entries.put(blockKey, new Entry(view.getKey(), serialCount, neighbourhoods, block));
