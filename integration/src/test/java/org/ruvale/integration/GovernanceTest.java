@@ -190,7 +190,7 @@ class GovernanceTest {
   }
 
   @Test
-  void onlyOperatorsSeeTheLinkageEstimatesOfASmallNetwork() throws Exception {
+  void onlyOperatorsSeeTheLinkageEstimates() throws Exception {
     runSuccessfully("project create estimates --epsilon 1");
     JsonNode status = fetchLinkageStatus();
 

@@ -32,11 +32,17 @@ final class ResultDocuments {
     ObjectNode result =
         JSON.readTree(ResultBuilder.buildResult(compiled, query.getId(), query.getEpoch(), output))
             .asObject();
-    result.set("freshness", describeFreshness(epoch, query.getSitesList()));
-    result.set("linkage", LinkageReport.describeLinkage(epoch));
+    result.setAll(describeEpoch(epoch, query.getSitesList()));
     describeIncompleteSites(epoch, compiled.plan().sites())
         .ifPresent(incomplete -> result.set("incomplete", incomplete));
     return JSON.writeValueAsBytes(result.putPOJO("sites", query.getSitesList()));
+  }
+
+  /** {@code linkage} is null, because no estimate of its quality is differentially private. */
+  static ObjectNode describeEpoch(ControlEpoch epoch, List<String> sites) {
+    return JSON.createObjectNode()
+        .set("freshness", describeFreshness(epoch, sites))
+        .putNull("linkage");
   }
 
   /** Names those of the query's {@code sites} of which the epoch has no batch, or skips one. */

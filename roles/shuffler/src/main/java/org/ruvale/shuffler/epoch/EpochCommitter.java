@@ -63,13 +63,9 @@ final class EpochCommitter {
 
     startNanos = System.nanoTime();
     boolean relinked = isNewGeneration || !generation.getModel().equals(before.getModel());
-    ControlEpoch.Builder proposal = ControlEpoch.newBuilder();
-    QualityMonitor.findPublishedEstimates(
-            generation.getQuality(), draft.generation().countLiveRecords())
-        .ifPresent(proposal::setLinkage);
     ControlEpoch epoch =
         publishEpoch(
-            proposal
+            ControlEpoch.newBuilder()
                 .setNumber(previous.epoch().getNumber() + 1)
                 .addAllWatermarks(plan.getWatermarksList())
                 .setCutAtMillis(plan.getPlannedAtMillis())

@@ -1,11 +1,8 @@
 package org.ruvale.shuffler.epoch;
 
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.util.BitSet;
 import java.util.Map;
-import java.util.Optional;
-import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.ruvale.protocol.wire.ControlLinkageEstimates;
 import org.ruvale.protocol.wire.ShufflerGeneration;
@@ -18,7 +15,6 @@ import org.slf4j.LoggerFactory;
 /** Adds the estimated quality to each epoch before its publication. */
 final class QualityMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(QualityMonitor.class);
-  private static final RandomGenerator RANDOM = new SecureRandom();
 
   static final String PRECISION = "estimated_precision";
   static final String RECALL = "estimated_recall";
@@ -27,9 +23,6 @@ final class QualityMonitor {
 
   /** Fewer records give no usable estimate. */
   private static final int MIN_RECORD_COUNT = 1_000;
-
-  /** One person has up to 276 sampled pairs, a tenth of a rounding step of this many pairs. */
-  private static final int MIN_PUBLISHED_RECORD_COUNT = 300_000;
 
   /** The estimates stay until this share of the records has changed. */
   private static final double MIN_CHANGED_SHARE = 0.05;
@@ -57,9 +50,6 @@ final class QualityMonitor {
     if (!isContinued || isSampleDue(next, previous.getQuality())) {
       try {
         quality = sampleQuality(next, models);
-        if (isContinued) {
-          retainReleasedEstimates(quality, previous.getQuality(), next.countLiveRecords());
-        }
       } catch (IOException e) {
         // The links do not depend on the estimates, so the next epoch tries again.
         LOGGER.warn("Estimating the linkage quality failed", e);
@@ -89,14 +79,6 @@ final class QualityMonitor {
         draft.viewId());
   }
 
-  /** Returns the estimates for results, unless one person's records could visibly move them. */
-  static Optional<ControlLinkageEstimates> findPublishedEstimates(
-      ShufflerQuality quality, int recordCount) {
-    return quality.hasReleased() && recordCount >= MIN_PUBLISHED_RECORD_COUNT
-        ? Optional.of(quality.getReleased())
-        : Optional.empty();
-  }
-
   static boolean hasImplausibleClusters(ShufflerQuality quality) {
     return quality.getEstimatesOrDefault(IMPLAUSIBLE_CLUSTER_SHARE, 0)
         > MAX_IMPLAUSIBLE_CLUSTER_SHARE;
@@ -104,35 +86,10 @@ final class QualityMonitor {
 
   /** Returns whether the estimates show so many wrong links that most results are biased. */
   static boolean hasLowQuality(ShufflerQuality quality) {
-    return quality.hasReleased()
+    return quality.hasSufficientSample()
         && (Math.min(quality.getEstimatesOrThrow(PRECISION), quality.getEstimatesOrThrow(RECALL))
                 < MIN_PRECISION_AND_RECALL
             || Math.abs(quality.getEstimatesOrThrow(PERSON_COUNT_ERROR)) > MAX_PERSON_COUNT_ERROR);
-  }
-
-  /**
-   * Rounds to thousandths, in steps of {@code step}, up or down at random and without bias. Under a
-   * fixed rule, one person's records could decide the result.
-   */
-  static int roundRandomly(double value, int step, RandomGenerator random) {
-    return step * (int) Math.floor(1000 * value / step + random.nextDouble());
-  }
-
-  /**
-   * Keeps what researchers see through the frequent samples of an alarm, until it ends or begins.
-   * Two values that are a few records apart could show one person's records.
-   */
-  static void retainReleasedEstimates(
-      ShufflerQuality.Builder quality, ShufflerQuality previous, long recordCount) {
-    long changeCount = quality.getChangeCount() - previous.getReleasedChangeCount();
-    if (previous.hasReleased()
-        && quality.hasReleased()
-        && changeCount < MIN_CHANGED_SHARE * recordCount
-        && hasLowQuality(previous) == hasLowQuality(quality.build())) {
-      quality
-          .setReleased(previous.getReleased())
-          .setReleasedChangeCount(previous.getReleasedChangeCount());
-    }
   }
 
   private static boolean isSampleDue(Generation generation, ShufflerQuality quality) {
@@ -150,16 +107,9 @@ final class QualityMonitor {
     ShufflerQuality.Builder quality =
         ShufflerQuality.newBuilder()
             .putAllEstimates(estimates)
-            .setReleasedChangeCount(countChanges(generation))
             .setChangeCount(countChanges(generation));
     if (generation.countLiveRecords() >= MIN_RECORD_COUNT) {
-      quality.setReleased(
-          ControlLinkageEstimates.newBuilder()
-              .setPrecisionPermille(
-                  roundRandomly(quality.getEstimatesOrThrow(PRECISION), 10, RANDOM))
-              .setRecallPermille(roundRandomly(quality.getEstimatesOrThrow(RECALL), 10, RANDOM))
-              .setPersonCountErrorPermille(
-                  roundRandomly(quality.getEstimatesOrThrow(PERSON_COUNT_ERROR), 5, RANDOM)));
+      quality.setSufficientSample(ControlLinkageEstimates.getDefaultInstance());
     }
     return quality;
   }

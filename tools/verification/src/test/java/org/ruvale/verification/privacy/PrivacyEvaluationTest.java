@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.encoding.EncodingSettings;
 import org.ruvale.encoding.NameTable;
 import org.ruvale.synthetic.Population;
@@ -63,6 +64,24 @@ class PrivacyEvaluationTest {
     assertThat(report.blockScoped().meanDegree()).isLessThan(0.1);
     assertThat(getRecovery(report.blockScoped(), "graph_matching_overlap_100").identities())
         .isLessThan(0.2);
+  }
+
+  @ExpectedToFail(
+      value = "Blocks that tolerate errors hold some different persons",
+      withExceptions = AssertionError.class)
+  @Test
+  void graphMatchingWithACompleteListIdentifiesNobody() {
+    assertThat(getRecovery(report.blockScoped(), "graph_matching_overlap_100").identities())
+        .isZero();
+  }
+
+  @ExpectedToFail(
+      value = "Missing fields and cluster sizes differ between sites",
+      withExceptions = AssertionError.class)
+  @Test
+  void traitsAttributeARegistrysRecordsWithinOneAndAHalfTimesGuessing() {
+    var result = requireNonNull(report.blockScoped().registries().get("registry-death"));
+    assertThat(result.precision()).isLessThan(1.5 * result.share());
   }
 
   @Test
