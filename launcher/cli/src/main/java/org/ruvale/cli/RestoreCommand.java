@@ -89,7 +89,7 @@ final class RestoreCommand {
           mayExhaustBudgets,
           timeout);
       if (!skipsEpoch) {
-        admin.waitUntilPublished(timeout);
+        restore.waitUntilPublished(timeout);
       }
       restore.resumeQueries();
       output.printDocument(restore.readProgress());

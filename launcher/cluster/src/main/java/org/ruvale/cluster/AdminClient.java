@@ -1,10 +1,12 @@
 package org.ruvale.cluster;
 
+import com.google.common.collect.Maps;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import org.ruvale.client.Profile;
 import org.ruvale.cluster.provision.NodeDirectory;
 import org.ruvale.cluster.provision.Profiles;
@@ -17,6 +19,7 @@ import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.control.ProjectClient;
 import org.ruvale.protocol.rpc.RpcChannels;
 import org.ruvale.protocol.security.TlsIdentity;
+import org.ruvale.protocol.wire.ControlWatermark;
 
 /**
  * A connection to the network with the administrator's certificate of a profile or local cluster.
@@ -85,9 +88,16 @@ public final class AdminClient implements AutoCloseable {
 
   /** Waits until an epoch contains every batch committed so far, and returns its number. */
   public long waitUntilPublished(Duration timeout) throws IOException {
-    NetworkState committed = control.readState();
+    return waitUntilPublished(
+        Maps.transformValues(control.readState().heads(), ControlWatermark::getBatchCount),
+        timeout);
+  }
+
+  /** Waits until an epoch contains the first {@code batchCountsBySite} batches of each site. */
+  long waitUntilPublished(Map<String, Long> batchCountsBySite, Duration timeout)
+      throws IOException {
     return control
-        .awaitState(state -> containsHeads(state, committed), timeout)
+        .awaitState(state -> containsBatches(state, batchCountsBySite), timeout)
         .orElseThrow(() ->
             new IOException(
                 "committed batches are unpublished after "
@@ -101,12 +111,12 @@ public final class AdminClient implements AutoCloseable {
         .getNumber();
   }
 
-  private static boolean containsHeads(NetworkState state, NetworkState committed) {
-    return committed.heads().values().stream()
-        .allMatch(head ->
+  private static boolean containsBatches(NetworkState state, Map<String, Long> batchCountsBySite) {
+    return batchCountsBySite.entrySet().stream()
+        .allMatch(site ->
             NetworkState.findFirstIncompleteBatch(
-                    NetworkState.getWatermark(state.latestEpoch(), head.getSite()))
-                >= head.getBatchCount());
+                    NetworkState.getWatermark(state.latestEpoch(), site.getKey()))
+                >= site.getValue());
   }
 
   @Override

@@ -126,7 +126,7 @@ public record RestoreProcedure(AdminClient admin) {
           "debits may be missing, because each operator has a worker that is skipped or removed, or whose journal is corrupt, ends early or is not proven to start before the backup. "
               + (progress.outdatedWorkers().isEmpty()
                   ? ""
-                  : "The journals of %s end early: name in --confirm-disks those that were only stopped, and have no older copy of their disk. "
+                  : "The journals of %s may end early: name in --confirm-disks those that were only stopped, and whose disk is neither new nor an older copy. "
                       .formatted(String.join(", ", progress.outdatedWorkers())))
               + "Give --exhaust-budgets to count every budget as spent and to revoke every token");
     }
@@ -142,6 +142,12 @@ public record RestoreProcedure(AdminClient admin) {
                 admin.getNetwork().nodes().stream().map(NodeDescriptor::name).toList())
             .addAllConfirmedWorkers(confirmedWorkers)
             .setExhaustBudgets(mayLackDebits));
+  }
+
+  /** Waits for an epoch with the recovered batches. Later ones follow the epoch schedule. */
+  public void waitUntilPublished(Duration timeout) throws IOException {
+    admin.waitUntilPublished(
+        Restores.getRestore(admin.getControl().readState()).getRecoveredBatchCountsMap(), timeout);
   }
 
   public void resumeQueries() {

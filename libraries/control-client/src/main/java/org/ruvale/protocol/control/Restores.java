@@ -60,7 +60,8 @@ public final class Restores {
 
   /**
    * Returns whether other nodes followed the lost history for longer than {@code worker}. It has
-   * then stopped early, or its disk is an older copy; only its operator knows which.
+   * then stopped early, or its disk is an older copy; only its operator knows which. The same holds
+   * if no node has seen a lost entry: either the backup lacks nothing, or every disk is new or old.
    */
   public static boolean isOutdated(ControlRestore restore, String worker) {
     long endIndex = restore.getLostIndexesMap().values().stream().reduce(0L, Math::max);
@@ -69,7 +70,7 @@ public final class Restores {
     long lastIndex =
         restore.getLostIndexesOrDefault(
             worker, knownIndex <= restore.getBackupIndex() ? knownIndex : 0);
-    return lastIndex + MAX_POSITION_LAG < endIndex
+    return (endIndex == 0 || lastIndex + MAX_POSITION_LAG < endIndex)
         && !restore.getConfirmedWorkersList().contains(worker);
   }
 
@@ -80,7 +81,9 @@ public final class Restores {
     return origin != null
         && !isOutdated(restore, node)
         && (origin.getIndex() < restore.getBackupIndex()
-            || origin.equals(restore.getProvenOriginsMap().get(node)));
+            || origin.equals(restore.getProvenOriginsMap().get(node))
+            // Without a lost entry, only a confirmed worker is not outdated.
+            || restore.getLostIndexesCount() == 0);
   }
 
   /** Sends control what a stopped node has seen of the lost history. */

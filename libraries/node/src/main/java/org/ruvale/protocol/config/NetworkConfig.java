@@ -59,6 +59,25 @@ public record NetworkConfig(
         .substring(0, 16);
   }
 
+  /** Returns this description with the parts of {@code other} that a running node cannot change. */
+  public NetworkConfig withDictionaryAndLinkageOf(NetworkConfig other) {
+    return new NetworkConfig(
+        formatVersion,
+        version,
+        caCertificate,
+        revokedCertificates,
+        revocationLists,
+        organizations,
+        sites,
+        aggregatorOperators,
+        orderChecksum,
+        nodes,
+        other.dictionary,
+        privacy,
+        other.linkage,
+        settings);
+  }
+
   public Optional<NodeDescriptor> findNode(String name) {
     return nodes.stream().filter(node -> node.name().equals(name)).findFirst();
   }

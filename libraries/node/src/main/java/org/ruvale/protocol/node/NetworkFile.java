@@ -17,6 +17,8 @@ final class NetworkFile implements Supplier<NetworkConfig> {
 
   private final Path file;
   private volatile NetworkConfig current;
+  private volatile boolean needsRestart;
+  private volatile boolean isRefused;
   private FileTime modifiedTime = FileTime.fromMillis(0);
 
   NetworkFile(Path file) {
@@ -33,7 +35,20 @@ final class NetworkFile implements Supplier<NetworkConfig> {
     return current;
   }
 
-  /** Adopts a changed file, unless it is invalid or contradicts stored data. */
+  /** Returns whether the file has another dictionary or linkage settings than {@link #get}. */
+  boolean needsRestart() {
+    return needsRestart;
+  }
+
+  /** Returns whether the last {@link #reload} kept an earlier version. */
+  boolean isRefused() {
+    return isRefused;
+  }
+
+  /**
+   * Adopts a changed file, unless it is invalid or contradicts stored data. The dictionary and the
+   * linkage settings stay those of the start, and do not hold back the rest, such as a revocation.
+   */
   void reload(Consumer<NetworkConfig> checkSettings) {
     try {
       FileTime time = Files.getLastModifiedTime(file);
@@ -41,14 +56,18 @@ final class NetworkFile implements Supplier<NetworkConfig> {
         return;
       }
       modifiedTime = time;
-      NetworkConfig next = NetworkConfig.read(file);
+      NetworkConfig stored = NetworkConfig.read(file);
+      NetworkConfig next = stored.withDictionaryAndLinkageOf(current);
       if (!next.equals(current)) {
         checkTransition(next);
         checkSettings.accept(next);
         current = next;
         LOG.info("loaded version {} of the network description", next.version());
       }
+      needsRestart = !next.equals(stored);
+      isRefused = false;
     } catch (IOException | RuntimeException e) {
+      isRefused = true;
       LOG.error(
           "keeping version {} of the network description: {}", current.version(), e.getMessage());
     }
@@ -63,11 +82,8 @@ final class NetworkFile implements Supplier<NetworkConfig> {
         || !next.sites().subList(0, siteCount).equals(current.sites())) {
       throw new ConfigException("sites may only be appended");
     }
-    if (!next.aggregatorOperators().equals(current.aggregatorOperators())
-        || !next.dictionary().equals(current.dictionary())
-        || !next.linkage().equals(current.linkage())) {
-      throw new ConfigException(
-          "aggregator_operators, dictionary and linkage cannot change in a running node");
+    if (!next.aggregatorOperators().equals(current.aggregatorOperators())) {
+      throw new ConfigException("aggregator_operators cannot change");
     }
   }
 }

@@ -91,7 +91,15 @@ public final class Node implements AutoCloseable {
         .addCheck(
             "restart_required",
             NodeHealth.Severity.WARNING,
-            () -> !context.network().caCertificate().equals(trustedAuthorities));
+            () ->
+                !context.network().caCertificate().equals(trustedAuthorities)
+                    || context.getNetworkFile().needsRestart());
+    context
+        .getHealth()
+        .addCheck(
+            "description_refused",
+            NodeHealth.Severity.WARNING,
+            context.getNetworkFile()::isRefused);
   }
 
   /** Locks a data directory until the returned channel is closed. */

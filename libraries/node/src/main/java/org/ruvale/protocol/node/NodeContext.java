@@ -174,6 +174,10 @@ public final class NodeContext {
     return metrics.scrape();
   }
 
+  NetworkFile getNetworkFile() {
+    return networkFile;
+  }
+
   void reloadNetwork(Consumer<NetworkConfig> checkSettings) {
     networkFile.reload(checkSettings);
   }

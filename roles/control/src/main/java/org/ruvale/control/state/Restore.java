@@ -6,6 +6,7 @@ import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.control.QueryStates;
@@ -26,6 +27,7 @@ import org.ruvale.protocol.wire.ControlRestore;
 import org.ruvale.protocol.wire.ControlRestore.Phase;
 import org.ruvale.protocol.wire.ControlRestoreReport;
 import org.ruvale.protocol.wire.ControlStoreResult;
+import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.LedgerJournalEntry;
 
 /**
@@ -91,6 +93,12 @@ record Restore(Transaction transaction) {
                 .addAllSkippedNodes(request.getSkippedNodesList())
                 .putAllSitesByMissingReplica(request.getSitesByMissingReplicaMap())
                 .addAllConfirmedWorkers(request.getConfirmedWorkersList())
+                .putAllRecoveredBatchCounts(
+                    new BatchLog(transaction)
+                        .listHeads().stream()
+                            .collect(
+                                Collectors.toMap(
+                                    ControlWatermark::getSite, ControlWatermark::getBatchCount)))
                 .setBudgetsExhausted(request.getExhaustBudgets()),
             logIndex);
       }

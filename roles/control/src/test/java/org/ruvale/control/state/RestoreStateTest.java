@@ -37,6 +37,7 @@ import org.ruvale.protocol.wire.ControlProjectCopy;
 import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.protocol.wire.ControlRequest;
 import org.ruvale.protocol.wire.ControlResetReport;
+import org.ruvale.protocol.wire.ControlRestore;
 import org.ruvale.protocol.wire.ControlRestore.Phase;
 import org.ruvale.protocol.wire.ControlRestoreReport;
 import org.ruvale.protocol.wire.ControlRevokeTokens;
@@ -169,6 +170,33 @@ class RestoreStateTest {
     reportOrigins(origins);
 
     assertThat(origins.keySet()).filteredOn(this::isJournalComplete).containsExactly("idle");
+  }
+
+  @Test
+  void confirmedWorkerIsCompleteIfTheBackupLacksNothing() {
+    ControlPosition origin = driver.state.getView().position();
+    advancePhase(Phase.COLLECTING, false);
+    reportReset("worker", origin, origin);
+    reportOrigins(Map.of("worker", origin));
+    ControlRestore restore = Restores.getRestore(driver.getNetwork());
+
+    assertThat(Restores.isOutdated(restore, "worker")).isTrue();
+    assertThat(Restores.isJournalComplete(restore, "worker")).isFalse();
+    assertThat(
+            Restores.isJournalComplete(
+                restore.toBuilder().addConfirmedWorkers("worker").build(), "worker"))
+        .isTrue();
+  }
+
+  @Test
+  void restoreAwaitsOnlyTheBatchesOfItsCollection() {
+    advancePhase(Phase.COLLECTING, false);
+    driver.commitBatch("south", 0, "recovered");
+    advancePhase(Phase.PUBLISHING, false);
+    driver.commitBatch("south", 1, "new");
+
+    assertThat(Restores.getRestore(driver.getNetwork()).getRecoveredBatchCountsMap())
+        .containsEntry("south", 1L);
   }
 
   @Test
