@@ -18,7 +18,7 @@ would push its site's encodings into a few of the epoch's mixes, so such an epoc
 **Tests.** `EpochScheduleTest.loneWithdrawalsArePublishedOnScheduleAndReachTheLinkersOnlyWithAMix` and
 `backfillAndLateFirstLoadArePublishedOnlyWholeAndDelayNothing`; `IncrementalLinkageTest.undisclosedWithdrawalsLeaveTheLayoutAtOnce`,
 `linkersReceiveNothingOfAnUndisclosedWithdrawal` and `uniformShuffleSpreadsTheEncodingsAfterALargeWithdrawal`;
-`MixPolicyTest.disclosesWithdrawalsOnlyUpToTheLimit`.
+`MixPolicyTest.disclosesWithdrawalsOnlyUpToTheLimit`; `BatchSelectionTest.backlogDoesNotPostponeWithdrawalsAlone`.
 
 **Cost.** Until the linkers receive a withdrawal, records that only the withdrawn one had linked stay one person.
 `linkage/state` has format 4.
@@ -40,6 +40,6 @@ so every acknowledgement would wait for days. `MixPolicyTest.publishesALoneSites
 The same argument covers two related cases, which stay as they are:
 
 - **A backfill in small files** is acknowledged, so the next epoch must contain it, and waits for up to 28 intervals. Deferring
-  small files would instead withhold the acknowledgement of ordinary ones.
+  small files would instead withhold the acknowledgement of ordinary ones. `MixPolicyTest.backfillInSmallFilesPostponesNoEpoch` is expected to fail.
 - **A first epoch of which one site has over 99.5%** shows the linkers the site of nearly every record. That needs the site's consent,
   and the postponement names the command.

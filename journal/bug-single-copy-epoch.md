@@ -9,4 +9,4 @@ debited at it and not yet answered ends as `epoch_expired`.
 **Why it stays.** The fault takes both nodes that may hold a layout or a ciphertext. Waiting for a second copy would stop all
 acknowledgements and epochs whenever one of two shufflers is down. Control cannot hold the files, which have hundreds of megabytes, and aggregators hold
 only the parts that they have queried. A third shuffler closes the gap without any change: files go to the first two that are live.
-[Epochs](../docs/epochs.md#failures) now says so.
+[Epochs](../docs/epochs.md#failures) now says so. `IncrementalLinkageTest.epochOfTheOnlyLiveShufflerHasTwoCopies` is expected to fail.

@@ -301,6 +301,21 @@ class IncrementalLinkageTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Only shufflers store layouts, and an epoch does not wait for a second one",
+      withExceptions = AssertionError.class)
+  void epochOfTheOnlyLiveShufflerHasTwoCopies() throws Exception {
+    try (TestLinkage linkage = new TestLinkage(directory, sites, 1, 1000)) {
+      linkage.shufflers.subList(1, 3).forEach(InProcessShuffler::close);
+      appendRows(new Random(25), 100, 60, 0);
+      linkage.publishDraft(linkage.linkNewRows());
+      ByteString digest = linkage.manifest.getSegmentDigests(0);
+      assertThat(linkage.shufflers.stream().filter(node -> node.files.containsFile(digest)))
+          .hasSize(2);
+    }
+  }
+
+  @Test
   void mixOfTheLargestEncodingsFitsInOneMessage() {
     var settings =
         new EncodingSettings(

@@ -27,7 +27,8 @@ public final class BatchSelection {
    * What one site can add to the next epoch.
    *
    * @param batches its deferred batches, by ascending sequence
-   * @param waitingRowCount its acknowledged rows that are in no epoch
+   * @param waitingRowCount its acknowledged rows that are in no epoch, without batches of
+   *     withdrawals
    * @param hasConsented whether the site is exempt from the rule
    */
   public record Candidates(
@@ -68,16 +69,18 @@ public final class BatchSelection {
    * Returns the selections to try, in order; the epoch is postponed if none satisfies the rule. In
    * the first, each batch that would be acknowledged now is due. In the second, only those of an
    * ordinary size are: an outage's backlog then postpones the epoch until it fits, and a backfill
-   * postpones nothing. Once the window has elapsed, a last one has no due batch.
+   * postpones nothing. Once the window has elapsed, or if only withdrawals wait, a last one has no
+   * due batch.
    */
   public static List<BatchSelection> listAlternatives(MixPolicy policy, List<Candidates> sites) {
+    boolean canPostpone =
+        !policy.hasWindowElapsed() && sites.stream().anyMatch(site -> site.waitingRowCount() > 0);
     List<BatchSelection> alternatives = new ArrayList<>();
     for (BiPredicate<Integer, Long> canBeDue :
         List.<BiPredicate<Integer, Long>>of(
             (_, _) -> true,
             policy::isOrdinaryBatch,
-            (site, rowCount) ->
-                !policy.hasWindowElapsed() && policy.isOrdinaryBatch(site, rowCount))) {
+            (site, rowCount) -> canPostpone && policy.isOrdinaryBatch(site, rowCount))) {
       BatchSelection selection = new BatchSelection(policy, sites, canBeDue);
       if (alternatives.isEmpty()
           || !Arrays.equals(alternatives.getLast().dueCounts, selection.dueCounts)

@@ -43,6 +43,21 @@ class BatchSelectionTest {
     assertThat(deferred).containsExactly(createBatch(0, 900_000));
   }
 
+  @Test
+  void backlogDoesNotPostponeWithdrawalsAlone() {
+    var policy =
+        new MixPolicy(new long[] {90_000_000, 10_000_000}, List.of(2_520_000.0, 280_000.0), 1);
+    BatchSelection last =
+        BatchSelection.listAlternatives(
+                policy,
+                List.of(
+                    new Candidates(List.of(), 0, false),
+                    new Candidates(List.of(createBatch(0, 10_000)), 0, false)))
+            .getLast();
+    assertThat(last.listDueBatches(1)).isEmpty();
+    assertThat(last.fitBatches(new long[2])).containsOnly(0);
+  }
+
   /** Returns the second site's deferred batches in the epoch; nothing if it is postponed. */
   private static Optional<List<ControlBatch>> selectBatches(
       int intervalCount, List<ControlBatch> deferred, boolean hasConsented) {

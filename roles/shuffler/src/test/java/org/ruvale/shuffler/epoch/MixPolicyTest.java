@@ -106,6 +106,20 @@ class MixPolicyTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Small files are always acknowledged, so the next epoch must have them",
+      withExceptions = AssertionError.class)
+  void backfillInSmallFilesPostponesNoEpoch() {
+    MixPolicy policy =
+        new MixPolicy(parseNumbers("9000000 1000000"), List.of(2_520_000.0, 280_000.0), 1);
+    long[] mix = {4 * 90_000, 0};
+    for (int file = 0; file < 100 && policy.isUsualBatch(1, 2000, mix[1]); file++) {
+      mix[1] += 2000;
+    }
+    assertThat(policy.listSingledOutSites(mix, mix, _ -> true)).doesNotContain(1);
+  }
+
+  @Test
   void defersABacklogEvenInSeveralBatchesButNoSmallBatch() {
     MixPolicy policy =
         new MixPolicy(parseNumbers("9000000 1000000"), List.of(2_520_000.0, 280_000.0), 1);
