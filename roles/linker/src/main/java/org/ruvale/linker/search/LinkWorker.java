@@ -1,5 +1,6 @@
 package org.ruvale.linker.search;
 
+import java.util.Arrays;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
@@ -24,6 +25,9 @@ import org.ruvale.protocol.wire.LinkerLinkResponse;
 
 /** Computes clusters, statistics and models. Thread-safe. */
 public final class LinkWorker {
+  /** Nearly every chunk of a statistics job would search a component of this size again. */
+  private static final int MIN_SKIPPED_COMPONENT_RECORDS = 4096;
+
   private final int workerCount;
   private final SearchMemory memory;
   private final LongSupplier getExpectedPeople;
@@ -55,12 +59,18 @@ public final class LinkWorker {
   private static LinkerLinkResponse collectStatistics(
       ComponentSearch search, View view, IntSet seeds) {
     long[] counts = new long[LinkageStatistics.SIZE];
+    LinkerLinkResponse.Builder response = LinkerLinkResponse.newBuilder();
     for (Component component : search.listComponents()) {
-      if (seeds.contains(Ints.min(component.serials()))) {
+      int[] serials = component.serials();
+      if (seeds.contains(Ints.min(serials))) {
         view.getComponentLinker().accumulate(component.encodings(), counts);
       }
+      if (serials.length >= MIN_SKIPPED_COMPONENT_RECORDS) {
+        response.addClusterSizes(serials.length - 1);
+        Arrays.stream(serials).sorted().skip(1).forEach(response::addSerials);
+      }
     }
-    return LinkerLinkResponse.newBuilder().addAllStatistics(Longs.asList(counts)).build();
+    return response.addAllStatistics(Longs.asList(counts)).build();
   }
 
   private LinkerLinkResponse computeClusters(ComponentSearch search, View view) {

@@ -39,6 +39,8 @@ final class SortedNeighbourhoods {
    */
   private static final double MIN_ENTRIES_PER_PATIENT_ID = 0.8;
 
+  private static final int GROUP_BYTES = 160;
+
   private static final List<Comparator<Group>> ORDERS =
       IntStream.range(0, BlockComparator.SORT_KEY_COUNT)
           .mapToObj(order ->
@@ -90,9 +92,9 @@ final class SortedNeighbourhoods {
     return Arrays.copyOfRange(encoding, offset, offset + EncodingLayout.ENTRY_BYTES);
   }
 
-  /** Returns the number of index entries that this block has taken in. */
-  int getRecordCount() {
-    return recordCount;
+  /** Returns the approximate heap usage. Records with identical entries share one group. */
+  long estimateBytes() {
+    return (long) recordCount * (Integer.BYTES + Long.BYTES) + (long) orders[0].length * GROUP_BYTES;
   }
 
   /** Returns this block with later records; {@code serials} ascend. */

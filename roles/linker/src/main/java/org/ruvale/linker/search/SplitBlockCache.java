@@ -1,5 +1,6 @@
 package org.ruvale.linker.search;
 
+import com.google.common.primitives.Ints;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Striped;
@@ -13,13 +14,10 @@ import org.ruvale.linker.shard.ShardReader;
  * new. Thread-safe.
  */
 final class SplitBlockCache {
-  private static final int BYTES_PER_RECORD = 160;
-
   /** Bounds the encodings that a worker holds while it loads a block. */
   private static final int MAX_READ_RECORD_COUNT = 1 << 14;
 
-  private static final long MAX_RECORD_COUNT =
-      Runtime.getRuntime().maxMemory() / 4 / BYTES_PER_RECORD;
+  private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
   /** A block as of the view with the token {@code viewKey}, at {@code serialCount} serials. */
   private record Entry(
@@ -29,8 +27,8 @@ final class SplitBlockCache {
   private final Cache<Long, Entry> entries =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
-          .maximumWeight(MAX_RECORD_COUNT)
-          .<Long, Entry>weigher((_, entry) -> entry.neighbourhoods().getRecordCount())
+          .maximumWeight(MAX_BYTES)
+          .<Long, Entry>weigher((_, entry) -> Ints.saturatedCast(entry.neighbourhoods().estimateBytes()))
           .build();
 
   /** Returns a split block that was loaded for this very view. */
