@@ -3,14 +3,12 @@ package org.ruvale.encoding;
 import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
 import static java.util.stream.Collectors.groupingBy;
 
-import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,27 +28,14 @@ final class TraitLearner {
   private static final int MIN_ALIAS_ROWS = 8;
   private static final int MIN_ALIAS_GIVEN_NAMES = 4;
 
-  /** More patient numbers than one site issues to one person. */
-  private static final int MIN_SHARED_IDENTITY_PATIENT_IDS = 32;
-
-  /** Below this share of one sex, the rows of an identity are those of several persons. */
-  private static final double MIN_SEX_SHARE_OF_ONE_PERSON = 0.8;
-
-  /** More addresses, or values of the extra identifiers, than moves and typos give one person. */
-  private static final int MIN_SHARED_IDENTITY_VALUES = 20;
-
   private static final int MIN_FREQUENT_PATIENT_ROWS = 6;
 
   /** One sampled row. Its birth date is missing if the built-in list has it. */
   private record Row(
       long person,
-      long patientId,
       long given,
       long givenSound,
       long family,
-      long location,
-      long extraIdentifiers,
-      int sex,
       BirthDate date,
       boolean hasListedDate) {}
 
@@ -65,6 +50,7 @@ final class TraitLearner {
   /** For each patient number and extra identifier, the birth years of its rows, modulo 64. */
   private final Long2LongOpenHashMap yearMasks = new Long2LongOpenHashMap();
 
+  private final SharedIdentityCounts sharedIdentities = new SharedIdentityCounts();
   private final LongSet traits = new LongOpenHashSet();
 
   /** Creates a learner for a sample of one in {@code stride} rows. */
@@ -86,16 +72,13 @@ final class TraitLearner {
     var row =
         new Row(
             normalized.hashPerson(),
-            patientId,
             normalized.given().firstWord(),
             normalized.given().sound(),
             normalized.family().firstWord(),
-            normalized.address().getLocation(),
-            identity.extraIdentifiers().hashCode(),
-            normalized.sex(),
             date,
             DataQualityFlag.PLACEHOLDER_BIRTH_DATE.isSet(normalized.flags()));
     rows.add(row);
+    sharedIdentities.addEntry(SharedIdentityCounts.createEntry(identity, normalized));
     boolean hasNewGiven = addName(normalized.given(), date);
     boolean hasNewFamily = addName(normalized.family(), date);
     if (hasNewGiven
@@ -241,55 +224,21 @@ final class TraitLearner {
         });
   }
 
-  /**
-   * An identity whose patient numbers have their own addresses is left to the linkers, which see
-   * every row of it and raise the alarm.
-   */
   private void findRepeatedIdentities() {
     var counts = new Long2IntOpenHashMap();
-    rows.forEach(row -> counts.addTo(row.person, 1));
-    Collection<List<Row>> groups =
-        rows.stream()
-            .filter(row -> counts.get(row.person) > 1 && row.date.year() != 0)
-            .collect(groupingBy(Row::person))
-            .values();
-    long renumberedCount =
-        groups.stream()
-            .filter(group -> countDistinct(group, Row::patientId) == group.size())
-            .count();
-    boolean numbersEachVisit = renumberedCount > 10 + 0.8 * groups.size();
-    boolean recordsSex = rows.stream().filter(row -> row.sex != 0).count() > 0.9 * rows.size();
-    for (List<Row> group : groups) {
-      if (group.size() * stride >= MIN_FREQUENT_PATIENT_ROWS) {
-        addTrait(SiteTrait.FREQUENT_PATIENT, group.getFirst().person);
-      }
-      if (!numbersEachVisit && group.size() >= MIN_SHARED_IDENTITY_PATIENT_IDS) {
-        long patientIdCount = countDistinct(group, Row::patientId);
-        if (patientIdCount >= MIN_SHARED_IDENTITY_PATIENT_IDS
-            && countDistinct(group, Row::location) < 0.9 * patientIdCount
-            && hasSeveralPersons(group, patientIdCount, recordsSex)) {
-          addTrait(SiteTrait.SHARED_IDENTITY, group.getFirst().person);
-        }
-      }
-    }
-  }
-
-  /**
-   * Returns whether the other fields show that one name and birth date is a placeholder. Patient
-   * numbers alone do not, since a site can register one patient again at each visit.
-   *
-   * @param recordsSex whether nearly all of the site's rows have a sex
-   */
-  private static boolean hasSeveralPersons(
-      List<Row> group, long patientIdCount, boolean recordsSex) {
-    int[] sexCounts = new int[4];
-    group.forEach(row -> sexCounts[row.sex]++);
-    int comparedRowCount = group.size() - (recordsSex ? 0 : sexCounts[0]);
-    long valueCount =
-        Math.max(countDistinct(group, Row::location), countDistinct(group, Row::extraIdentifiers));
-    return Ints.max(sexCounts[1], sexCounts[2], sexCounts[3])
-            < MIN_SEX_SHARE_OF_ONE_PERSON * comparedRowCount
-        || valueCount >= Math.max(MIN_SHARED_IDENTITY_VALUES, patientIdCount / 3);
+    rows.stream().filter(row -> row.date.year() != 0).forEach(row -> counts.addTo(row.person, 1));
+    counts
+        .long2IntEntrySet()
+        .fastForEach(entry -> {
+          if (entry.getIntValue() > 1
+              && entry.getIntValue() * stride >= MIN_FREQUENT_PATIENT_ROWS) {
+            addTrait(SiteTrait.FREQUENT_PATIENT, entry.getLongKey());
+          }
+        });
+    // The batches of earlier releases, and an evaluation in memory, have no list of their own.
+    sharedIdentities
+        .findSharedIdentities()
+        .forEach((long person) -> addTrait(SiteTrait.SHARED_IDENTITY, person));
   }
 
   private boolean hasDefaultDate(Row row) {

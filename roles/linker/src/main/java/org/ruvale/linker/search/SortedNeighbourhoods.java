@@ -94,7 +94,8 @@ final class SortedNeighbourhoods {
 
   /** Returns the approximate heap usage. Records with identical entries share one group. */
   long estimateBytes() {
-    return (long) recordCount * (Integer.BYTES + Long.BYTES) + (long) orders[0].length * GROUP_BYTES;
+    return (long) recordCount * (Integer.BYTES + Long.BYTES)
+        + (long) orders[0].length * GROUP_BYTES;
   }
 
   /** Returns this block with later records; {@code serials} ascend. */

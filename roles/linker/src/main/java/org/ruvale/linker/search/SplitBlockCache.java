@@ -1,8 +1,8 @@
 package org.ruvale.linker.search;
 
-import com.google.common.primitives.Ints;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.primitives.Ints;
 import com.google.common.util.concurrent.Striped;
 import java.util.Arrays;
 import java.util.concurrent.locks.Lock;
@@ -28,7 +28,8 @@ final class SplitBlockCache {
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(MAX_BYTES)
-          .<Long, Entry>weigher((_, entry) -> Ints.saturatedCast(entry.neighbourhoods().estimateBytes()))
+          .<Long, Entry>weigher(
+              (_, entry) -> Ints.saturatedCast(entry.neighbourhoods().estimateBytes()))
           .build();
 
   /** Returns a split block that was loaded for this very view. */

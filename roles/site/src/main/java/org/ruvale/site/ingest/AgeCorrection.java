@@ -13,14 +13,21 @@ import org.ruvale.site.segment.CellBuffer;
 import org.ruvale.site.segment.RowGroup;
 
 /**
- * A copy of a live row with its age removed or restored, which the site adds to a batch.
+ * A copy of a live row which the site adds to a batch, to remove or restore its age, or after a
+ * {@link SharedIdentityChange}.
  *
  * @param key the row's record key
  * @param sequence the batch that stores the original
+ * @param changesAge false if the copy equals the original
  */
-record AgeCorrection(long key, long sequence, EncodedRow row) {
+record AgeCorrection(long key, long sequence, EncodedRow row, boolean changesAge) {
+  /** Copies {@code selectedRows}, and changes the ages of those in {@code outdatedRows}. */
   static List<AgeCorrection> createCorrections(
-      BatchLog log, IndexedRowGroup group, BitSet selectedRows, RecordSchema schema) {
+      BatchLog log,
+      IndexedRowGroup group,
+      BitSet selectedRows,
+      BitSet outdatedRows,
+      RecordSchema schema) {
     RowGroup rowGroup = log.readRowGroup(group.reference());
     List<StoredColumn> columns = schema.listStoredColumns();
     List<byte[]> cells =
@@ -47,16 +54,19 @@ record AgeCorrection(long key, long sequence, EncodedRow row) {
           copy.addEncoded(cells.get(column), starts[column], offsets[column]);
         }
         copy.addValue(
-            ages[row] == RowGroup.NULL
-                ? ColumnEncoding.computeAge(
-                        LocalDate.parse(birthDates[row]), LocalDate.ofEpochDay(startDays[row]))
-                    .orElseThrow()
-                : RowGroup.NULL);
+            !outdatedRows.get(row)
+                ? ages[row]
+                : ages[row] == RowGroup.NULL
+                    ? ColumnEncoding.computeAge(
+                            LocalDate.parse(birthDates[row]), LocalDate.ofEpochDay(startDays[row]))
+                        .orElseThrow()
+                    : RowGroup.NULL);
         corrections.add(
             new AgeCorrection(
                 group.keys()[row],
                 group.reference().batch().entry().getSequence(),
-                new EncodedRow(copy.toByteArray())));
+                new EncodedRow(copy.toByteArray()),
+                outdatedRows.get(row)));
       }
     }
     return corrections;

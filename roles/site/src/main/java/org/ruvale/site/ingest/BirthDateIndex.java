@@ -9,19 +9,21 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.ruvale.encoding.BirthDateCounts;
+import org.ruvale.encoding.SharedIdentityCounts;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.LiveRows;
 import org.ruvale.site.log.RecordIndex;
 import org.ruvale.site.log.RecordIndex.IndexedRowGroup;
 
 /**
- * Finds the site's default birth dates. They are a function of the records that are live after a
- * batch, so they depend neither on the division of rows into files nor on replaced rows.
- * Thread-safe.
+ * Finds the site's default birth dates and shared identities. They are a function of the records
+ * that are live after a batch, so they depend neither on the division of rows into files nor on
+ * replaced rows. Thread-safe.
  */
 final class BirthDateIndex {
   private final BatchLog log;
@@ -67,20 +69,44 @@ final class BirthDateIndex {
         .findDefaultDates()
         .forEach(date ->
             dates.add(date.getYear() * 10_000 + date.getMonthValue() * 100 + date.getDayOfMonth()));
+    Set<Long> previousKeys =
+        endRow == 0 ? Set.of() : log.getBatchOfRow(endRow - 1).segment().getSharedIdentities();
+    var identities =
+        new SharedIdentityChange(
+            previousKeys, hasOnlyWithdrawals ? previousKeys : findSharedIdentities(groups, batch));
+
     List<AgeCorrection> corrections = new ArrayList<>();
     for (StoredGroup group : groups) {
       var outdatedRows = new BitSet();
+      var copiedRows = new BitSet();
       for (int row = 0; row < group.rows().getRowCount(); row++) {
         if (group.rows().hasOutdatedAge(row, dates) && group.isLive().test(row)) {
           outdatedRows.set(row);
         }
+        if (identities.changesRow(group.rows(), row) && group.isLive().test(row)) {
+          copiedRows.set(row);
+        }
       }
-      if (!outdatedRows.isEmpty()) {
+      copiedRows.or(outdatedRows);
+      if (!copiedRows.isEmpty()) {
         corrections.addAll(
-            AgeCorrection.createCorrections(log, group.indexed(), outdatedRows, batch.schema()));
+            AgeCorrection.createCorrections(
+                log, group.indexed(), copiedRows, outdatedRows, batch.schema()));
       }
     }
-    return new DefaultBirthDates(batch, dates, corrections);
+    return new DefaultBirthDates(batch, dates, identities, corrections);
+  }
+
+  private static Set<Long> findSharedIdentities(List<StoredGroup> groups, ParsedBatch batch) {
+    var counts = new SharedIdentityCounts();
+    for (StoredGroup group : groups) {
+      group.streamLiveRows().forEach(row -> counts.addEntry(group.rows().getIdentityEntry(row)));
+    }
+    for (BirthDateRows rows : batch.birthDates()) {
+      IntStream.range(0, rows.getRowCount())
+          .forEach(row -> counts.addEntry(rows.getIdentityEntry(row)));
+    }
+    return counts.findSharedIdentities();
   }
 
   private synchronized List<StoredGroup> listStoredGroups(SortedRows fileRows, long endRow) {

@@ -9,18 +9,24 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.ruvale.encoding.BirthDateCounts;
 import org.ruvale.encoding.Identity;
+import org.ruvale.encoding.SharedIdentityCounts;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.site.ingest.RecordSchema.StoredColumn;
 import org.ruvale.site.linkage.Identities;
 import org.ruvale.site.segment.RowGroup;
 
-/** What decides the ages of up to one row group of rows, in 12 bytes of memory a row. */
+/**
+ * What decides the ages and shared identities of up to one row group of rows, in 28 bytes of memory
+ * a row.
+ */
 final class BirthDateRows {
   static final String START_DATE = "start_date";
   private static final int NEONATAL_PERIOD_DAYS = 28;
 
   private final int[] dates;
   private final long[] nameKeys;
+  private final long[] identityKeys;
+  private final long[] identityDetails;
   private final BitSet computableRows = new BitSet();
   private final BitSet newbornRows = new BitSet();
   private final BitSet rowsWithAge = new BitSet();
@@ -28,6 +34,8 @@ final class BirthDateRows {
   private BirthDateRows(int rowCount) {
     dates = new int[rowCount];
     nameKeys = new long[rowCount];
+    identityKeys = new long[rowCount];
+    identityDetails = new long[rowCount];
   }
 
   static BirthDateRows readStoredRows(RowGroup rowGroup) {
@@ -66,6 +74,9 @@ final class BirthDateRows {
     BirthDateCounts.Entry entry = BirthDateCounts.parseEntry(identity);
     dates[row] = entry.date();
     nameKeys[row] = entry.nameKeys();
+    SharedIdentityCounts.Entry identityEntry = SharedIdentityCounts.parseEntry(identity);
+    identityKeys[row] = identityEntry.identityKey();
+    identityDetails[row] = identityEntry.details();
     if (entry.date() == 0 || startDay == RowGroup.NULL) {
       return;
     }
@@ -82,6 +93,10 @@ final class BirthDateRows {
 
   int getRowCount() {
     return dates.length;
+  }
+
+  SharedIdentityCounts.Entry getIdentityEntry(int row) {
+    return new SharedIdentityCounts.Entry(identityKeys[row], identityDetails[row]);
   }
 
   BirthDateCounts.Entry getEntry(int row) {

@@ -80,7 +80,8 @@ final class ChangeSet {
       }
       Effect effect = classifyRow(hasWithdrawals && rows.getRow(index).isWithdrawal(), version);
       effects.add(effect);
-      if (effect != Effect.UNCHANGED && effect != Effect.UNKNOWN_WITHDRAWAL) {
+      if ((effect != Effect.UNCHANGED && effect != Effect.UNKNOWN_WITHDRAWAL)
+          || defaultBirthDates.hasChangedIdentity(index)) {
         changedIndexes.add(index);
       }
     }
@@ -223,7 +224,8 @@ final class ChangeSet {
                 .toList(),
             batch.schema().dictionary().columns(),
             summarizeQuality(),
-            countChanges()));
+            countChanges(),
+            defaultBirthDates.listSharedIdentities()));
   }
 
   private List<IntList> splitRowGroups() {

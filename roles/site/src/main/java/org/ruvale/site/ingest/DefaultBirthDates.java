@@ -12,15 +12,23 @@ import java.util.List;
  */
 final class DefaultBirthDates {
   private final BitSet rowIndexes = new BitSet();
+  private final BitSet changedIdentityIndexes = new BitSet();
+  private final SharedIdentityChange identities;
   private final List<AgeCorrection> corrections;
   private final List<String> notes = new ArrayList<>();
 
-  DefaultBirthDates(ParsedBatch batch, IntSet dates, List<AgeCorrection> corrections) {
+  DefaultBirthDates(
+      ParsedBatch batch,
+      IntSet dates,
+      SharedIdentityChange identities,
+      List<AgeCorrection> corrections) {
+    this.identities = identities;
     this.corrections =
         corrections.stream().sorted(Comparator.comparingLong(AgeCorrection::key)).toList();
     int index = 0;
     for (BirthDateRows rows : batch.birthDates()) {
       for (int row = 0; row < rows.getRowCount(); row++) {
+        changedIdentityIndexes.set(index, identities.changesRow(rows, row));
         rowIndexes.set(index++, rows.hasDefaultDate(row, dates));
       }
     }
@@ -32,15 +40,26 @@ final class DefaultBirthDates {
                 ("rows without an age, because implausibly many persons have their birth date: %d,"
                         + " the first on line %d")
                     .formatted(rowIndexes.cardinality(), line)));
-    if (!corrections.isEmpty()) {
+    long changedAgeCount = corrections.stream().filter(AgeCorrection::changesAge).count();
+    if (changedAgeCount > 0) {
       notes.add(
           "earlier records whose age follows a change of the site's default birth dates: "
-              + corrections.size());
+              + changedAgeCount);
     }
+    notes.addAll(identities.listNotes());
   }
 
   boolean containsRow(int index) {
     return rowIndexes.get(index);
+  }
+
+  /** Returns whether a row must be encoded again, even if the site has stored it. */
+  boolean hasChangedIdentity(int index) {
+    return changedIdentityIndexes.get(index);
+  }
+
+  List<Long> listSharedIdentities() {
+    return identities.keys().stream().sorted().toList();
   }
 
   /** Returns the corrections in the order of their keys. */
@@ -51,6 +70,7 @@ final class DefaultBirthDates {
   /** Returns whether a batch has the same rows under {@code other}, and neither corrects a row. */
   boolean hasSameEffect(DefaultBirthDates other) {
     return rowIndexes.equals(other.rowIndexes)
+        && identities.equals(other.identities)
         && corrections.isEmpty()
         && other.corrections.isEmpty();
   }

@@ -198,7 +198,9 @@ public final class EncodingSource {
     for (int index = 0; index < result.getRowCount(); index++) {
       int row = (int) Math.max(0, startIndex) + index;
       if (!withdrawals.get(index)) {
-        worker.encoder().encode(identities.getIdentity(row), encoding, 0);
+        Identity identity =
+            Identities.removeSharedIdentity(identities.getIdentity(row), rowGroup.batch());
+        worker.encoder().encode(identity, encoding, 0);
         worker
             .cipher()
             .encrypt(

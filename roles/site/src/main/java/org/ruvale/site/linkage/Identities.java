@@ -2,11 +2,14 @@ package org.ruvale.site.linkage;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ruvale.encoding.Identity;
+import org.ruvale.encoding.SharedIdentityCounts;
 import org.ruvale.site.input.Header;
+import org.ruvale.site.log.StoredBatch;
 import org.ruvale.site.segment.RowGroup;
 
 /** The identifier columns of one row group. */
@@ -74,6 +77,14 @@ public final class Identities {
         cells.get(6),
         cells.get(7),
         cells.subList(STANDARD_IDENTIFIERS.size(), cells.size()));
+  }
+
+  /** Returns what the encoder gets of a row of {@code batch}. */
+  public static Identity removeSharedIdentity(Identity identity, StoredBatch batch) {
+    Set<Long> keys = batch.segment().getSharedIdentities();
+    return !keys.isEmpty() && keys.contains(SharedIdentityCounts.parseEntry(identity).identityKey())
+        ? SharedIdentityCounts.removeSharedFields(identity)
+        : identity;
   }
 
   String getRecordId(int row) {

@@ -12,6 +12,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.zip.CRC32C;
 import org.ruvale.query.schema.DataDictionary.Column;
 import org.ruvale.storage.CorruptFileException;
@@ -34,6 +36,7 @@ public final class Segment {
   private final List<Frame> rowGroups;
   private final Frame footer;
   private final Schema schema;
+  private final Set<Long> sharedIdentities;
 
   /**
    * The location of a frame.
@@ -65,6 +68,7 @@ public final class Segment {
         JSON.readValue(
             payload.asSlice(footer.offset()).toArray(ValueLayout.JAVA_BYTE), SegmentFooter.class);
     schema = SCHEMAS.intern(new Schema(parsed.columnNames(), parsed.clinicalColumns()));
+    sharedIdentities = Set.copyOf(Objects.requireNonNullElse(parsed.sharedIdentities(), List.of()));
   }
 
   public static void writeRowGroup(OutputStream output, byte[] rowGroup) throws IOException {
@@ -82,6 +86,11 @@ public final class Segment {
 
   public long countRows() {
     return footer.firstRow();
+  }
+
+  /** Returns the {@link SegmentFooter#sharedIdentities}. */
+  public Set<Long> getSharedIdentities() {
+    return sharedIdentities;
   }
 
   public List<Column> getClinicalColumns() {

@@ -1,5 +1,6 @@
 package org.ruvale.site.segment;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.query.schema.DataDictionary.Column;
@@ -10,9 +11,12 @@ import org.ruvale.query.schema.DataDictionary.Column;
  * @param columnNames the columns of each row group, in order; any other column is null in every row
  * @param clinicalColumns the definitions under which the stored clinical values were encoded
  * @param changes null in version 1
+ * @param sharedIdentities the ascending keys of the names and birth dates that the encoder does not
+ *     get in this batch; absent if there are none
  */
 public record SegmentFooter(
     List<String> columnNames,
     List<Column> clinicalColumns,
     QualitySummary quality,
-    @Nullable RowChanges changes) {}
+    @Nullable RowChanges changes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable List<Long> sharedIdentities) {}

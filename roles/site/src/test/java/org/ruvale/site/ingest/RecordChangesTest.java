@@ -191,10 +191,13 @@ class RecordChangesTest {
   @Test
   void notesAnIdentityOrPatientIdWithImplausiblyManyRows() throws Exception {
     assertThat(listNotes(40, row -> "p" + row + ",Ada,Quorvane,1950-03-04"))
-        .singleElement()
-        .asString()
-        .contains("same name and birth date as line 2: 40 rows, with 40 values of patient_id")
-        .doesNotContain("Quorvane");
+        .satisfiesExactly(
+            note ->
+                assertThat(note)
+                    .contains(
+                        "same name and birth date as line 2: 40 rows, with 40 values of patient_id"),
+            note -> assertThat(note).contains("no longer link records", "have each: 1"))
+        .noneMatch(note -> note.contains("Quorvane"));
     assertThat(listNotes(40, row -> "p,Ada,Name" + row + ",1950-03-04"))
         .singleElement()
         .asString()

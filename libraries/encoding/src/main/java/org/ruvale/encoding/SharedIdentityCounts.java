@@ -1,0 +1,140 @@
+package org.ruvale.encoding;
+
+import com.google.common.primitives.Ints;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * Finds the names and birth dates that a site enters for unidentified patients: those with many
+ * patient numbers, unless their rows look like one person's. The result does not depend on the
+ * order of the rows. Not thread-safe.
+ */
+public final class SharedIdentityCounts {
+  /** More patient numbers than a site usually issues to one person. */
+  private static final int MIN_PATIENT_IDS = 32;
+
+  /** One person has one sex, and an address, in at least this share of the rows. */
+  private static final double MIN_CONSISTENT_SHARE = 0.8;
+
+  /** With a third of the patient numbers, more addresses than moves and typos give one person. */
+  private static final int MIN_ADDRESS_COUNT = 20;
+
+  /** About this many rows decide whether the site numbers each visit. */
+  private static final int SAMPLED_ROW_COUNT = 50_000;
+
+  private static final long SEX_MASK = 3;
+  private static final long BIRTH_YEAR_FLAG = 4;
+  private static final long ADDRESS_MASK = 0xFFFF_FFF8L;
+
+  private final LongArrayList identityKeys = new LongArrayList();
+  private final LongArrayList details = new LongArrayList();
+
+  /**
+   * What is counted of a row.
+   *
+   * @param identityKey a hash of the names and birth date; 0 without a name or a patient number
+   * @param details a hash of the patient number in the upper half; a hash of the address, whether
+   *     there is a year of birth, and the sex in the lower
+   */
+  public record Entry(long identityKey, long details) {}
+
+  /** Thread-safe. */
+  public static Entry parseEntry(Identity identity) {
+    return createEntry(identity, NormalizedIdentity.parse(identity, NameCounts.EMPTY));
+  }
+
+  static Entry createEntry(Identity identity, NormalizedIdentity normalized) {
+    if ((normalized.given().isMissing() && normalized.family().isMissing())
+        || NormalizedIdentity.isPlaceholderIdentifier(identity.patientId())) {
+      return new Entry(0, 0);
+    }
+    return new Entry(
+        normalized.hashPerson(),
+        Fingerprints.hashText(identity.patientId().strip()) >>> Integer.SIZE << Integer.SIZE
+            | (normalized.address().getLocation() & ADDRESS_MASK)
+            | (normalized.birthDate().year() == 0 ? 0 : BIRTH_YEAR_FLAG)
+            | normalized.sex());
+  }
+
+  /** Returns {@code identity} without its names, and the date and address invented with them. */
+  public static Identity removeSharedFields(Identity identity) {
+    return new Identity(
+        identity.recordId(),
+        identity.patientId(),
+        "",
+        "",
+        "",
+        identity.sex(),
+        "",
+        "",
+        "",
+        identity.extraIdentifiers());
+  }
+
+  public void addEntry(Entry entry) {
+    if (entry.identityKey() != 0) {
+      identityKeys.add(entry.identityKey());
+      details.add(entry.details());
+    }
+  }
+
+  /** Returns their {@link Entry#identityKey}s. A site that numbers each visit has none. */
+  public LongSet findSharedIdentities() {
+    int[] bucketCounts = new int[identityKeys.size() / 2 + 1];
+    identityKeys.forEach((long key) -> bucketCounts[Math.floorMod(key, bucketCounts.length)]++);
+    int stride = 1 + identityKeys.size() / SAMPLED_ROW_COUNT;
+    Long2ObjectMap<LongArrayList> groups = new Long2ObjectOpenHashMap<>();
+    for (int row = 0; row < identityKeys.size(); row++) {
+      long key = identityKeys.getLong(row);
+      if (key % stride == 0
+          || bucketCounts[Math.floorMod(key, bucketCounts.length)] >= MIN_PATIENT_IDS) {
+        groups.computeIfAbsent(key, (long _) -> new LongArrayList(1)).add(details.getLong(row));
+      }
+    }
+    LongSet sharedKeys = new LongOpenHashSet();
+    int repeatedCount = 0;
+    int renumberedCount = 0;
+    for (Long2ObjectMap.Entry<LongArrayList> group : groups.long2ObjectEntrySet()) {
+      LongArrayList rows = group.getValue();
+      if (rows.size() > 1) {
+        int patientIdCount = countDistinct(rows, row -> row >>> Integer.SIZE);
+        if (group.getLongKey() % stride == 0) {
+          repeatedCount++;
+          renumberedCount += patientIdCount == rows.size() ? 1 : 0;
+        }
+        if (patientIdCount >= MIN_PATIENT_IDS && isShared(rows, patientIdCount)) {
+          sharedKeys.add(group.getLongKey());
+        }
+      }
+    }
+    return renumberedCount > 10 + 0.8 * repeatedCount ? LongSet.of() : sharedKeys;
+  }
+
+  /**
+   * Patient numbers with their own addresses are left to the linkers, which keep them apart and
+   * raise the alarm. Without a birth date, many addresses are those of real namesakes.
+   */
+  private static boolean isShared(LongArrayList rows, int patientIdCount) {
+    int addressCount = countDistinct(rows, row -> row & ADDRESS_MASK);
+    boolean hasBirthYear = (rows.getLong(0) & BIRTH_YEAR_FLAG) != 0;
+    if (addressCount >= (hasBirthYear ? 0.9 * patientIdCount : MIN_ADDRESS_COUNT)) {
+      return false;
+    }
+    int[] sexCounts = new int[4];
+    rows.forEach((long row) -> sexCounts[(int) (row & SEX_MASK)]++);
+    long consistentRowCount =
+        Math.min(
+            Ints.max(sexCounts[1], sexCounts[2], sexCounts[3]),
+            rows.longStream().filter(row -> (row & ADDRESS_MASK) != 0).count());
+    return consistentRowCount < MIN_CONSISTENT_SHARE * rows.size()
+        || addressCount >= Math.max(MIN_ADDRESS_COUNT, patientIdCount / 3);
+  }
+
+  private static int countDistinct(LongArrayList rows, LongUnaryOperator getValue) {
+    return LongOpenHashSet.toSet(rows.longStream().map(getValue)).size();
+  }
+}

@@ -1,0 +1,32 @@
+package org.ruvale.site.ingest;
+
+import com.google.common.collect.Sets;
+import java.util.List;
+import java.util.Set;
+import org.ruvale.encoding.SharedIdentityCounts;
+
+/**
+ * The site's {@linkplain SharedIdentityCounts shared identities} before and after a batch. A row is
+ * encoded with those of its own batch, so the batch repeats the live rows for which they change.
+ */
+record SharedIdentityChange(Set<Long> previousKeys, Set<Long> keys) {
+  /** Returns whether the row's identity becomes shared, or stops being so. */
+  boolean changesRow(BirthDateRows rows, int row) {
+    if (previousKeys.isEmpty() && keys.isEmpty()) {
+      return false;
+    }
+    long key = rows.getIdentityEntry(row).identityKey();
+    return previousKeys.contains(key) != keys.contains(key);
+  }
+
+  List<String> listNotes() {
+    int newCount = Sets.difference(keys, previousKeys).size();
+    return newCount == 0
+        ? List.of()
+        : List.of(
+            ("names and birth dates that no longer link records, because implausibly many values of"
+                    + " patient_id have each: %d. If one is a real patient, give those records one"
+                    + " patient_id")
+                .formatted(newCount));
+  }
+}
