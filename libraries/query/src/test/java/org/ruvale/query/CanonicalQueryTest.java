@@ -1,5 +1,7 @@
 package org.ruvale.query;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -59,6 +61,40 @@ class CanonicalQueryTest {
         .isEqualTo("{\"cohort\":\"(a AND b) AND c\"}");
     assertThat(CanonicalQuery.read("cohort: (a OR b) AND c", SETTINGS).text())
         .isEqualTo("{\"cohort\":\"(a OR b) AND c\"}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "group_by: {g: {value: x, bins: %s}}",
+        "measure: {type: quantiles, value: x, bins: %s}",
+        "measure: {type: rate, standardize: {by: {g: {value: x, bins: %s}}}}",
+        "measures: {m: {type: cox_regression, covariates: {g: {value: x, bins: %s}}}}"
+      })
+  void decimalPlacesOfBinsDifferOnlyInVersion2(String format) {
+    CanonicalQuery integers = CanonicalQuery.read(format.formatted("[0, 1.5, 100000]"), SETTINGS);
+    CanonicalQuery decimals = CanonicalQuery.read(format.formatted("[0.0, 1.50, 1e5]"), SETTINGS);
+
+    assertThat(decimals.text()).isEqualTo(integers.text()).isEqualTo(integers.version2Text());
+    assertThat(decimals.version2Text()).contains("[0.0,1.50,1E+5]");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "medications, L01.x, L01X, false",
+    "index.medications, L01x, L01X, false",
+    "procedures, 5-820.x, 5-820X, false",
+    "diagnoses, E11.x9, E11X9, false",
+    "medications, l01x, L01X, true",
+    "index.diagnoses, I60.x, I60X, true"
+  })
+  void ambiguousPatternHasItsOwnIdentityOfVersion1(
+      String column, String pattern, String normalized, boolean isEqual) {
+    String format = "code_lists: {c: [%s]}\ncohort: has_code(" + column + ", c)";
+    String stored = CanonicalQuery.read(format.formatted(normalized), SETTINGS).version1Text();
+
+    assertThat(CanonicalQuery.read(format.formatted(pattern), SETTINGS).version1Text().equals(stored))
+        .isEqualTo(isEqual);
   }
 
   @Test

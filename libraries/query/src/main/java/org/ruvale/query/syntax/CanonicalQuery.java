@@ -1,5 +1,8 @@
 package org.ruvale.query.syntax;
 
+import org.ruvale.query.schema.CodePatterns;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.HashMultimap;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
@@ -29,9 +32,9 @@ import tools.jackson.databind.node.ObjectNode;
  * field without a rule here keeps its spelling and order, which can only separate two queries.
  *
  * @param text JSON without {@code title} and {@code epoch}, with the code lists that the query uses
- * @param version2Text the identity in release 0.2.0, which kept the order of {@code measures} and
- *     the parentheses in {@code (a AND b) AND c}
- * @param version1Text the identity in release 0.1.0, where {@code L01.x} equalled {@code L01X}
+ * @param version2Text the identity in release 0.2.0, which kept the order of {@code measures}, the
+ *     parentheses in {@code (a AND b) AND c} and the decimal places of {@code bins}
+ * @param version1Text the identity in release 0.1.0, which normalized code patterns. A pattern with an ambiguous x stays as typed, or {@code L01.x} would find the result of {@code L01X}.
  * @param title empty if the document has none
  * @param namesSites whether the document has {@code sites}
  */
@@ -67,7 +70,7 @@ public record CanonicalQuery(
         formatText(body, codeLists),
         formatText(version2Body, codeLists),
         formatText(
-            version2Body, Maps.transformValues(codeLists, CanonicalQuery::normalizeAsVersion1)),
+            version2Body, Maps.transformEntries(codeLists, (name, patterns) -> normalizeAsVersion1(patterns, formatter.columnsByCodeList.get(name)))),
         title == null ? "" : title.readString(),
         epoch == null
             ? OptionalLong.empty()
@@ -84,9 +87,9 @@ public record CanonicalQuery(
     return JSON.objectNode().setAll(fields).toString();
   }
 
-  private static List<String> normalizeAsVersion1(List<String> patterns) {
+  private static List<String> normalizeAsVersion1(List<String> patterns, Set<String> columns) {
     return patterns.stream()
-        .map(pattern -> Ascii.toUpperCase(CharMatcher.anyOf(". ").removeFrom(pattern)))
+        .map(pattern -> columns.stream().anyMatch(column -> CodePatterns.hasAmbiguousX(pattern, column)) ? pattern : Ascii.toUpperCase(CharMatcher.anyOf(". ").removeFrom(pattern)))
         .map(pattern -> pattern.contains("-") ? pattern : pattern + "-" + pattern)
         .distinct()
         .sorted()
@@ -100,6 +103,7 @@ public record CanonicalQuery(
     private final QuerySettings settings;
     private final Set<String> usedCodeLists = new TreeSet<>();
 
+    private final SetMultimap<String, String> columnsByCodeList = HashMultimap.create();
     private final boolean isVersion2;
 
     Formatter(QuerySettings settings, boolean isVersion2) {
@@ -111,7 +115,7 @@ public record CanonicalQuery(
       if (node.isList()) {
         return switch (name) {
           case "probabilities", "weights" -> formatList(node, item -> formatNumber(item, false));
-          case "bins" -> formatList(node, item -> formatNumber(item, true));
+          case "bins" -> formatList(node, item -> formatNumber(item, isVersion2));
           case "sites" -> formatSites(node);
           default -> formatVerbatim(node);
         };
@@ -159,7 +163,11 @@ public record CanonicalQuery(
         expression.children().stream()
             .skip(1)
             .filter(argument -> argument.kind() == Syntax.Kind.NAME)
-            .forEach(argument -> usedCodeLists.add(argument.text()));
+            .forEach(argument -> {
+              String column = expression.children().getFirst().text();
+              usedCodeLists.add(argument.text());
+              columnsByCodeList.put(argument.text(), column.replace(Syntax.INDEX_PREFIX, ""));
+            });
       }
       expression.children().forEach(this::collectCodeLists);
     }
@@ -191,7 +199,7 @@ public record CanonicalQuery(
       return sites;
     }
 
-    /** A date or a name stays text. The decimal places of a bin's edge appear in its label. */
+    /** A date or a name stays text. */
     private JsonNode formatNumber(DocumentNode node, boolean keepsScale) {
       try {
         return JSON.numberNode(keepsScale ? node.readExactNumber() : node.readNumber());

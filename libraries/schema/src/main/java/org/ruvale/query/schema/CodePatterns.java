@@ -81,6 +81,18 @@ public final class CodePatterns {
                 == Character.isDigit(first.charAt(omittedCount + index)));
   }
 
+  /** Returns whether an x of {@code pattern} can be a wildcard or a character of the code. */
+  public static boolean hasAmbiguousX(String pattern, String column) {
+    return Splitter.on('-')
+        .trimResults()
+        .splitToStream(OPS_CHAPTER.matcher(pattern).replaceAll("$1"))
+        .anyMatch(end -> AMBIGUOUS_X.matcher(removeTrailingX(end, column)).matches());
+  }
+
+  private static String removeTrailingX(String text, String column) {
+    return isDiagnosis(column) ? TRAILING_X.matcher(text).replaceFirst("") : text;
+  }
+
   private static boolean isDiagnosis(String column) {
     return column.equals("diagnoses") || column.equals("principal_diagnosis");
   }
@@ -90,7 +102,7 @@ public final class CodePatterns {
         CharMatcher.whitespace().matchesNoneOf(text),
         "the code pattern '%s' contains a space; write each code as a pattern of its own",
         text);
-    String prefix = isDiagnosis(column) ? TRAILING_X.matcher(text).replaceFirst("") : text;
+    String prefix = removeTrailingX(text, column);
     checkArgument(
         !AMBIGUOUS_X.matcher(prefix).matches(),
         "the x of '%s' can be a wildcard or part of the code; a pattern is a prefix, so leave a"
