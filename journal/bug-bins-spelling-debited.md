@@ -13,5 +13,5 @@
 
 **Cost.** A result has the labels of the first submission. An entry of 0.2.0 with `0.0` is found only by that spelling, as control has only its hash.
 
-**Two orders of `measures`** share an identity but not a plan, so their noise is independent: the digest that keys it covers the order. While the first entry exists, the second
+**Two orders of `measures`** that differ in the position of a `count` share an identity but not a plan, so their noise is independent: the digest that keys it covers the order. While the first entry exists, the second
 order gets its plan and result. If a restore lost that entry together with every journal of it, the second order is a new, debited query, like any other text. No two values share noise.

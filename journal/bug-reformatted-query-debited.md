@@ -11,4 +11,8 @@ one first, so each stored result is found by the text that paid for it. The orde
 
 **Tests.** `CanonicalQueryTest`, and `LedgerTest.version2IdentityFindsItsOwnEntryFirst`.
 
-**Cost.** A result has its measures in the order of the first submission.
+**Completion.** The independent test of the clients followed the manual, listed a withheld measure first, and got the stored result, in which it was still withheld.
+The order decides which of two close counts is shown, so it has a meaning, like that of `attrition`. Only a `count`, which is never withheld or a reason to withhold, is now sorted
+(`CanonicalQueryTest.differentQueriesHaveDifferentIdentities`). A new query only if the stored result has a withheld count was rejected: a submission would get the stored result while that is running, and a debit when it is retried.
+
+**Cost.** A result has its counts where the first submission had them. Another order of two other measures is another query, as in 0.2.0.

@@ -24,5 +24,4 @@ Differential privacy cannot tell a difference of 0 from one of 1, so sets that a
 That hit the worked readmission study at once: the compiler did not see that `age >= 65` implies one of the age strata, and
 withheld the standardized rate's events. `Implications` now proves such facts by enumerating small ranges.
 
-Left open: combinations of three or more measures. The general test is a set's distance from the span of the earlier
-ones, which needs a least-squares fit on shares.
+[Sums of three or more counts](bug-counts-combine-to-small-count.md) use the same flags.

@@ -196,6 +196,29 @@ class StudiesTest {
         .anyMatch(x -> x.matches(".*male.* withholds a count that is far from .*"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1", CheckedCluster.EXACT_EPSILON})
+  void studyWithholdsTheLastOfThreeCountsThatGiveFewPersons(String epsilon) throws Exception {
+    String query =
+        """
+        index: {select: first}
+        variables:
+          age: {aggregate: index, value: age}
+          rare: {aggregate: exists, where: "age BETWEEN 70 AND 71 AND start_date BETWEEN '2024-03-01' AND '2024-03-04'"}
+        measures:
+          young: {type: rate, event: age < 30}
+          middle: {type: rate, event: age BETWEEN 30 AND 49}
+          both: {type: rate, event: age < 50%s}
+        epsilon: %s
+        """;
+
+    JsonNode provable = checked.checkQuery(query.formatted("", epsilon), epoch);
+    JsonNode close = checked.checkQuery(query.formatted(" OR (rare AND age = 70)", epsilon), epoch);
+
+    assertThat(provable.findValues("rate")).hasSize(3).allMatch(JsonNode::isNumber);
+    assertThat(close.findValues("rate")).extracting(JsonNode::isNumber).containsExactly(true, true, false);
+  }
+
   @Test
   void dummyDataRecoversTheTrueEffectWithoutAProject() throws Exception {
     String output =

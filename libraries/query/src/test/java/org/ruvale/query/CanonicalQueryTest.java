@@ -114,6 +114,8 @@ class CanonicalQueryTest {
                     "sites: [north, east, south]",
                     "group_by: {a: x, b: y}",
                     "group_by: {b: y, a: x}",
+                    "measures: {a: {type: rate, event: x}, b: {type: rate, event: y}}",
+                    "measures: {b: {type: rate, event: y}, a: {type: rate, event: x}}",
                     "attrition: {a: x, b: y}",
                     "attrition: {b: y, a: x}",
                     "cohort: x = 'a'",

@@ -1,5 +1,7 @@
 package org.ruvale.query;
 
+import org.ruvale.query.measure.Measure;
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.query.TestQueries.compileMeasure;
 
@@ -179,9 +181,6 @@ class RandomDesignTest {
         .allMatch(Coverage::isNominal);
   }
 
-  @ExpectedToFail(
-      value = "The noise hides a few values beyond max, however large they are",
-      withExceptions = AssertionError.class)
   @Test
   void meanCoversBesideAFewExtremeValues() {
     List<PlaintextRecord> records =
@@ -192,6 +191,79 @@ class RandomDesignTest {
     assertThat(
             simulateCohorts(
                 compileMeasure("{type: mean, value: cost, min: 0, max: 8000}", 1),
+                records,
+                new int[] {5_000},
+                "/confidence_interval",
+                computeMean(records.stream())))
+        .allMatch(Coverage::isNominal);
+  }
+
+  /** The outliers are at the dictionary's bound, beside values that exceed {@code max} slightly. */
+  @ParameterizedTest
+  @CsvSource({"0.0005, 1", "0.002, 1", "0.005, 1", "0.002, 0.3", "0.002, 25"})
+  void meanCoversForEachOutlierCount(double outlierShare, double epsilon) {
+    List<PlaintextRecord> records =
+        createRecords(
+            new SplittableRandom(2),
+            x ->
+                Map.of(
+                    "cost",
+                    x.nextDouble() < outlierShare ? 1_000_000L : x.nextLong(1000, 8100)));
+    double expected = computeMean(records.stream());
+    int[] sizes = {1_000, 3_000, 10_000, 30_000, 100_000};
+
+    Map.of("cost, min: 0, max: 8000", expected, "0 - cost, min: -8000, max: 0", -expected)
+        .forEach((fields, mean) ->
+            assertThat(
+                    simulateCohorts(
+                        compileMeasure("{type: mean, value: " + fields + "}", epsilon),
+                        records,
+                        sizes,
+                        "/confidence_interval",
+                        mean))
+                .as(fields)
+                .anyMatch(x -> x.releasedCount() > RUN_COUNT * 9 / 10)
+                .allMatch(Coverage::isNominal));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "{aggregate: first, value: cost} | v > 3 | 999900",
+"{aggregate: first, value: cost} | v BETWEEN 3 AND 5000 | 4900",
+        "{aggregate: sum, value: cost} | TRUE | 999900",
+        "{aggregate: max, value: CASE WHEN end_date > index.start_date THEN 2 * cost END} | TRUE | 1999900",
+        "{aggregate: count} | TRUE | 0",
+        "{aggregate: index, value: end_date - start_date} | TRUE | 0",
+        "{aggregate: sum, value: end_date - index.start_date} | TRUE | 0"
+      })
+  void declaredExcessFollowsFromNumberColumnsOnly(String variable, String cohort, double expected) {
+    String query =
+        "{index: {select: first}, variables: {v: %s}, cohort: %s, measure: {type: mean, value: v, min: 0, max: 100}, epsilon: 1}";
+    var mean =
+        (Measure.Mean)
+            TestQueries.COMPILER.compile(query.formatted(variable, cohort)).study().entries().getFirst().measure();
+
+    assertThat(mean.excesses().getLast().declaredExcess()).isEqualTo(expected);
+  }
+
+  @ExpectedToFail(
+      value = "The dictionary does not bound a duration, and the noise hides a few values above max",
+      withExceptions = AssertionError.class)
+  @Test
+  void meanCoversBesideAFewExtremeDurations() {
+    List<PlaintextRecord> records =
+        createRecords(
+            new SplittableRandom(1),
+            x -> {
+              long days = x.nextInt(500) == 0 ? 3_000 : x.nextLong(4, 7);
+              return Map.of("cost", days, "end_date", 19_000 + days);
+            });
+
+    assertThat(
+            simulateCohorts(
+                compileMeasure("{type: mean, value: days, min: 0, max: 20}", 1),
                 records,
                 new int[] {5_000},
                 "/confidence_interval",

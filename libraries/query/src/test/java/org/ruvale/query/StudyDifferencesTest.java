@@ -1,5 +1,9 @@
 package org.ruvale.query;
 
+import java.util.stream.Stream;
+import com.google.common.primitives.Ints;
+import com.google.common.collect.Lists;
+import com.google.common.base.Splitter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.query.TestQueries.COMPILER;
@@ -18,6 +22,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,11 +59,12 @@ class StudyDifferencesTest {
   private record Count(String source, long value, BitSet persons) {}
 
   @ParameterizedTest
-  @CsvSource({"1e15, 1", "1e15, 3", "10, 1", "2, 1", "10, 2"})
-  void noTwoCountsOfARandomStudyDifferByFewPersons(double epsilon, int unitLimit) {
+  @Execution(ExecutionMode.CONCURRENT)
+  @CsvSource({"1e15, 1, true", "1e15, 3, true", "10, 1, true", "2, 1, true", "10, 2, true", "1e15, 1, false", "1e15, 3, false", "10, 1, false", "2, 1, false", "10, 2, false"})
+  void noTwoCountsOfARandomStudyDifferByFewPersons(double epsilon, int unitLimit, boolean sharesGenerator) {
     var random = new SplittableRandom(21);
-    // With one generator, the studies would depend on how many noise samples a plan draws.
-    var noise = new SplittableRandom(21);
+    // With a shared generator, the studies depend on how many noise samples each plan draws.
+    var noise = sharesGenerator ? random : new SplittableRandom(21);
     int withheldCount = 0;
     int shownCount = 0;
     for (int run = 0; run < 100; run++) {
@@ -87,7 +94,9 @@ class StudyDifferencesTest {
       withheldCount += result.toString().contains("the difference from a count of") ? 1 : 0;
     }
     assertThat(withheldCount).as("studies that withhold a count").isBetween(20, 90);
-    assertThat(shownCount).isGreaterThan(600);
+    if (!sharesGenerator) {
+      assertThat(shownCount).isGreaterThan(600);
+    }
   }
 
   @ParameterizedTest
@@ -106,9 +115,6 @@ class StudyDifferencesTest {
     assertThat(releaseExactly(study.formatted(1011)).at("/b/0/events").asInt()).isIn(1011, 2989);
   }
 
-  @ExpectedToFail(
-      value = "Only pairs of counts are compared",
-      withExceptions = AssertionError.class)
   @Test
   void threeRatesDoNotGiveASmallCount() {
     JsonNode measures =
@@ -121,6 +127,114 @@ class StudyDifferencesTest {
                 - measures.at("/a/0/events").asInt(0)
                 - measures.at("/b/0/events").asInt(0))
         .isNotEqualTo(3);
+  }
+
+  /** The last event differs from a combination of the others by the persons from 3,900 on. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id < 500; id BETWEEN 500 AND 1199; id < 1200",
+        "id < 500; id >= 1200; id BETWEEN 500 AND 1199",
+        "id < 900; id BETWEEN 500 AND 1199; id BETWEEN 500 AND 899; id < 1200",
+        "id < 100; id BETWEEN 100 AND 299; id BETWEEN 300 AND 699; id BETWEEN 700 AND 1499;"
+            + " id BETWEEN 1500 AND 1549; id BETWEEN 1550 AND 1574; id < 1575"
+      })
+  void combinationIsWithheldUnlessItIsOfEnoughPersonsOrProvablyOfNone(String events) {
+    List<String> conditions = Splitter.on("; ").splitToList(events);
+    String study =
+        IntStream.range(0, conditions.size())
+            .mapToObj(index -> "m%d: {type: rate, event: %s".formatted(index, conditions.get(index)))
+            .collect(Collectors.joining("}, ", "measures: {", "%s}}"));
+    String last = "/m" + (conditions.size() - 1) + "/0";
+    String toggle = ") <> (id BETWEEN 3900 AND %d)";
+    String toggled = study.replace(conditions.getLast() + "%s", "(" + conditions.getLast() + toggle);
+
+    JsonNode few = releaseExactly(toggled.formatted(3900));
+
+    assertThat(few).isEqualTo(releaseExactly(toggled.formatted(3908)));
+    assertThat(few.at(last + "/warning").asString()).contains("'m0' combined with one of 'm1'");
+    assertThat(few.findValues("events")).filteredOn(JsonNode::isNull).hasSize(1);
+    assertThat(releaseExactly(toggled.formatted(3910)).findValues("warning")).isEmpty();
+    assertThat(releaseExactly(study.formatted("")).findValues("warning")).isEmpty();
+  }
+
+  /** Compares with each person's contribution to each sum of shown counts with signs. */
+  @ParameterizedTest
+  @CsvSource({"1e15, 1", "1e15, 2", "5, 1"})
+  void noSumOfRandomCountsIsOfFewPersons(double epsilon, int unitLimit) {
+    var random = new SplittableRandom(3);
+    int combinationCount = 0;
+    for (int run = 0; run < 40; run++) {
+      List<Condition> events = Stream.generate(() -> createCondition("id", random)).limit(5).toList();
+      String study =
+          IntStream.range(0, events.size())
+              .mapToObj(index -> "m%d: {type: rate, event: %s}".formatted(index, events.get(index).text))
+              .collect(Collectors.joining(", ", "measures: {", "}"));
+
+      JsonNode measures = releaseResult(study, epsilon, unitLimit, random.split()).get("measures");
+
+      List<BitSet> shown =
+          IntStream.range(0, events.size())
+              .filter(index -> measures.at("/m" + index + "/0/events").isNumber())
+              .mapToObj(index -> events.get(index).persons)
+              .toList();
+      for (List<Integer> signs : Lists.cartesianProduct(Collections.nCopies(shown.size(), List.of(-1, 0, 1)))) {
+        var personCounts = new int[2 * shown.size() + 1];
+        for (int id = 0; id < PERSON_COUNT; id++) {
+          int sum = shown.size();
+          for (int index = 0; index < shown.size(); index++) {
+            sum += shown.get(index).get(id) ? signs.get(index) : 0;
+          }
+          personCounts[sum]++;
+        }
+        assertThat(PERSON_COUNT - Ints.max(personCounts))
+            .as("signs %s in%n%s%n%s", signs, study, measures)
+            .isNotIn(1, 2, 3, 4, 5, 6, 7, 8, 9);
+      }
+      combinationCount += measures.toString().contains("combined with") ? 1 : 0;
+    }
+    assertThat(combinationCount).as("studies that withhold a combination").isPositive();
+  }
+
+  @Test
+  void setsThatTheCohortMakesEqualOrComplementaryAreShown() {
+    JsonNode measures =
+        releaseExactly(
+            "cohort: id < 1000 OR id >= 2500\nmeasures: {a: {type: rate, event: id < 1000},"
+                + " b: {type: rate, event: id >= 2500}, c: {type: rate, event: id < 2000}}");
+
+    assertThat(measures.findValues("events")).hasToString("[1000, 1500, 1000]");
+  }
+
+  @ExpectedToFail(value = "Sums of values are not compared", withExceptions = AssertionError.class)
+  @Test
+  void twoMeansDoNotGiveASmallCount() {
+    JsonNode measures =
+        releaseExactly(
+            "measures: {a: {type: mean, value: age, min: 0, max: 100}, b: {type: mean, value: age + 1"
+                + " + CASE WHEN id < 3 THEN 1 ELSE 0 END, min: 0, max: 100}}");
+
+    double difference = measures.at("/b/0/mean").asDouble(0) - measures.at("/a/0/mean").asDouble(0);
+    assertThat(Math.round((difference - 1) * PERSON_COUNT)).isNotEqualTo(3);
+  }
+
+  @ExpectedToFail(
+      value = "The digits of an exact ratio determine its denominator",
+      withExceptions = AssertionError.class)
+  @Test
+  void digitsOfAnEstimateDoNotGiveASmallMissingCount() {
+    JsonNode cell =
+        releaseExactly(
+                "measures: {n: {type: count}, a: {type: mean, value: CASE WHEN id >= 3 THEN id < 1004"
+                    + " END, min: 0, max: 1}}")
+            .at("/a/0");
+    double mean = cell.get("mean").asDouble();
+
+    assertThat(
+            IntStream.range(1, 10)
+                .mapToDouble(missing -> mean * (cell.get("count").asInt() - missing))
+                .filter(sum -> Math.abs(sum - Math.rint(sum)) < 1e-4))
+        .isEmpty();
   }
 
   @Test

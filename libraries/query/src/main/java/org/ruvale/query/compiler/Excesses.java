@@ -1,5 +1,6 @@
 package org.ruvale.query.compiler;
 
+import org.ruvale.query.expression.TruthTables;
 import static org.ruvale.query.expression.Expressions.FALSE;
 import static org.ruvale.query.expression.Expressions.TRUE;
 import static org.ruvale.query.expression.Expressions.add;
@@ -29,7 +30,7 @@ final class Excesses {
   private Excesses() {}
 
   /** Returns the bounds of {@code clamped} that the type and {@code cohort} let a unit exceed. */
-  static List<Excess> listExcesses(SqlValue value, BoundedValue clamped, Expression cohort) {
+  static List<Excess> listExcesses(SqlValue value, BoundedValue clamped, Expression cohort, DeclaredRanges declaredRanges) {
     Expression exact = value.withScale(clamped.scale()).value();
     Expression premise = and(cohort, value.present());
     var excesses = new ArrayList<Excess>();
@@ -59,8 +60,32 @@ final class Excesses {
               stepCount,
               exceedsCap,
               cap * stepSize,
-              maxExcess * stepSize));
+              maxExcess * stepSize,
+              findDeclaredExcess(exact, sign, bound, premise, declaredRanges) * stepSize));
     }
     return List.copyOf(excesses);
+  }
+
+  /** Returns {@link Excess#declaredExcess} in steps, or less if {@code premise} bounds the value. */
+  private static long findDeclaredExcess(
+      Expression value, int sign, long bound, Expression premise, DeclaredRanges declaredRanges) {
+    var truthTables = new TruthTables(premise);
+    long low = 0;
+    long high =
+        declaredRanges
+            .findRange(value)
+            .map(range -> sign > 0 ? range.max() - bound : bound - range.min())
+            .orElse(0L);
+    while (low < high) {
+      long middle = low + (high - low) / 2;
+      Expression limit = constant(bound + sign * middle);
+      Expression isOutside = sign > 0 ? less(limit, value) : less(value, limit);
+      if (truthTables.listRows(List.of(isOutside)).filter(rows -> !rows.contains(1)).isPresent()) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
   }
 }

@@ -81,7 +81,7 @@ final class StudyReader {
       entries.add(new Study.Entry(name, measure, andAll(conditions)));
     });
     if (index.filter(IndexDefinition::all).isEmpty()) {
-      return new Study(List.copyOf(entries), usesNames, TRUE, List.copyOf(attrition), null);
+      return new Study(List.copyOf(entries), usesNames, TRUE, cohort, List.copyOf(attrition), null);
     }
     List<Expression> conjuncts = splitOperands(Operator.AND, getFilter());
     Expression steps = andAll(attrition.stream().map(AttritionStep::condition).toList());
@@ -93,6 +93,7 @@ final class StudyReader {
         List.copyOf(entries),
         usesNames,
         andAll(conjuncts.stream().filter(x -> !filters.contains(x)).toList()),
+        cohort,
         List.copyOf(attrition),
         truncation);
   }

@@ -105,6 +105,10 @@ final class Variables {
         site.levels().stream().map(name -> sites.contains(name) ? 1L : 0L).toList());
   }
 
+  boolean isDateColumn(String column) {
+    return recordScope.resolveName(column).type() == SqlType.DATE;
+  }
+
   boolean isDatePresence(Expression condition) {
     return condition.equals(startDate.present())
         || condition.equals(recordScope.resolveName("end_date").present());

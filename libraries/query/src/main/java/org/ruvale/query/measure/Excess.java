@@ -11,6 +11,8 @@ import org.ruvale.query.expression.Expression;
  * @param exceedsCap constant false if the value's type allows no larger excess than the cap
  * @param maxExcess the largest excess that the type allows; like {@code bound} and {@code cap}, in
  *     the value's own unit
+ * @param declaredExcess the largest excess that the bounds of the dictionary's number columns allow
+ *     for one record of the cohort; 0 for a duration or a record count
  */
 public record Excess(
     int sign,
@@ -19,7 +21,8 @@ public record Excess(
     long stepCount,
     Expression exceedsCap,
     double cap,
-    double maxExcess) {
+    double maxExcess,
+ double declaredExcess) {
   /** The sensitivity of the statistics of one value's excess, at both bounds together. */
   public static final long SENSITIVITY = 1 << 16;
 

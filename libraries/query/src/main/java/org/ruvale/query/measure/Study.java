@@ -11,11 +11,13 @@ import org.ruvale.query.expression.Expressions;
  * @param usesNames whether the query has {@code measures} rather than {@code measure}
  * @param cohort the conditions of the cohort that the tabulation's filter lacks, so that {@code
  *     truncation} sees all units of a person
+ * @param facts holds for each unit that remains after {@code attrition}
  */
 public record Study(
     List<Entry> entries,
     boolean usesNames,
     Expression cohort,
+    Expression facts,
     List<AttritionStep> attrition,
     @Nullable Truncation truncation) {
 

@@ -15,6 +15,9 @@ public record CountedSet(Expression members, BitSet rows, String pointer) {
   /** The {@code pointer} of the sets that depend on the number of units without a null. */
   public static final String MISSING_POINTER = "/missing";
 
+  /** The {@code pointer} of the non-events. No field has it: they follow from two other counts. */
+  public static final String NON_EVENTS_POINTER = "/non_events";
+
   /** Returns those of {@code groupRows} that add up to the size of the complement. */
   public BitSet getComplementRows(BitSet groupRows) {
     var complement = (BitSet) groupRows.clone();

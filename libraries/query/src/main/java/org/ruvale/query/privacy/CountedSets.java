@@ -50,7 +50,7 @@ final class CountedSets {
 
   private void addEventSets(Expression event) {
     addSet(event, selectAlternateRows(1), "/events");
-    addSet(not(event), selectAlternateRows(0), MISSING_POINTER);
+    addSet(not(event), selectAlternateRows(0), CountedSet.NON_EVENTS_POINTER);
   }
 
   private void addValueSets(Measure.Mean mean) {

@@ -1,5 +1,6 @@
 package org.ruvale.query.privacy;
 
+import org.ruvale.query.expression.TruthTables;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static org.ruvale.query.QueryLimits.MAX_NEWTON_FITS;
@@ -107,12 +108,11 @@ public final class DisclosureControl {
    * @throws IllegalArgumentException if the noise does not fit in 64 bits
    */
   public static Mechanism protectStudy(Study study, Parameters parameters) {
-    List<Component> components = StudyStatistics.listComponents(study);
+    var truthTables = new TruthTables(study.facts());
+    List<Component> components = StudyStatistics.listComponents(study, truthTables);
     var separation =
         new SeparationFlags(
-            components.stream().map(Component::countedSets).toList(),
-            study.getRetainedCondition(),
-            parameters.groupCount);
+components, study.getRetainedCondition(), truthTables, parameters);
     Mechanism onUnits =
         new DisclosureControl(parameters, components, separation, false).buildMechanism();
     if (parameters.unitLimit == 1) {
@@ -189,7 +189,7 @@ public final class DisclosureControl {
         parts,
         List.copyOf(allocations.values()),
         new Mechanism.Separation(
-            separation.listFlaggedSets(), parameters.epsilon * separationShare),
+            separation.listFlaggedSets(), separation.getCombinations(), parameters.epsilon * separationShare),
         // A larger population is refused for free, so a finer limit would reveal its exact size.
         Long.highestOneBit((long) Math.max(0, maxPersonCount)));
   }

@@ -47,8 +47,9 @@ public record Mechanism(
    * The flags of {@link SeparationFlags}, and their part of epsilon.
    *
    * @param flaggedSets each flag's {@link CountedSet#members}
+   * @param combinations the flag of a combination's last set also tests the combination
    */
-  public record Separation(List<Expression> flaggedSets, double epsilon) {}
+  public record Separation(List<Expression> flaggedSets, List<CountCombination> combinations, double epsilon) {}
 
   /**
    * A vector of statistics and its part of epsilon.

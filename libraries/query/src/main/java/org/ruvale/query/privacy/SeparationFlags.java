@@ -1,5 +1,9 @@
 package org.ruvale.query.privacy;
 
+import org.ruvale.query.privacy.StudyStatistics.Component;
+import org.ruvale.query.expression.TruthTables;
+import java.util.Map;
+import java.util.HashMap;
 import static com.google.common.base.Preconditions.checkArgument;
 import static org.ruvale.query.QueryLimits.MAX_COMPARED_COUNTS;
 import static org.ruvale.query.QueryLimits.MAX_COMPARED_PAIRS;
@@ -21,7 +25,7 @@ import org.ruvale.query.plan.Release.Threshold;
  *
  * <p>The distance of two {@link CountedSet}s is the size of their symmetric difference, or of its
  * complement if that is less. For nested sets it is at most the difference of their counts. A set's
- * flag thresholds its smallest distance from an earlier set. One unit changes each such minimum by
+ * flag thresholds its smallest distance from an earlier set, and the support of each {@link CountCombination} that it ends. One unit changes each such minimum by
  * at most 1, so one vector of cube noise protects all flags of a group, however many pairs they
  * test.
  */
@@ -31,10 +35,13 @@ final class SeparationFlags {
 
   private final Expression retained;
   private final SetMultimap<Expression, Expression> earlierSets = LinkedHashMultimap.create();
+  private final List<CountCombination> combinations = new ArrayList<>();
 
   /** {@code retained} is true for the units that remain after attrition. */
-  SeparationFlags(List<List<CountedSet>> setsByMeasure, Expression retained, int groupCount) {
+  SeparationFlags(List<Component> components, Expression retained, TruthTables truthTables, DisclosureControl.Parameters parameters) {
     this.retained = retained;
+    int groupCount = parameters.groupCount();
+    List<List<CountedSet>> setsByMeasure = components.stream().map(Component::countedSets).toList();
     if (setsByMeasure.stream().filter(sets -> !sets.isEmpty()).count() < 2) {
       return;
     }
@@ -64,6 +71,38 @@ final class SeparationFlags {
         "the measures show %s pairs of counts in all groups, more than %s; use fewer groups, measures or survival bins",
         earlierSets.size() * groupCount,
         MAX_COMPARED_PAIRS);
+    double minCellSize = parameters.minCellSize();
+    combinations.addAll(
+        new CountCombinations(
+                earlierSets,
+                estimateNoiseVariances(components, parameters.epsilon()),
+                minCellSize * minCellSize,
+                truthTables)
+            .listCombinations(groupCount));
+  }
+
+  /**
+   * Returns a lower bound of the noise variance of each set's count, in persons. A consistent group
+   * size can halve the Laplace variance, and the measures that share a set average their counts.
+   */
+  private static Map<Expression, Double> estimateNoiseVariances(List<Component> components, double epsilon) {
+    var variances = new HashMap<Expression, Double>();
+    for (Component component : components) {
+      double scale = 1 / (epsilon * component.share());
+      int groupRowCount = component.section().findGroupRows().cardinality();
+      for (CountedSet set : component.countedSets()) {
+        int rowCount = set.rows().cardinality();
+        variances.merge(
+            set.members(),
+            scale * scale * Math.max(1, Math.min(rowCount, groupRowCount - rowCount)),
+            (left, right) -> left * right / (left + right));
+      }
+    }
+    return variances;
+  }
+
+  List<CountCombination> getCombinations() {
+    return List.copyOf(combinations);
   }
 
   /** Returns the sets that have a flag, in the order of {@link #buildReleases}. */
@@ -83,18 +122,22 @@ final class SeparationFlags {
     long margin = (long) (noiseScale * findMargin(dimension, thresholdDelta)) + dimension + 2;
     var releases = new ArrayList<Release>();
     for (Expression set : earlierSets.keySet()) {
-      var thresholds = new ArrayList<Threshold>();
+      var sizes = new ArrayList<LinearForm>();
       for (Expression earlier : earlierSets.get(set)) {
         LinearForm difference =
             LinearForm.sumProducts(set, TRUE)
                 .plus(LinearForm.sumProducts(earlier, TRUE), 1)
                 .plus(LinearForm.sumProducts(set, earlier), -2);
-        for (LinearForm size : List.of(difference, LinearForm.UNIT_COUNT.plus(difference, -1))) {
-          List<Term> terms = toTerms.apply(size.restrictTo(retained).times(UNIT_WEIGHT));
-          thresholds.add(
-              new Threshold(
-                  terms, minimum - perPerson + 1, List.of(), List.of(), minimum + margin));
-        }
+        sizes.addAll(List.of(difference, LinearForm.UNIT_COUNT.plus(difference, -1)));
+      }
+      combinations.stream()
+          .filter(combination -> combination.sets().getLast().equals(set))
+          .forEach(combination -> sizes.add(combination.countSupport()));
+      var thresholds = new ArrayList<Threshold>();
+      for (LinearForm size : sizes) {
+        List<Term> terms = toTerms.apply(size.restrictTo(retained).times(UNIT_WEIGHT));
+        thresholds.add(
+            new Threshold(terms, minimum - perPerson + 1, List.of(), List.of(), minimum + margin));
       }
       releases.add(new Release(List.of(), List.copyOf(thresholds), false, noiseScale));
     }

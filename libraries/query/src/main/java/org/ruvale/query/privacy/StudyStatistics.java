@@ -1,5 +1,6 @@
 package org.ruvale.query.privacy;
 
+import org.ruvale.query.expression.TruthTables;
 import static org.ruvale.query.expression.Expressions.TRUE;
 import static org.ruvale.query.expression.Expressions.and;
 import static org.ruvale.query.expression.Expressions.constant;
@@ -71,7 +72,8 @@ final class StudyStatistics {
         : FIT_START_SHARE;
   }
 
-  static List<Component> listComponents(Study study) {
+  static List<Component> listComponents(Study study, TruthTables truthTables) {
+ var equivalentSets = new EquivalentSets(truthTables);
     Study.Truncation truncation = study.truncation();
     double share =
         (truncation == null ? 1 : 1 - TRUNCATION_SHARE)
@@ -101,7 +103,7 @@ final class StudyStatistics {
                   : null,
               entry.measure() instanceof Measure.NewtonRegression regression
                   && regression.usesTable(),
-              study.entries().size() > 1 ? CountedSets.listSets(entry, section) : List.of()));
+              study.entries().size() > 1 ? equivalentSets.unifySets(CountedSets.listSets(entry, section), section.findGroupRows()) : List.of()));
     }
     if (!study.attrition().isEmpty()) {
       components.add(

@@ -67,7 +67,17 @@ final class ClampingBias {
             Math.clamp(excess.maxExcess() / excess.cap(), 1, ExcessBound.TAIL_FACTOR);
         allowance = predicted + StrictMath.hypot(halfWidth, tailFactor * allowance) - halfWidth;
       }
-      interval[(sign + 1) / 2] += sign * allowance;
+      double outlierAllowance = bound.outlierSum() / count;
+      if (outlierAllowance > halfWidth + allowance) {
+        Estimates.appendNote(
+            cell,
+            "most of confidence_interval allows for a few undetectable "
+                + bound.describeCause("values")
+                + ", or winsorize");
+      }
+      // No mean is outside the range of the values' type.
+      double maxAllowance = distance + excess.maxExcess() - halfWidth;
+      interval[(sign + 1) / 2] += sign * Math.max(allowance, Math.min(allowance + outlierAllowance, maxAllowance));
     }
     cell.set("confidence_interval", formatNumbers(interval));
   }

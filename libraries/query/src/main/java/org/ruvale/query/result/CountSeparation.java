@@ -1,5 +1,9 @@
 package org.ruvale.query.result;
 
+import org.ruvale.query.privacy.Mechanism;
+import org.ruvale.query.privacy.CountCombination;
+import java.util.Map;
+import java.util.HashMap;
 import com.google.common.collect.ImmutableSortedMultiset;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -16,7 +20,7 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Withholds each count of one group whose difference from an earlier measure's count could be of
  * too few persons. Two counts are shown together if the aggregators' separation flag has passed, or
- * if their noisy difference passes a threshold.
+ * if their noisy difference passes a threshold. The same holds for each {@link CountCombination}.
  */
 final class CountSeparation {
   /** The common unit weight of two measures' noise. */
@@ -39,12 +43,16 @@ final class CountSeparation {
 
   private record Count(String measureName, CountedSet set, Released released) {}
 
+  private record NoisyRow(String measureName, int row, double scale) {}
+
   private final List<Expression> flaggedSets;
+  private final List<CountCombination> combinations;
   private final List<Boolean> flags;
   private final List<Count> shownCounts = new ArrayList<>();
 
-  CountSeparation(List<Expression> flaggedSets, List<Boolean> flags) {
-    this.flaggedSets = flaggedSets;
+  CountSeparation(Mechanism.Separation separation, List<Boolean> flags) {
+    this.flaggedSets = separation.flaggedSets();
+    this.combinations = separation.combinations();
     this.flags = flags;
   }
 
@@ -59,16 +67,22 @@ final class CountSeparation {
     for (Count count : counts) {
       if (isNewlyShown(count.set, cell)) {
         findConflict(count)
-            .ifPresent(
-                other -> withholdFields(listFields(entry.measure(), count.set), other, cell));
+            .map(other -> List.of(other.measureName))
+            .or(() -> findConflictingCombination(count, counts, cell))
+            .ifPresent(names -> withholdFields(listFields(entry.measure(), count.set), names, cell));
       }
     }
     shownCounts.addAll(counts.stream().filter(count -> isNewlyShown(count.set, cell)).toList());
   }
 
   private boolean isNewlyShown(CountedSet set, ObjectNode cell) {
-    return (cell.at(set.pointer()).isNumber()
-            || (set.pointer().equals("/mean") && cell.hasNonNull("clamped_mean")))
+    boolean isShown =
+        switch (set.pointer()) {
+          case CountedSet.NON_EVENTS_POINTER -> cell.hasNonNull("events") && cell.hasNonNull("missing");
+          case "/mean" -> cell.hasNonNull("mean") || cell.hasNonNull("clamped_mean");
+          default -> cell.at(set.pointer()).isNumber();
+        };
+    return isShown
         && shownCounts.stream().noneMatch(count -> count.set.members().equals(set.members()));
   }
 
@@ -76,6 +90,64 @@ final class CountSeparation {
     return shownCounts.stream()
         .filter(other -> !hasPassedFlag(count.set, other.set) && measureDistance(count, other) < 1)
         .min(Comparator.comparingDouble(other -> measureDistance(count, other)));
+  }
+
+  /**
+   * Returns the other measures of a combination that {@code count} would complete, and that could be
+   * of too few persons. {@code cellCounts} are those of the measure of {@code count}.
+   */
+  private Optional<List<String>> findConflictingCombination(
+      Count count, List<Count> cellCounts, ObjectNode cell) {
+    Map<Expression, Count> available = new HashMap<>();
+    cellCounts.stream()
+        .filter(other -> isNewlyShown(other.set, cell))
+        .forEach(other -> available.put(other.set.members(), other));
+    shownCounts.forEach(other -> available.put(other.set.members(), other));
+    for (CountCombination combination : combinations) {
+      List<Expression> sets = combination.sets();
+      if (sets.contains(count.set.members())
+          && available.keySet().containsAll(sets)
+          && !flags.get(flaggedSets.indexOf(sets.getLast()))) {
+        List<Count> addends = sets.stream().map(available::get).toList();
+        if (!passesNoisyThreshold(combination, addends)) {
+          return Optional.of(
+              addends.stream()
+                  .map(Count::measureName)
+                  .filter(name -> !name.equals(count.measureName))
+                  .distinct()
+                  .toList());
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** An addend minus the group's size is minus its complement, which has fewer noise terms. */
+  private static boolean passesNoisyThreshold(CountCombination combination, List<Count> addends) {
+    // Two sets of one measure can share a row, whose noise then cancels or doubles.
+    Map<NoisyRow, Integer> coefficients = new HashMap<>();
+    double sum = 0;
+    for (int index = 0; index < addends.size(); index++) {
+      Count count = addends.get(index);
+      int sign = index < combination.groupFactor() ? -1 : 1;
+      BitSet rows =
+          combination.usesComplement(index) == (sign < 0)
+              ? count.set.rows()
+              : count.set.getComplementRows(count.released.part().groupRows());
+      sum += sign * count.released.countUnits(rows);
+      double scale = getCommonScale(count.released);
+      rows.stream()
+          .forEach(row -> coefficients.merge(new NoisyRow(count.measureName, row, scale), sign, Integer::sum));
+    }
+    coefficients.values().removeIf(coefficient -> coefficient == 0);
+    ImmutableSortedMultiset<Double> scales =
+        ImmutableSortedMultiset.copyOf(
+            coefficients.entrySet().stream()
+                .map(entry -> entry.getKey().scale * Math.abs(entry.getValue()))
+                .toList());
+    int maxAddend = combination.getMaxAddend();
+    return Math.abs(sum) / maxAddend
+        >= addends.getFirst().released.thresholds().getThreshold(scales, RESOLUTION * maxAddend);
   }
 
   /** The flag of the later set tests the pair. */
@@ -110,23 +182,28 @@ final class CountSeparation {
 
   /** Returns the fields that determine the size of {@code set}. */
   private static List<String> listFields(Measure measure, CountedSet set) {
-    if (set.pointer().equals(CountedSet.MISSING_POINTER)) {
+    if (set.pointer().equals(CountedSet.MISSING_POINTER) || set.pointer().equals(CountedSet.NON_EVENTS_POINTER)) {
       return DENOMINATOR_FIELDS;
     }
     return measure instanceof Measure.StandardizedRate ? CRUDE_FIELDS : OUTCOME_FIELDS;
   }
 
-  private static void withholdFields(List<String> fields, Count other, ObjectNode cell) {
+  private static void withholdFields(List<String> fields, List<String> otherNames, ObjectNode cell) {
     List<ObjectNode> parents = CohortTables.listCellAndIntervals(cell);
     List<String> withheld =
         fields.stream().filter(field -> parents.stream().anyMatch(x -> x.has(field))).toList();
+    JsonNode firstAtRisk = cell.at("/intervals/0/at_risk");
     for (ObjectNode parent : parents) {
       withheld.stream().filter(parent::has).forEach(parent::putNull);
+    }
+    // The first at_risk is the denominator, which has its own comparisons.
+    if (firstAtRisk.isNumber() && !fields.equals(DENOMINATOR_FIELDS)) {
+      parents.get(1).set("at_risk", firstAtRisk);
     }
     String reason =
         ("%s: null, because the difference from a count of '%s' could be of too few persons for"
                 + " this epsilon; the two may describe nearly the same persons")
-            .formatted(String.join(", ", withheld), other.measureName);
+            .formatted(String.join(", ", withheld), String.join("' combined with one of '", otherNames));
     cell.put(
         "warning",
         cell.optional("warning")

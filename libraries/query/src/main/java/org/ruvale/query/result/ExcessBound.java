@@ -13,6 +13,8 @@ import org.ruvale.query.measure.Excess;
  * @param isDetected whether noise alone rarely gives the noisy sum
  * @param isCertain whether it practically never does
  * @param detectionLimit the noisy sum from which {@code isDetected} holds
+ * @param outlierSum what {@code sum} lacks if all units that can be past the cap have {@link
+ *     Excess#declaredExcess}
  */
 record ExcessBound(
     Excess excess,
@@ -20,7 +22,8 @@ record ExcessBound(
     boolean isSuspected,
     boolean isDetected,
     boolean isCertain,
-    double detectionLimit) {
+    double detectionLimit,
+    double outlierSum) {
   /** The excess of a unit is capped, and a lognormal tail has up to this multiple of that sum. */
   static final double TAIL_FACTOR = 2;
 
@@ -81,14 +84,22 @@ record ExcessBound(
       double measured = Math.max(total, aboveCap);
       sum = factor * (measured + marginDeviations * noise + 2 * Math.sqrt(measured));
     }
-    double exponent = Math.ceil(StrictMath.log(sum / minimum) / StrictMath.log(ROUNDING_RATIO));
-    double rounded = minimum * StrictMath.pow(ROUNDING_RATIO, exponent);
+    double outlierCount = Math.max(minimum, aboveCap);
+    double outlierVariance = outlierCount * released.getDesignEffect() + rowNoise * rowNoise;
+    double maxOutlierCount = outlierCount + Estimates.NORMAL_QUANTILE * Math.sqrt(outlierVariance);
     return new ExcessBound(
         excess,
-        rounded * excess.cap(),
+        roundUpSum(sum, minimum) * excess.cap(),
         isSuspected,
         isDetected,
         total >= minimum + CERTAINTY_DEVIATIONS * noise,
-        limit * excess.cap());
+        limit * excess.cap(),
+        roundUpSum(maxOutlierCount, minimum)
+            * Math.max(0, excess.declaredExcess() - TAIL_FACTOR * excess.cap()));
+  }
+
+  private static double roundUpSum(double sum, double minimum) {
+    double exponent = Math.ceil(StrictMath.log(sum / minimum) / StrictMath.log(ROUNDING_RATIO));
+    return minimum * StrictMath.pow(ROUNDING_RATIO, exponent);
   }
 }

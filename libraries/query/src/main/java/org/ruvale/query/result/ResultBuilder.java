@@ -59,7 +59,7 @@ public final class ResultBuilder {
     }
     List<CountSeparation> separations =
         released.separationFlags().stream()
-            .map(flags -> new CountSeparation(query.mechanism().separation().flaggedSets(), flags))
+            .map(flags -> new CountSeparation(query.mechanism().separation(), flags))
             .toList();
     for (int index = 0; index < study.entries().size(); index++) {
       Study.Entry entry = study.entries().get(index);

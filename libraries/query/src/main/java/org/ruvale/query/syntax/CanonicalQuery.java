@@ -1,5 +1,6 @@
 package org.ruvale.query.syntax;
 
+import java.util.LinkedHashMap;
 import org.ruvale.query.schema.CodePatterns;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.HashMultimap;
@@ -32,7 +33,7 @@ import tools.jackson.databind.node.ObjectNode;
  * field without a rule here keeps its spelling and order, which can only separate two queries.
  *
  * @param text JSON without {@code title} and {@code epoch}, with the code lists that the query uses
- * @param version2Text the identity in release 0.2.0, which kept the order of {@code measures}, the
+ * @param version2Text the identity in release 0.2.0, which kept the position of a count in {@code measures}, the
  *     parentheses in {@code (a AND b) AND c} and the decimal places of {@code bins}
  * @param version1Text the identity in release 0.1.0, which normalized code patterns. A pattern with an ambiguous x stays as typed, or {@code L01.x} would find the result of {@code L01X}.
  * @param title empty if the document has none
@@ -136,7 +137,7 @@ public record CanonicalQuery(
             formatMapping(new TreeMap<>(node.readOrderedFields()), (_, x) -> formatDefinition(x));
         case "measures" ->
             formatMapping(
-                isVersion2 ? node.readOrderedFields() : new TreeMap<>(node.readOrderedFields()),
+                isVersion2 ? node.readOrderedFields() : sortCountMeasures(node.readOrderedFields()),
                 (_, x) -> formatDefinition(x));
         case "group_by", "covariates", "attrition", "by" ->
             formatMapping(node.readOrderedFields(), (_, x) -> formatDefinition(x));
@@ -146,6 +147,22 @@ public record CanonicalQuery(
         case "epsilon", "limit", "from", "to", "min", "max", "max_gap" -> formatNumber(node, false);
         default -> formatVerbatim(node);
       };
+    }
+
+    /** The order of the other measures decides which of two close counts is withheld. */
+    private static Map<String, DocumentNode> sortCountMeasures(Map<String, DocumentNode> measures) {
+      Map<String, DocumentNode> sorted =
+          new LinkedHashMap<>(new TreeMap<>(Maps.filterValues(measures, Formatter::isCountMeasure)));
+      sorted.putAll(measures);
+      return sorted;
+    }
+
+    private static boolean isCountMeasure(DocumentNode measure) {
+      return measure.isMapping()
+          && measure
+              .findNonNullField("type")
+              .filter(type -> Ascii.equalsIgnoreCase(type.readString(), "count"))
+              .isPresent();
     }
 
     /** Formats a mapping of fields, or an expression. */

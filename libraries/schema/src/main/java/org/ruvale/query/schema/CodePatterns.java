@@ -72,7 +72,7 @@ public final class CodePatterns {
     int omittedCount = first.length() - last.length();
     if (omittedCount <= 0
         || (isDiagnosis(column) && last.length() >= DIAGNOSIS_CATEGORY_LENGTH)
-        || (omittedCount == 1 && first.charAt(0) == last.charAt(0))) {
+        || (omittedCount == 1 && Character.isLetter(first.charAt(0)) && first.charAt(0) == last.charAt(0))) {
       return false;
     }
     return IntStream.range(0, last.length())

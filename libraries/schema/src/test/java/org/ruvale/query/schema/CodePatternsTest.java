@@ -56,6 +56,8 @@ class CodePatternsTest {
     "medications, B01AA-B, write both ends in full",
     "medications, B01AA-F, write both ends in full",
     "procedures, 5-820-829, write both ends in full",
+    "procedures, 5-55-56, write both ends in full",
+    "procedures, 11.1-19, write both ends in full",
     "procedures, 33510-536, write both ends in full",
     "diagnoses, I50 I51, contains a space",
     "diagnoses, *, letters and digits",

@@ -1,5 +1,6 @@
 package org.ruvale.verification.oracle;
 
+import java.util.function.BiPredicate;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
@@ -24,9 +25,9 @@ record DifferenceCheck(List<Count> counts, Map<List<String>, List<Stratum>> stra
 
   /**
    * The field at {@code pointer} determines the number of units with the SQL {@code condition}. An
-   * implied count has an empty pointer; it only justifies a withheld field.
+   * implied count has an empty pointer; it only justifies a withheld field, and only if it {@code isDetermined}.
    */
-  record Count(int keyIndex, int measureIndex, String pointer, String condition) {}
+  record Count(int keyIndex, int measureIndex, String pointer, String condition, BiPredicate<JsonNode, Strata> isDetermined) {}
 
   /** {@code evaluator} returns the strata of a measure on the cohort after attrition. */
   static DifferenceCheck create(
@@ -43,10 +44,10 @@ record DifferenceCheck(List<Count> counts, Map<List<String>, List<Stratum>> stra
       var conditions = new LinkedHashMap<>(measures.get(index).listCounts(isComplete));
       conditions.put("/missing", isComplete);
       for (Map.Entry<String, String> entry : conditions.entrySet()) {
-        counts.add(new Count(counts.size(), index, entry.getKey(), entry.getValue()));
+        counts.add(new Count(counts.size(), index, entry.getKey(), entry.getValue(), (cell, _) -> cell.at(entry.getKey()).isNumber()));
       }
-      for (String condition : measures.get(index).listImpliedCounts(isComplete)) {
-        counts.add(new Count(counts.size(), index, "", condition));
+      for (Measure.ImpliedCount implied : measures.get(index).listImpliedCounts(isComplete)) {
+        counts.add(new Count(counts.size(), index, "", implied.condition(), implied.isDetermined()));
       }
     }
     List<Stratum> strata =
@@ -59,15 +60,18 @@ record DifferenceCheck(List<Count> counts, Map<List<String>, List<Stratum>> stra
     return matcher.find() ? List.of(matcher.group(1).split(", ", -1)) : List.of();
   }
 
-  /** {@code cells} has the group's cell of each measure. */
-  void checkGroup(List<String> labels, List<CellCheck> cells) {
+  /** {@code cells} and {@code measureStrata} have the group's element of each measure. */
+  void checkGroup(List<String> labels, List<CellCheck> cells, List<Strata> measureStrata) {
+    List<Count> determined =
+        counts.stream()
+            .filter(x -> x.isDetermined.test(cells.get(x.measureIndex).node(), measureStrata.get(x.measureIndex)))
+            .toList();
     var strata = new Strata(strataByGroup.getOrDefault(labels, List.of()));
     boolean[] mayWithhold = new boolean[cells.size()];
     for (Count count : counts) {
       CellCheck cell = cells.get(count.measureIndex);
-      for (Count earlier : counts) {
-        if (earlier.measureIndex >= count.measureIndex
-            || !(earlier.pointer.isEmpty() || isShown(earlier, cells))) {
+      for (Count earlier : determined) {
+        if (earlier.measureIndex >= count.measureIndex) {
           continue;
         }
         for (Strata difference : listDifferences(count, earlier, strata)) {
@@ -90,10 +94,24 @@ record DifferenceCheck(List<Count> counts, Map<List<String>, List<Stratum>> stra
       }
     }
     for (int index = 0; index < cells.size(); index++) {
-      if (!mayWithhold[index] && !cells.get(index).withheldFields().isEmpty()) {
-        cells.get(index).reportMismatch("withholds a count that is far from all earlier ones");
+      CellCheck cell = cells.get(index);
+      if (!mayWithhold[index]
+          && !cell.withheldFields().isEmpty()
+          && !(cell.node().path("warning").asString("").contains("combined with")
+              && hasSmallCombination(index, determined, strata, getCertainDifference(cell.noise())))) {
+        cell.reportMismatch("withholds a count that is far from all earlier ones");
       }
     }
+  }
+
+  /** Returns whether a count of the measure, plus or minus others, is of few units. */
+  private boolean hasSmallCombination(int measureIndex, List<Count> determined, Strata strata, double unitLimit) {
+    List<Integer> earlierKeys =
+        determined.stream().filter(x -> x.measureIndex < measureIndex).map(Count::keyIndex).toList();
+    var search = new CombinationSearch(strata, unitLimit);
+    return counts.stream()
+        .filter(count -> count.measureIndex == measureIndex)
+        .anyMatch(count -> search.findsSmallCombination(count.keyIndex, earlierKeys));
   }
 
   /** The test of the differences has at least a fifth of one measure's epsilon. */

@@ -38,8 +38,8 @@ record IncidenceMeasure(String time, String event, BigDecimal maxDays) implement
   }
 
   @Override
-  public List<String> listImpliedCounts(String isComplete) {
-    return List.of("%s AND NOT (%s)".formatted(isComplete, listKeys().getFirst()));
+  public List<ImpliedCount> listImpliedCounts(String isComplete) {
+    return List.of(ImpliedCount.ofNonEvents("%s AND NOT (%s)".formatted(isComplete, listKeys().getFirst())));
   }
 
   @Override

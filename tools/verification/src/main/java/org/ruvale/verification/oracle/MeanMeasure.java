@@ -1,5 +1,6 @@
 package org.ruvale.verification.oracle;
 
+import java.util.function.BiPredicate;
 import java.util.List;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
@@ -30,7 +31,9 @@ record MeanMeasure(Term value, String unclampedValue, double min, double max) im
             "count(DISTINCT %s)",
             "least(count_if(%1$s > " + min + "), count_if(%1$s < " + max + "))",
             "count_if(%2$s::DOUBLE NOT BETWEEN " + min + " AND " + max + ")",
-            "sum(sign(" + excess + ") * least(abs" + excess + ", " + (max - min) / 2 + "))")
+            "sum(sign(" + excess + ") * least(abs" + excess + ", " + (max - min) / 2 + "))",
+            "sum(least(abs" + excess + ", " + (max - min) / 2 + "))",
+            "count_if(abs" + excess + " > " + (max - min) / 2 + ")")
         .map(format -> format.formatted(value.sql(), unclampedValue))
         .toList();
   }
@@ -41,9 +44,11 @@ record MeanMeasure(Term value, String unclampedValue, double min, double max) im
   }
 
   @Override
-  public List<String> listImpliedCounts(String isComplete) {
+  public List<ImpliedCount> listImpliedCounts(String isComplete) {
+    BiPredicate<JsonNode, Strata> hasFewValues =
+        (cell, strata) -> (cell.hasNonNull("mean") || cell.hasNonNull("clamped_mean")) && strata.getSum(4) <= 3;
     return Stream.of(" = " + min, " = " + max, " NOT IN (" + min + ", " + max + ")")
-        .map(test -> isComplete + " AND " + value.sql() + test)
+        .map(test -> new ImpliedCount(isComplete + " AND " + value.sql() + test, hasFewValues))
         .toList();
   }
 
@@ -72,9 +77,12 @@ record MeanMeasure(Term value, String unclampedValue, double min, double max) im
     boolean isBiased = cell.node().has("clamped_mean");
     cell.getField(isBiased ? "clamped_mean" : "mean").expectEstimate(mean, meanNoise);
     CellCheck deviation = cell.getField("standard_deviation");
+    String note = cell.node().path("note").asString("");
     boolean mayBeNull =
-        cell.node().has("note")
-            && (variance <= 2 * varianceNoise || strata.getSum(6) >= CellCheck.MIN_CELL_SIZE);
+        note.contains("standard_deviation is null: the noise")
+            ? canNoiseHideVariance(cell.noise(), count, variance)
+            : note.contains("standard_deviation is null: it is biased")
+                && (variance <= 2 * varianceNoise || canClampingBiasVariance(strata, variance));
     if (!deviation.node().isNull() || !(isBiased || mayBeNull)) {
       deviation.expectEstimate(
           Math.sqrt(variance),
@@ -96,6 +104,24 @@ record MeanMeasure(Term value, String unclampedValue, double min, double max) im
       interval.getElement(0).expectRange(Double.NEGATIVE_INFINITY, widerMean + meanNoise);
       interval.getElement(1).expectRange(widerMean - meanNoise, Double.POSITIVE_INFINITY);
     }
+  }
+
+  /** Returns whether {@code variance} can be under 8 standard deviations of its noise. */
+  private boolean canNoiseHideVariance(NoiseBound noise, long count, double variance) {
+    double deviation = noise.scale() * Math.sqrt(2.0 * MAX_COUNTED_VALUES);
+    double limit = (8 * deviation + noise.getTolerance(MAX_COUNTED_VALUES)) / (count / 2.0);
+    return variance <= limit * (max - min) * (max - min) + 1e-13 * value.magnitude() * value.magnitude();
+  }
+
+  /**
+   * Returns whether the allowance for clamping can reach half of {@code variance}. Unless 10 values
+   * are past the cap, it is under 5 times the excess, which is rounded up to 1/16 of the range.
+   */
+  private boolean canClampingBiasVariance(Strata strata, double variance) {
+    double range = max - min;
+    double maxAllowance = 5 * (2 * strata.getSum(8) + strata.getSum(6) * range / 16) / strata.countUnits();
+    return strata.getSum(6) >= CellCheck.MIN_CELL_SIZE
+        && (strata.getSum(9) >= CellCheck.MIN_CELL_SIZE || maxAllowance * 3 * range > variance / 2);
   }
 
   /** Noise may withhold a mean without any clamped value. */

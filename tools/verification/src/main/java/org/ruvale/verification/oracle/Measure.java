@@ -1,5 +1,6 @@
 package org.ruvale.verification.oracle;
 
+import java.util.function.BiPredicate;
 import java.util.List;
 import java.util.Map;
 import tools.jackson.databind.JsonNode;
@@ -23,6 +24,14 @@ interface Measure {
           PatternRegressionMeasure.create(definition, expressions);
       default -> throw new IllegalArgumentException("unknown measure type '" + type + "'");
     };
+  }
+
+  /** The units with the SQL {@code condition}, and whether a cell determines their number. */
+  record ImpliedCount(String condition, BiPredicate<JsonNode, Strata> isDetermined) {
+    static ImpliedCount ofNonEvents(String condition) {
+      return new ImpliedCount(
+          condition, (cell, _) -> cell.hasNonNull("events") && cell.hasNonNull("missing"));
+    }
   }
 
   /** Translates the {@code event} field; null counts as false. */
@@ -61,8 +70,8 @@ interface Measure {
     return Map.of();
   }
 
-  /** Returns the SQL conditions of further counts that a cell's fields may determine together. */
-  default List<String> listImpliedCounts(String isComplete) {
+  /** Returns the further counts that a cell's fields can determine together. */
+  default List<ImpliedCount> listImpliedCounts(String isComplete) {
     return List.of();
   }
 

@@ -48,8 +48,8 @@ record StandardizedRateMeasure(String event, String stratum, List<Double> weight
   }
 
   @Override
-  public List<String> listImpliedCounts(String isComplete) {
-    return List.of(isComplete + " AND NOT " + event);
+  public List<ImpliedCount> listImpliedCounts(String isComplete) {
+    return List.of(ImpliedCount.ofNonEvents(isComplete + " AND NOT " + event));
   }
 
   @Override

@@ -47,9 +47,9 @@ record SurvivalMeasure(String time, String event, Bins bins) implements Measure 
   }
 
   @Override
-  public List<String> listImpliedCounts(String isComplete) {
+  public List<ImpliedCount> listImpliedCounts(String isComplete) {
     return IntStream.range(1, bins.getCount())
-        .mapToObj(bin -> "%s AND %s < %d".formatted(isComplete, bins.formatIndex(time), bin))
+        .mapToObj(bin -> new ImpliedCount("%s AND %s < %d".formatted(isComplete, bins.formatIndex(time), bin), (cell, _) -> cell.at("/intervals/" + bin + "/at_risk").isNumber()))
         .toList();
   }
 
