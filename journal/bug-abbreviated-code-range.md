@@ -14,4 +14,4 @@ that is a prefix of the start; an independent review showed that `C03A-C` then m
 
 **Cost.** Some unambiguous ranges, such as `C09AA01-C10`, must be written with ends of equal length.
 
-**Completion.** `5-55-56` was read as 5-55 to 5-69: an end that is one character shorter and has the same first character was taken for a prefix. That now holds only after a letter, as in `C09-C1` (`CodePatternsTest`).
+**Completion.** `5-55-56` was read as 5-55 to 5-69: an end that is one character shorter and has the same first character was taken for a prefix. That no longer holds if only the start has a chapter or a dot (`CodePatternsTest`).

@@ -11,3 +11,7 @@
 **Test.** `ConsoleTest.keepsTheQueryIdAndADistinctNameOfEachHistoryEntry`.
 
 **Cost.** One dry run when an entry is opened.
+
+**Completion.** The independent test of the clients opened a query with `I11.0` from the history, and running it was debited again. The ledger stores the compiler's text, which has `I110`, but
+the identity has each pattern as typed. Control now also indexes each entry by its stored text, and builds that index when it loads an earlier checkpoint. A submission without an entry of its own identity
+finds one with its compiled text, so `i11.0`, `I11.0` and `I110` are one query. Log entries of 0.2.0 do not ask for that lookup, and keep their effect (`LedgerTest.storedTextFindsItsEntryUnlessTheIdentityHasItsOwn`).

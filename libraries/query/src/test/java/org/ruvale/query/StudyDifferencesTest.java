@@ -204,6 +204,13 @@ class StudyDifferencesTest {
                 + " b: {type: rate, event: id >= 2500}, c: {type: rate, event: id < 2000}}");
 
     assertThat(measures.findValues("events")).hasToString("[1000, 1500, 1000]");
+    assertThat(
+            releaseExactly(
+                    "measures: {a: {type: mean, value: 'LEAST(GREATEST(id, 999), 1000)', min: 999, max: 1000},"
+                        + " b: {type: rate, event: id > 999}}")
+                .at("/b/0/events")
+                .asInt(0))
+        .isEqualTo(3000);
   }
 
   @ExpectedToFail(value = "Sums of values are not compared", withExceptions = AssertionError.class)

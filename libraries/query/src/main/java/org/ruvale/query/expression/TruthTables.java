@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * Enumerates the truth values that conditions can have together. A <i>term</i> is an expression that
@@ -23,6 +22,9 @@ import java.util.stream.LongStream;
 public final class TruthTables {
   /** The most assignments times expression nodes that one table evaluates. */
   private static final int MAX_EVALUATION_COUNT = 4_000;
+
+  /** The most operations with a constant between a condition and its term. */
+  private static final int MAX_TERM_DEPTH = 6;
 
   private final Map<Expression, Set<Expression>> termsByFact = new HashMap<>();
   private final List<Expression> facts;
@@ -80,11 +82,18 @@ public final class TruthTables {
       if (node.isConstant() || isConnective(node)) {
         continue;
       }
-      Expression term = getTerm(node);
+      Expression term = node;
+      List<Long> breakpoints = List.of(0L);
+      for (int depth = 0; depth < MAX_TERM_DEPTH && findVariableOperand(term).isPresent(); depth++) {
+        breakpoints = mapBreakpoints(term, breakpoints);
+        term = findVariableOperand(term).orElseThrow();
+      }
       Interval range = term.getRange();
-      listConstants(node)
-          .flatMap(constant -> LongStream.rangeClosed(constant - 1, constant + 1))
-          .forEach(value -> termValues.put(term, Math.clamp(value, range.min(), range.max())));
+      for (long breakpoint : breakpoints) {
+        for (long value = breakpoint - 1; value <= breakpoint + 1; value++) {
+          termValues.put(term, Math.clamp(value, range.min(), range.max()));
+        }
+      }
     }
     return termValues;
   }
@@ -96,30 +105,41 @@ public final class TruthTables {
     };
   }
 
-  /** Returns the non-constant operand of a comparison with a constant, or else {@code node}. */
-  private static Expression getTerm(Expression node) {
+  /** Returns the operand of a comparison, shift or clamp whose other operand is a constant. */
+  private static Optional<Expression> findVariableOperand(Expression node) {
     List<Expression> operands = node.getOperands().stream().filter(x -> !x.isConstant()).toList();
     return switch (node.getOperator()) {
-      case LESS, EQUAL, STEP -> operands.size() == 1 ? operands.getFirst() : node;
-      default -> node;
+      case LESS, EQUAL, STEP, ADD, SUBTRACT, MIN, MAX ->
+          operands.size() == 1 ? Optional.of(operands.getFirst()) : Optional.empty();
+      default -> Optional.empty();
     };
   }
 
-  private static LongStream listConstants(Expression node) {
-    if (getTerm(node).equals(node)) {
-      return LongStream.of(0);
+  /**
+   * Returns the values of the variable operand next to which a condition can change, given those of
+   * {@code node}.
+   */
+  private static List<Long> mapBreakpoints(Expression node, List<Long> breakpoints) {
+    if (node.getOperator() == Operator.STEP) {
+      return IntStream.range(0, node.getParameters().size() / 2)
+          .mapToObj(index -> node.getParameters().get(2 * index + 1))
+          .toList();
     }
-    return LongStream.concat(
-        node.getOperands().stream().filter(Expression::isConstant).mapToLong(x -> x.getRange().min()),
-        IntStream.range(0, node.getParameters().size() / 2)
-            .mapToLong(index -> node.getParameters().get(2 * index + 1)));
+    boolean startsWithConstant = node.getOperand(0).isConstant();
+    long constant = node.getOperand(startsWithConstant ? 0 : 1).getRange().min();
+    return switch (node.getOperator()) {
+      case ADD -> breakpoints.stream().map(x -> x - constant).toList();
+      case SUBTRACT -> breakpoints.stream().map(x -> startsWithConstant ? constant - x : x + constant).toList();
+      case MIN, MAX -> breakpoints;
+      default -> List.of(constant);
+    };
   }
 
   private static long evaluateNode(Expression node, Map<Expression, Long> values) {
     if (node.isConstant() || values.containsKey(node)) {
       return getValue(node, values);
     }
-    long[] operands = node.getOperands().stream().mapToLong(x -> getValue(x, values)).toArray();
+    long[] operands = node.getOperands().stream().mapToLong(x -> evaluateNode(x, values)).toArray();
     return ExpressionInterpreter.applyOperator(node, operands);
   }
 

@@ -32,6 +32,9 @@ public final class CodePatterns {
   private static final Pattern AMBIGUOUS_X =
       Pattern.compile(".*[A-Z].*x.*|\\d[\\d-]*\\.[xX].*|.*\\.[xX]+|\\d+x+");
 
+  /** A numeric range whose start has a chapter or a dot, and whose end has none, as in 5-55-56. */
+  private static final Pattern UNPUNCTUATED_END = Pattern.compile("\\d+[-.][\\d.]+\\s*-\\s*\\d+");
+
   private static final int DIAGNOSIS_CATEGORY_LENGTH = 3;
 
   private CodePatterns() {}
@@ -42,8 +45,9 @@ public final class CodePatterns {
    * @throws IllegalArgumentException if the pattern is malformed or ambiguous
    */
   public static CodeRange parsePattern(String pattern, String column) {
-    String text = DASH.replaceFrom(CharMatcher.whitespace().trimFrom(pattern), '-');
-    text = OPS_CHAPTER.matcher(WILDCARD.matcher(text).replaceAll("")).replaceAll("$1");
+    String trimmed = DASH.replaceFrom(CharMatcher.whitespace().trimFrom(pattern), '-');
+    String typed = WILDCARD.matcher(trimmed).replaceAll("");
+    String text = OPS_CHAPTER.matcher(typed).replaceAll("$1");
     List<String> ends = Splitter.on('-').trimResults().splitToList(text);
     checkArgument(
         ends.size() <= 2,
@@ -58,7 +62,7 @@ public final class CodePatterns {
         pattern,
         first + last);
     checkArgument(
-        !canReplaceSuffix(first, last, column),
+        !canReplaceSuffix(first, last, column, UNPUNCTUATED_END.matcher(typed).matches()),
         "the end of '%s' can be a prefix or an abbreviation; write both ends in full",
         pattern);
     var range = new CodeRange(first, last);
@@ -68,11 +72,11 @@ public final class CodePatterns {
   }
 
   /** Returns whether {@code last} can mean the last characters of {@code first}, as in C09A-D. */
-  private static boolean canReplaceSuffix(String first, String last, String column) {
+  private static boolean canReplaceSuffix(String first, String last, String column, boolean omitsPunctuation) {
     int omittedCount = first.length() - last.length();
     if (omittedCount <= 0
         || (isDiagnosis(column) && last.length() >= DIAGNOSIS_CATEGORY_LENGTH)
-        || (omittedCount == 1 && Character.isLetter(first.charAt(0)) && first.charAt(0) == last.charAt(0))) {
+        || (omittedCount == 1 && !omitsPunctuation && first.charAt(0) == last.charAt(0))) {
       return false;
     }
     return IntStream.range(0, last.length())

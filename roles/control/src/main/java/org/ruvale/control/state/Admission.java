@@ -62,9 +62,18 @@ record Admission(Transaction transaction, ControlLogEntry entry, long logIndex) 
                     .filter(query -> query.getIdentityDigest().isEmpty()))
             .sorted(Comparator.comparingLong(ControlQuery::getEpoch).reversed())
             .toList();
-    long epoch = selectEpoch(request, project, submissions);
+    List<ControlQuery> equalTexts =
+        request.getTextDigestsList().stream()
+            .distinct()
+            .flatMap(digest -> queries.listByText(project.getName(), digest).stream())
+            .sorted(Comparator.comparingLong(ControlQuery::getEpoch).reversed())
+            .toList();
+    long epoch = selectEpoch(request, project, submissions.isEmpty() ? equalTexts : submissions);
     Optional<ControlQuery> existing =
-        preferReleased(submissions.stream().filter(query -> query.getEpoch() == epoch).toList());
+        Stream.of(submissions, equalTexts)
+            .map(entries -> entries.stream().filter(query -> query.getEpoch() == epoch).toList())
+            .flatMap(entries -> preferReleased(entries).stream())
+            .findFirst();
     if (existing.isPresent()) {
       return existing.get().getState() == CONTROL_QUERY_ENDED
           ? reopenQuery(existing.get(), project)

@@ -63,8 +63,8 @@ public final class ControlState implements AutoCloseable {
       long version =
           transaction.findMessage(FORMAT_KEY, UInt64Value.parser()).orElseThrow().getValue();
       checkFormat(version);
-      if (version == 1) {
-        QueryTable.indexStoredQueries(this::beginTransaction);
+      if (version <= 2) {
+        QueryTable.indexStoredQueries(this::beginTransaction, version);
       }
     }
     ControlPosition position =

@@ -29,8 +29,8 @@ record QueryTable(Transaction transaction) {
 
   private static final int MIN_REFUSAL_BYTES = 4 << 10;
 
-  /** Builds the indexes that a checkpoint of format version 1 lacks. */
-  static void indexStoredQueries(Supplier<Transaction> transactions) {
+  /** Builds the indexes that a checkpoint of format {@code version} 1 or 2 lacks. */
+  static void indexStoredQueries(Supplier<Transaction> transactions, long version) {
     for (String start = ""; ; ) {
       Transaction transaction = transactions.get();
       List<ControlQuery> page =
@@ -38,7 +38,8 @@ record QueryTable(Transaction transaction) {
       if (page.isEmpty()) {
         return;
       }
-      page.forEach(new QueryTable(transaction)::addToIndexes);
+      QueryTable table = new QueryTable(transaction);
+      page.forEach(version == 1 ? table::addToIndexes : table::putIndexKeys);
       transaction.commitWrites();
       start = page.getLast().getId() + "\0";
     }
@@ -87,6 +88,11 @@ record QueryTable(Transaction transaction) {
     return scanQueries(formatPrefix("query-identity", project, identityDigest), Integer.MAX_VALUE);
   }
 
+  /** Does the same by the digest of the stored text. */
+  List<ControlQuery> listByText(String project, ByteString textDigest) {
+    return scanQueries(formatPrefix("query-text", project, textDigest), Integer.MAX_VALUE);
+  }
+
   /** Does the same by plan, for the entries that were admitted in format version 1. */
   List<ControlQuery> listByPlan(String project, ByteString planDigest) {
     return scanQueries(formatPrefix("query-plan", project, planDigest), Integer.MAX_VALUE);
@@ -128,8 +134,12 @@ record QueryTable(Transaction transaction) {
     return count;
   }
 
-  private void addToIndexes(ControlQuery query) {
+  private void putIndexKeys(ControlQuery query) {
     listIndexKeys(query).forEach(key -> transaction.putMessage(key, StringValue.of(query.getId())));
+  }
+
+  private void addToIndexes(ControlQuery query) {
+    putIndexKeys(query);
     if (QueryStates.isOpen(query)) {
       transaction.putMessage(OPEN_SUMMARY_PREFIX + query.getId(), omitText(query));
     }
@@ -183,6 +193,8 @@ record QueryTable(Transaction transaction) {
     // Format version 1 could debit one text twice at an epoch, under different plans.
     keys.add(
         formatPrefix("query-identity", project, getIdentityDigest(query)) + epoch + newestFirst);
+    ByteString textDigest = ControlDigests.hashQueryText(query.getText());
+    keys.add(formatPrefix("query-text", project, textDigest) + epoch + newestFirst);
     if (query.getIdentityDigest().isEmpty()) {
       keys.add(formatPrefix("query-plan", project, query.getPlanDigest()) + epoch);
     }

@@ -277,6 +277,29 @@ class LedgerTest {
   }
 
   @Test
+  void storedTextFindsItsEntryUnlessTheIdentityHasItsOwn() {
+    driver.formatVersion = 2;
+    Function<String, ControlAdmitQuery.Builder> createSpelling =
+        typed -> {
+          ControlAdmitQuery.Builder admission = createAdmission("I110", 0, "0.1");
+          admission.getQueryBuilder().setIdentityDigest(ControlDigests.hashQueryText(typed));
+          return admission;
+        };
+    ControlQuery dotted = admitQuery(createSpelling.apply("I11.0"));
+    ControlQuery lowerCase = admitQuery(createSpelling.apply("i110"));
+    driver.formatVersion = ControlState.FORMAT_VERSION;
+    Function<String, String> findQueryId =
+        typed ->
+            admitQuery(createSpelling.apply(typed).addTextDigests(ControlDigests.hashQueryText("I110")))
+                .getId();
+
+    assertThat(lowerCase.getId()).as("a replayed entry of 0.2.0").isNotEqualTo(dotted.getId());
+    assertThat(findQueryId.apply("I11.0")).isEqualTo(dotted.getId());
+    assertThat(findQueryId.apply("I110")).isEqualTo(lowerCase.getId());
+    assertThat(getProject().getReserved().getEpsilon()).isEqualTo("0.2");
+  }
+
+  @Test
   void version1IdentityFindsOnlyEntriesOfVersion1() {
     driver.formatVersion = 1;
     ControlQuery stored = admitQuery("I60X", 0, "0.1");

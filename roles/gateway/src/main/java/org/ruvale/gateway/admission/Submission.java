@@ -33,6 +33,7 @@ public record Submission(
             .setTimeoutMillis(timeout.toMillis())
             .setVersion2IdentityDigest(ControlDigests.hashQueryText(canonical.version2Text()))
             .setVersion1IdentityDigest(ControlDigests.hashQueryText(canonical.version1Text()))
+            .addTextDigests(ControlDigests.hashQueryText(canonical.version2Text()))
             .setSitesNamed(canonical.namesSites())
             .setRequiresWholeBatches(true);
     request
@@ -54,6 +55,7 @@ public record Submission(
         .setSiteCount(settings.sites().size())
         .setMinCellSize(settings.minCellSize());
     return request
+        .addTextDigests(ControlDigests.hashQueryText(compiled.canonicalText()))
         .addAllColumnDigests(AdmittedPlans.listColumnDigests(compiled))
         .setRequestDigest(
             ControlDigests.hashClientRequest(idempotencyKey, epoch.value() + "\n" + document));
