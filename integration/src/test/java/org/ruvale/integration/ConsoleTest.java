@@ -228,7 +228,7 @@ class ConsoleTest {
         """
         variables: {visits: {aggregate: count}}
         measures:
-          visits: {type: mean, value: visits, min: 0, max: 3}
+          visits: {type: mean, value: visits, min: 1, max: 2}
           returned: {type: rate, event: visits > 1}
           typical: {type: rate, event: visits BETWEEN 2 AND 5000}
         epsilon: 1\
@@ -240,7 +240,7 @@ class ConsoleTest {
         () -> browser.findElement("#dummy-notice").isDisplayed());
 
     assertThat(browser.getText("#provenance")).startsWith("Dummy data");
-    assertThat(browser.getText("#warnings")).contains("raise max", "a count of 'returned'");
+    assertThat(browser.getText("#warnings")).contains("raise max", "a count of 'visits'");
 
     assertThat(browser.getText("#measures")).containsPattern("clamped.mean");
     readChart(ConsoleBrowser.DESKTOP_WIDTH, "dummy-data");
@@ -254,7 +254,7 @@ class ConsoleTest {
 
     runQuery();
     assertThat(browser.findElement("#dummy-notice").isDisplayed()).isFalse();
-    assertThat(browser.getText("#warnings")).contains("raise max", "a count of 'returned'");
+    assertThat(browser.getText("#warnings")).contains("raise max", "a count of 'visits'");
   }
 
   @Test

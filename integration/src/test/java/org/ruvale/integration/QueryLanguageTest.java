@@ -97,6 +97,9 @@ class QueryLanguageTest {
     JsonNode cell = checked.checkQuery(query, epoch).path("cells").path(0);
     assertThat(Math.round((cell.path("mean").asDouble() - 500) * cell.path("count").asLong()) + 500)
         .isEqualTo(1000);
+    // With one person above min, the mean would be that person's value.
+    assertThat(checked.checkQuery(query.replace("ELSE 500", "ELSE 0"), epoch).at("/cells/0/suppressed").asBoolean())
+        .isTrue();
   }
 
   /**
@@ -107,6 +110,7 @@ class QueryLanguageTest {
       delimiter = '|',
       value = {
         "{type: count} | max | 1",
+        "{type: mean, value: cost + 500000, min: 0, max: 1000000} | max | 1",
         "{type: mean, value: cost, min: 0, max: 1000000} | first | 100"
       })
   void largestGroupCountEqualsTheOracle(String measure, String aggregate, int recordCountStep)

@@ -81,6 +81,28 @@ class CompactionTest {
     assertThat(outcome.totals()).isEqualTo(ReferenceEvaluator.computeTotals(plan, buckets));
   }
 
+  /** Schedules of several passes and bundles overflow in some chunks, and not in others. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void anOverflowOfAnyScheduleGivesTheReferenceTotals(int seed) {
+    Random random = new Random(seed * 104_729L);
+    Plan plan = TestPlans.addSelection(TestPlans.generatePlan(random));
+    List<TestBucket> buckets = generateBuckets(random);
+    var schedule =
+        new GroupSchedule(1 << seed % 3, List.of(2, 3, 5).subList(0, 1 + seed / 3 % 3));
+
+    Outcome outcome =
+        runPlan(
+            new InMemoryNetwork(),
+            plan,
+            buckets,
+            (chunk, capacity) ->
+                createJob(chunk, capacity, schedule, ShuffleStage.values()[(seed / 9 + chunk.slotCount()) % 3]));
+
+    assertThat(outcome.totals()).isEqualTo(ReferenceEvaluator.computeTotals(plan, buckets));
+    assertThat(outcome.overflowCount()).isPositive();
+  }
+
   @ParameterizedTest
   @EnumSource
   void equalCapacitiesGiveEqualTraffic(SampleQuery query) {
@@ -103,7 +125,7 @@ class CompactionTest {
     Plan plan = SampleQuery.MANY_GROUPS.compilePlan();
     List<String> routes = new ArrayList<>();
     List<Long> sentBytes = new ArrayList<>();
-    for (int memberCount : List.of(300, 30_000, 131_072)) {
+    for (int memberCount : List.of(300, 30_000, 40_000, 131_072)) {
       InMemoryNetwork network = new InMemoryNetwork();
       TestBucket bucket = generateCohort(plan, 1, memberCount);
       Outcome outcome = runPlanner(network, plan, bucket);
@@ -115,9 +137,13 @@ class CompactionTest {
           .isEqualTo(ReferenceEvaluator.computeTotals(plan, List.of(bucket)));
       assertThat(sentBytes.getLast())
           .isCloseTo(new QueryCircuit(plan, 0).estimateJob(job).sentBytes(), withinPercentage(30));
+      // At 40,000 members a shuffle saves just under the 10% for which the planner adds rounds.
+      ChunkJob shuffle = createJob(job.chunk(), job.capacity(), null, ShuffleStage.RECORDS);
+      assertThat(0.9 * new QueryCircuit(plan, 0).estimateJob(job).cost())
+          .isLessThan(new QueryCircuit(plan, 0).estimateJob(shuffle).cost());
     }
     assertThat(routes.get(0)).startsWith("first_member");
-    assertThat(routes.subList(1, 3)).containsExactly("record_shuffle", "dense");
+    assertThat(List.of(routes.get(1), routes.getLast())).containsExactly("record_shuffle", "dense");
     assertThat(sentBytes.getFirst()).isLessThan(sentBytes.getLast() / 6);
   }
 

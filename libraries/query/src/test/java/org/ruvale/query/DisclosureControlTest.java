@@ -53,6 +53,7 @@ class DisclosureControlTest {
         Stream.of(
             BOOLEAN_REGRESSION,
             STUDY,
+            "{a: {type: rate, event: male}, b: {type: rate, event: died}, c: {type: rate, event: event}, d: {type: rate, event: age > 50}}",
             "{type: mean, value: event, min: 0, max: 1}",
             "{type: mean, value: bmi - 30, min: -7.25, max: 10}",
             "{type: mean, value: cost, min: 1, max: 200000}",
@@ -71,7 +72,7 @@ class DisclosureControlTest {
         String query = formatQuery(measure, epsilon, unitLimit) + "group_by: {young: age < 40}";
         Plan plan = COMPILER.compile(query).plan();
         double maxLoss = 0;
-        for (int run = 0; run < 300; run++) {
+        for (int run = 0; run < 1000; run++) {
           long[] totals = computeTotals(plan, createPerson(random, 5 * unitLimit));
           // NewtonFitTest checks that the steps cost at most their share.
           double loss = plan.tabulation().fits().stream().mapToDouble(ModelFit::epsilon).sum();
@@ -87,7 +88,7 @@ class DisclosureControlTest {
           }
           maxLoss = Math.max(maxLoss, loss);
         }
-        assertThat(maxLoss).as(query).isBetween(0.7 * epsilon, epsilon);
+        assertThat(maxLoss).as(query).isBetween(0.8 * epsilon, epsilon);
       }
     }
   }
