@@ -4,23 +4,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.integration.CheckedCluster.EXACT_EPSILON;
 
 import java.math.BigDecimal;
-import java.util.Set;
-import java.util.TreeSet;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
+import org.ruvale.cluster.provision.Profiles;
+import org.ruvale.protocol.config.ConfigFiles;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.synthetic.Population;
 import org.ruvale.synthetic.PopulationWriter;
 import org.ruvale.verification.bench.CohortQueryClass;
 import org.ruvale.verification.bench.CohortQueryFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /** Compacted cohorts give the oracle's exact answers on a running cluster. */
 class CompactionRoutesTest {
   private static final Population POPULATION = new Population(60_000, 18, TestCluster.SITES);
   private static final Pattern ROUTE_METRIC =
-      Pattern.compile("ruvale_aggregator_chunks_total\\{.*route=\"(\\w+)\"");
+      Pattern.compile("ruvale_aggregator_chunks_total\\{.*route=\"(\\w+)\".* (\\S+)");
   private static final String ALL_ADMISSIONS =
       """
       index: {select: all, limit: 3, where: "has_code(diagnoses, 'I50')"}
@@ -63,16 +68,42 @@ class CompactionRoutesTest {
         assertThat(CheckedCluster.countReleasedCells(result)).as(query).isEqualTo(1);
       }
 
-      Set<String> routes = new TreeSet<>();
-      for (NodeProcess worker : checked.cluster.local.getNodes(Role.AGGREGATOR)) {
-        ROUTE_METRIC
-            .matcher(NodeMonitor.fetchMetrics(worker.getDescriptor()))
-            .results()
-            .forEach(match -> routes.add(match.group(1)));
-      }
-      assertThat(routes)
-          .contains("dense", "record_shuffle")
+      Map<String, Double> compactedCounts = countChunksByRoute(checked);
+      assertThat(compactedCounts.keySet())
+          .contains("record_shuffle")
           .anyMatch(route -> route.startsWith("first_member"));
+      assertThat(compactedCounts.remove("dense")).isPositive();
+
+      // Workers keep the batch_slot_count of their start, so it now differs from each debit's.
+      changeBatchSlotCountOfGateways(checked);
+      checked.checkQuery(
+          ALL_ADMISSIONS.replace("to: 90", "to: 91") + "epsilon: " + EXACT_EPSILON, epoch);
+      Map<String, Double> laterCounts = countChunksByRoute(checked);
+      laterCounts.remove("dense");
+      assertThat(laterCounts).as("no capacity is opened").isEqualTo(compactedCounts);
     }
+  }
+
+  private static void changeBatchSlotCountOfGateways(CheckedCluster checked) throws Exception {
+    Path file = checked.cluster.local.getDirectory().resolve(Profiles.NETWORK_FILE);
+    ObjectNode network = ConfigFiles.parseTree(Files.readString(file)).asObject();
+    network.withObject("/settings/aggregator").put("batch_slot_count", 32_768);
+    ConfigFiles.write(file, network.put("version", network.path("version").asLong() + 1));
+    for (NodeProcess gateway : checked.cluster.local.getNodes(Role.GATEWAY)) {
+      gateway.kill();
+      checked.cluster.startNodes(gateway.getDescriptor().name());
+    }
+  }
+
+  private static Map<String, Double> countChunksByRoute(CheckedCluster checked) throws Exception {
+    Map<String, Double> counts = new TreeMap<>();
+    for (NodeProcess worker : checked.cluster.local.getNodes(Role.AGGREGATOR)) {
+      ROUTE_METRIC
+          .matcher(NodeMonitor.fetchMetrics(worker.getDescriptor()))
+          .results()
+          .forEach(match ->
+              counts.merge(match.group(1), Double.parseDouble(match.group(2)), Double::sum));
+    }
+    return counts;
   }
 }

@@ -98,7 +98,11 @@ class QueryLanguageTest {
     assertThat(Math.round((cell.path("mean").asDouble() - 500) * cell.path("count").asLong()) + 500)
         .isEqualTo(1000);
     // With one person above min, the mean would be that person's value.
-    assertThat(checked.checkQuery(query.replace("ELSE 500", "ELSE 0"), epoch).at("/cells/0/suppressed").asBoolean())
+    assertThat(
+            checked
+                .checkQuery(query.replace("ELSE 500", "ELSE 0"), epoch)
+                .at("/cells/0/suppressed")
+                .asBoolean())
         .isTrue();
   }
 

@@ -216,7 +216,9 @@ class StudiesTest {
     JsonNode close = checked.checkQuery(query.formatted(" OR (rare AND age = 70)", epsilon), epoch);
 
     assertThat(provable.findValues("rate")).hasSize(3).allMatch(JsonNode::isNumber);
-    assertThat(close.findValues("rate")).extracting(JsonNode::isNumber).containsExactly(true, true, false);
+    assertThat(close.findValues("rate"))
+        .extracting(JsonNode::isNumber)
+        .containsExactly(true, true, false);
   }
 
   @Test

@@ -20,7 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class MiscompilationTest {
   @Test
-  void bulkCopyReadsAnArrayThatAGarbageCollectionHasMoved(@TempDir Path directory) throws Exception {
+  void bulkCopyReadsAnArrayThatAGarbageCollectionHasMoved(@TempDir Path directory)
+      throws Exception {
     var command = new ArrayList<>(List.of(ProcessHandle.current().info().command().orElseThrow()));
     command.addAll(JvmOptions.readCommonOptions());
     command.addAll(
@@ -31,12 +32,15 @@ class MiscompilationTest {
             "-XX:CompileCommand=quiet",
             "-XX:CompileCommand=dontinline,*CopyLoop::fillBuffer",
             "-cp",
-            Path.of(CopyLoop.class.getProtectionDomain().getCodeSource().getLocation().toURI()).toString(),
+            Path.of(CopyLoop.class.getProtectionDomain().getCodeSource().getLocation().toURI())
+                .toString(),
             CopyLoop.class.getName()));
 
-    Process process = new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
+    Process process =
+        new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true).start();
 
-    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8)).contains("wrong rows: 0\n");
+    assertThat(new String(process.getInputStream().readAllBytes(), UTF_8))
+        .contains("wrong rows: 0\n");
     assertThat(process.waitFor()).isZero();
   }
 
@@ -67,7 +71,10 @@ class MiscompilationTest {
       byte[] buffer = new byte[Long.BYTES * wordCount];
       for (int row = 0; row < rows.length; row++) {
         fillBuffer(buffer, row);
-        ByteBuffer.wrap(buffer).order(ByteOrder.LITTLE_ENDIAN).asLongBuffer().get(rows[row], 0, length);
+        ByteBuffer.wrap(buffer)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .asLongBuffer()
+            .get(rows[row], 0, length);
       }
     }
 
@@ -84,7 +91,8 @@ class MiscompilationTest {
       ByteBuffer direct = ByteBuffer.allocateDirect(bytes.length);
       for (int run = 0; run < 10_000; run++) {
         direct.clear().put(bytes).flip().get(bytes);
-        MemorySegment.copy(new long[1], 0, MemorySegment.ofArray(bytes), ValueLayout.JAVA_LONG_UNALIGNED, 0, 0);
+        MemorySegment.copy(
+            new long[1], 0, MemorySegment.ofArray(bytes), ValueLayout.JAVA_LONG_UNALIGNED, 0, 0);
       }
     }
   }

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.circuit.QueryCircuit.BatchResult;
 import org.ruvale.circuit.compact.Capacity;
 import org.ruvale.circuit.compact.Route;
@@ -88,8 +89,7 @@ class CompactionTest {
     Random random = new Random(seed * 104_729L);
     Plan plan = TestPlans.addSelection(TestPlans.generatePlan(random));
     List<TestBucket> buckets = generateBuckets(random);
-    var schedule =
-        new GroupSchedule(1 << seed % 3, List.of(2, 3, 5).subList(0, 1 + seed / 3 % 3));
+    var schedule = new GroupSchedule(1 << seed % 3, List.of(2, 3, 5).subList(0, 1 + seed / 3 % 3));
 
     Outcome outcome =
         runPlan(
@@ -97,7 +97,11 @@ class CompactionTest {
             plan,
             buckets,
             (chunk, capacity) ->
-                createJob(chunk, capacity, schedule, ShuffleStage.values()[(seed / 9 + chunk.slotCount()) % 3]));
+                createJob(
+                    chunk,
+                    capacity,
+                    schedule,
+                    ShuffleStage.values()[(seed / 9 + chunk.slotCount()) % 3]));
 
     assertThat(outcome.totals()).isEqualTo(ReferenceEvaluator.computeTotals(plan, buckets));
     assertThat(outcome.overflowCount()).isPositive();
@@ -203,6 +207,25 @@ class CompactionTest {
                   }))
           .isInstanceOf(CorruptShareException.class);
     }
+  }
+
+  @ExpectedToFail(
+      value = "Additive totals have no redundancy",
+      withExceptions = AssertionError.class)
+  @Test
+  void aChangedWordOfTheTotalsIsDetected() {
+    Plan plan = SampleQuery.RATE.compilePlan();
+
+    assertThatThrownBy(() ->
+            new InMemoryNetwork()
+                .runParties(party -> {
+                  QueryCircuit circuit = new QueryCircuit(plan, party.getIndex());
+                  long[] totals = new long[circuit.getPartialLength()];
+                  totals[0] ^= party.getIndex() == 1 ? 1L << 20 : 0;
+                  return circuit.release(
+                      party, totals, TestRuns.createKey((byte) party.getIndex()), new byte[1]);
+                }))
+        .isInstanceOf(CorruptShareException.class);
   }
 
   private static ChunkJob createJob(

@@ -1,7 +1,5 @@
 package org.ruvale.query;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,7 +12,9 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.query.syntax.CanonicalQuery;
 
@@ -93,7 +93,8 @@ class CanonicalQueryTest {
     String format = "code_lists: {c: [%s]}\ncohort: has_code(" + column + ", c)";
     String stored = CanonicalQuery.read(format.formatted(normalized), SETTINGS).version1Text();
 
-    assertThat(CanonicalQuery.read(format.formatted(pattern), SETTINGS).version1Text().equals(stored))
+    assertThat(
+            CanonicalQuery.read(format.formatted(pattern), SETTINGS).version1Text().equals(stored))
         .isEqualTo(isEqual);
   }
 

@@ -1,7 +1,5 @@
 package org.ruvale.query;
 
-import org.ruvale.query.measure.Measure;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.query.TestQueries.compileMeasure;
 
@@ -19,8 +17,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.ruvale.query.measure.Measure;
 import org.ruvale.query.simulation.PlaintextRecord;
 import tools.jackson.databind.JsonNode;
 
@@ -207,8 +207,7 @@ class RandomDesignTest {
             new SplittableRandom(2),
             x ->
                 Map.of(
-                    "cost",
-                    x.nextDouble() < outlierShare ? 1_000_000L : x.nextLong(1000, 8100)));
+                    "cost", x.nextDouble() < outlierShare ? 1_000_000L : x.nextLong(1000, 8100)));
     double expected = computeMean(records.stream());
     int[] sizes = {1_000, 3_000, 10_000, 30_000, 100_000};
 
@@ -231,7 +230,7 @@ class RandomDesignTest {
       delimiter = '|',
       value = {
         "{aggregate: first, value: cost} | v > 3 | 999900",
-"{aggregate: first, value: cost} | v BETWEEN 3 AND 5000 | 4900",
+        "{aggregate: first, value: cost} | v BETWEEN 3 AND 5000 | 4900",
         "{aggregate: sum, value: cost} | TRUE | 999900",
         "{aggregate: max, value: CASE WHEN end_date > index.start_date THEN 2 * cost END} | TRUE | 1999900",
         "{aggregate: count} | TRUE | 0",
@@ -243,13 +242,19 @@ class RandomDesignTest {
         "{index: {select: first}, variables: {v: %s}, cohort: %s, measure: {type: mean, value: v, min: 0, max: 100}, epsilon: 1}";
     var mean =
         (Measure.Mean)
-            TestQueries.COMPILER.compile(query.formatted(variable, cohort)).study().entries().getFirst().measure();
+            TestQueries.COMPILER
+                .compile(query.formatted(variable, cohort))
+                .study()
+                .entries()
+                .getFirst()
+                .measure();
 
     assertThat(mean.excesses().getLast().declaredExcess()).isEqualTo(expected);
   }
 
   @ExpectedToFail(
-      value = "The dictionary does not bound a duration, and the noise hides a few values above max",
+      value =
+          "The dictionary does not bound a duration, and the noise hides a few values above max",
       withExceptions = AssertionError.class)
   @Test
   void meanCoversBesideAFewExtremeDurations() {

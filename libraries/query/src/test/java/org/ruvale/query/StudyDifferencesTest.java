@@ -1,15 +1,14 @@
 package org.ruvale.query;
 
-import java.util.stream.Stream;
-import com.google.common.primitives.Ints;
-import com.google.common.collect.Lists;
-import com.google.common.base.Splitter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.query.TestQueries.COMPILER;
 import static org.ruvale.query.TestQueries.EXACT_EPSILON;
 import static org.ruvale.query.TestQueries.compileMeasure;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -21,6 +20,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -60,8 +60,20 @@ class StudyDifferencesTest {
 
   @ParameterizedTest
   @Execution(ExecutionMode.CONCURRENT)
-  @CsvSource({"1e15, 1, true", "1e15, 3, true", "10, 1, true", "2, 1, true", "10, 2, true", "1e15, 1, false", "1e15, 3, false", "10, 1, false", "2, 1, false", "10, 2, false"})
-  void noTwoCountsOfARandomStudyDifferByFewPersons(double epsilon, int unitLimit, boolean sharesGenerator) {
+  @CsvSource({
+    "1e15, 1, true",
+    "1e15, 3, true",
+    "10, 1, true",
+    "2, 1, true",
+    "10, 2, true",
+    "1e15, 1, false",
+    "1e15, 3, false",
+    "10, 1, false",
+    "2, 1, false",
+    "10, 2, false"
+  })
+  void noTwoCountsOfARandomStudyDifferByFewPersons(
+      double epsilon, int unitLimit, boolean sharesGenerator) {
     var random = new SplittableRandom(21);
     // With a shared generator, the studies depend on how many noise samples each plan draws.
     var noise = sharesGenerator ? random : new SplittableRandom(21);
@@ -143,11 +155,13 @@ class StudyDifferencesTest {
     List<String> conditions = Splitter.on("; ").splitToList(events);
     String study =
         IntStream.range(0, conditions.size())
-            .mapToObj(index -> "m%d: {type: rate, event: %s".formatted(index, conditions.get(index)))
+            .mapToObj(
+                index -> "m%d: {type: rate, event: %s".formatted(index, conditions.get(index)))
             .collect(Collectors.joining("}, ", "measures: {", "%s}}"));
     String last = "/m" + (conditions.size() - 1) + "/0";
     String toggle = ") <> (id BETWEEN 3900 AND %d)";
-    String toggled = study.replace(conditions.getLast() + "%s", "(" + conditions.getLast() + toggle);
+    String toggled =
+        study.replace(conditions.getLast() + "%s", "(" + conditions.getLast() + toggle);
 
     JsonNode few = releaseExactly(toggled.formatted(3900));
 
@@ -165,10 +179,12 @@ class StudyDifferencesTest {
     var random = new SplittableRandom(3);
     int combinationCount = 0;
     for (int run = 0; run < 40; run++) {
-      List<Condition> events = Stream.generate(() -> createCondition("id", random)).limit(5).toList();
+      List<Condition> events =
+          Stream.generate(() -> createCondition("id", random)).limit(5).toList();
       String study =
           IntStream.range(0, events.size())
-              .mapToObj(index -> "m%d: {type: rate, event: %s}".formatted(index, events.get(index).text))
+              .mapToObj(
+                  index -> "m%d: {type: rate, event: %s}".formatted(index, events.get(index).text))
               .collect(Collectors.joining(", ", "measures: {", "}"));
 
       JsonNode measures = releaseResult(study, epsilon, unitLimit, random.split()).get("measures");
@@ -178,7 +194,8 @@ class StudyDifferencesTest {
               .filter(index -> measures.at("/m" + index + "/0/events").isNumber())
               .mapToObj(index -> events.get(index).persons)
               .toList();
-      for (List<Integer> signs : Lists.cartesianProduct(Collections.nCopies(shown.size(), List.of(-1, 0, 1)))) {
+      for (List<Integer> signs :
+          Lists.cartesianProduct(Collections.nCopies(shown.size(), List.of(-1, 0, 1)))) {
         var personCounts = new int[2 * shown.size() + 1];
         for (int id = 0; id < PERSON_COUNT; id++) {
           int sum = shown.size();

@@ -52,7 +52,9 @@ class TruthTablesTest {
     return switch (random.nextInt(depth == 0 ? 3 : 7)) {
       case 0 -> Expressions.less(createNumber(2), createConstant());
       case 1 -> Expressions.equal(createNumber(2), createConstant());
-      case 2 -> Expressions.step(createNumber(1), List.of(3L, 8L + random.nextInt(9)), List.of(0L, 1L, 0L));
+      case 2 ->
+          Expressions.step(
+              createNumber(1), List.of(3L, 8L + random.nextInt(9)), List.of(0L, 1L, 0L));
       case 3 -> Expressions.not(createCondition(depth - 1));
       case 4 -> Expressions.and(createCondition(depth - 1), createCondition(depth - 1));
       case 5 -> Expressions.or(createCondition(depth - 1), createCondition(depth - 1));
@@ -68,7 +70,8 @@ class TruthTablesTest {
       case 4 -> Expressions.min(createNumber(depth - 1), createConstant());
       case 5 -> Expressions.max(createNumber(depth - 1), createConstant());
       case 6 -> Expressions.add(createNumber(depth - 1), createCondition(0));
-      default -> Expressions.input(new Input.VariableValue(random.nextInt(2)), new Interval(0, MAX_VALUE));
+      default ->
+          Expressions.input(new Input.VariableValue(random.nextInt(2)), new Interval(0, MAX_VALUE));
     };
   }
 

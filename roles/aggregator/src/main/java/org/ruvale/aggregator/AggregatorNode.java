@@ -25,6 +25,7 @@ import org.ruvale.aggregator.session.Worker;
 import org.ruvale.aggregator.standby.StandbyContributions;
 import org.ruvale.aggregator.standby.StandbyServices;
 import org.ruvale.aggregator.standby.StandbyStore;
+import org.ruvale.protocol.admission.AdmittedPlans;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.ControlClient;
@@ -57,7 +58,8 @@ public final class AggregatorNode implements RoleServer {
    * @param batchSlotCount the most persons of a chunk, and half of its most slots
    */
   public record NetworkSettings(int batchSlotCount) {
-    public static final NetworkSettings DEFAULT = new NetworkSettings(1 << 20);
+    public static final NetworkSettings DEFAULT =
+        new NetworkSettings(AdmittedPlans.DEFAULT_BATCH_SLOT_COUNT);
 
     public NetworkSettings {
       if (batchSlotCount < 64 || batchSlotCount > 1 << 24) {

@@ -6,19 +6,31 @@ import java.util.List;
 import java.util.Optional;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.PrivacyLimits;
+import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.AdmissionTickets;
 import org.ruvale.protocol.wire.AggregatorAdmittedPlan;
 import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.QueryCompiler;
 import org.ruvale.query.QuerySettings;
+import tools.jackson.databind.JsonNode;
 
 /**
  * Compiles an admitted query again. A debit pays for one plan, since another plan has other noise.
  * The sites and limits of the admission still apply, unless the network's limits are now stricter.
  */
 public final class AdmittedPlans {
+  public static final int DEFAULT_BATCH_SLOT_COUNT = 1 << 20;
+
   private AdmittedPlans() {}
+
+  /** Returns the aggregators' network setting {@code batch_slot_count}. */
+  public static int getBatchSlotCount(NetworkConfig network) {
+    JsonNode settings = network.settings().get(Role.AGGREGATOR.getLabel());
+    return settings == null
+        ? DEFAULT_BATCH_SLOT_COUNT
+        : settings.path("batch_slot_count").asInt(DEFAULT_BATCH_SLOT_COUNT);
+  }
 
   /** Returns the settings under which all roles compile a query to one plan. */
   public static QuerySettings getQuerySettings(NetworkConfig network) {

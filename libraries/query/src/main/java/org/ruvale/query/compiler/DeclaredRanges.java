@@ -1,6 +1,5 @@
 package org.ruvale.query.compiler;
 
-import org.ruvale.query.expression.Input;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -8,6 +7,7 @@ import java.util.Set;
 import org.ruvale.query.compiler.Variables.Reduction;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Expressions;
+import org.ruvale.query.expression.Input;
 import org.ruvale.query.expression.Interval;
 import org.ruvale.query.expression.Operator;
 import org.ruvale.query.plan.Plan.Aggregate;
@@ -17,7 +17,9 @@ import org.ruvale.query.plan.Plan.Aggregate;
  * range of a date or of a record count is a limit of its encoding, and says nothing about the data.
  */
 record DeclaredRanges(Variables variables) {
-  /** Returns nothing if {@code value} is computed from a date. A sum has the range of one addend. */
+  /**
+   * Returns nothing if {@code value} is computed from a date. A sum has the range of one addend.
+   */
   Optional<Interval> findRange(Expression value) {
     if (dependsOnDate(value)) {
       return Optional.empty();

@@ -1,6 +1,5 @@
 package org.ruvale.query.compiler;
 
-import org.ruvale.query.expression.TruthTables;
 import static org.ruvale.query.expression.Expressions.FALSE;
 import static org.ruvale.query.expression.Expressions.TRUE;
 import static org.ruvale.query.expression.Expressions.add;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Interval;
+import org.ruvale.query.expression.TruthTables;
 import org.ruvale.query.measure.BoundedValue;
 import org.ruvale.query.measure.Excess;
 
@@ -30,7 +30,8 @@ final class Excesses {
   private Excesses() {}
 
   /** Returns the bounds of {@code clamped} that the type and {@code cohort} let a unit exceed. */
-  static List<Excess> listExcesses(SqlValue value, BoundedValue clamped, Expression cohort, DeclaredRanges declaredRanges) {
+  static List<Excess> listExcesses(
+      SqlValue value, BoundedValue clamped, Expression cohort, DeclaredRanges declaredRanges) {
     Expression exact = value.withScale(clamped.scale()).value();
     Expression premise = and(cohort, value.present());
     var excesses = new ArrayList<Excess>();
@@ -66,7 +67,9 @@ final class Excesses {
     return List.copyOf(excesses);
   }
 
-  /** Returns {@link Excess#declaredExcess} in steps, or less if {@code premise} bounds the value. */
+  /**
+   * Returns {@link Excess#declaredExcess} in steps, or less if {@code premise} bounds the value.
+   */
   private static long findDeclaredExcess(
       Expression value, int sign, long bound, Expression premise, DeclaredRanges declaredRanges) {
     var truthTables = new TruthTables(premise);

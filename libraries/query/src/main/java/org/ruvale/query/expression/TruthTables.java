@@ -15,9 +15,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
- * Enumerates the truth values that conditions can have together. A <i>term</i> is an expression that
- * is compared with constants, or an indivisible condition. Terms are taken as independent, and only
- * their values next to those constants are tried, so the size of their ranges does not matter.
+ * Enumerates the truth values that conditions can have together. A <i>term</i> is an expression
+ * that is compared with constants, or an indivisible condition. Terms are taken as independent, and
+ * only their values next to those constants are tried, so the size of their ranges does not matter.
  */
 public final class TruthTables {
   /** The most assignments times expression nodes that one table evaluates. */
@@ -68,7 +68,9 @@ public final class TruthTables {
     return Optional.of(rows);
   }
 
-  /** Returns the connectives and their operands, operands first; too many for a table if cut off. */
+  /**
+   * Returns the connectives and their operands, operands first; too many for a table if cut off.
+   */
   private static List<Expression> listNodes(Iterable<Expression> roots) {
     Traverser<Expression> traverser =
         Traverser.forGraph(node -> isConnective(node) ? node.getOperands() : List.of());
@@ -84,7 +86,9 @@ public final class TruthTables {
       }
       Expression term = node;
       List<Long> breakpoints = List.of(0L);
-      for (int depth = 0; depth < MAX_TERM_DEPTH && findVariableOperand(term).isPresent(); depth++) {
+      for (int depth = 0;
+          depth < MAX_TERM_DEPTH && findVariableOperand(term).isPresent();
+          depth++) {
         breakpoints = mapBreakpoints(term, breakpoints);
         term = findVariableOperand(term).orElseThrow();
       }
@@ -129,7 +133,8 @@ public final class TruthTables {
     long constant = node.getOperand(startsWithConstant ? 0 : 1).getRange().min();
     return switch (node.getOperator()) {
       case ADD -> breakpoints.stream().map(x -> x - constant).toList();
-      case SUBTRACT -> breakpoints.stream().map(x -> startsWithConstant ? constant - x : x + constant).toList();
+      case SUBTRACT ->
+          breakpoints.stream().map(x -> startsWithConstant ? constant - x : x + constant).toList();
       case MIN, MAX -> breakpoints;
       default -> List.of(constant);
     };

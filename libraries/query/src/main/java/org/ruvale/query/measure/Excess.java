@@ -22,7 +22,7 @@ public record Excess(
     Expression exceedsCap,
     double cap,
     double maxExcess,
- double declaredExcess) {
+    double declaredExcess) {
   /** The sensitivity of the statistics of one value's excess, at both bounds together. */
   public static final long SENSITIVITY = 1 << 16;
 

@@ -11,9 +11,9 @@ import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.TruthTables;
 
 /**
- * Lists the {@link CountCombination}s that need a threshold: those whose noise does not hide a small
- * count, and that the query's text does not prove to be 0. Their number is exponential in the number
- * of sets, so the list has the shortest ones.
+ * Lists the {@link CountCombination}s that need a threshold: those whose noise does not hide a
+ * small count, and that the query's text does not prove to be 0. Their number is exponential in the
+ * number of sets, so the list has the shortest ones.
  *
  * @param earlierSets for each set, the earlier sets with which it is compared
  * @param noiseVariances for each set, a lower bound of the noise variance of its count
@@ -34,7 +34,9 @@ record CountCombinations(
     int remainingCount = Math.min(MAX_COMBINATION_COUNT, MAX_THRESHOLD_COUNT / groupCount);
     var combinations = new ArrayList<CountCombination>();
     List<List<Expression>> subsets =
-        earlierSets.entries().stream().map(pair -> List.of(pair.getValue(), pair.getKey())).toList();
+        earlierSets.entries().stream()
+            .map(pair -> List.of(pair.getValue(), pair.getKey()))
+            .toList();
     for (int size = 3; !subsets.isEmpty(); size++) {
       int countPerSubset = (size - 1) << (size - 1);
       subsets =

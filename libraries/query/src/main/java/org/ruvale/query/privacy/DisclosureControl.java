@@ -1,6 +1,5 @@
 package org.ruvale.query.privacy;
 
-import org.ruvale.query.expression.TruthTables;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 import static org.ruvale.query.QueryLimits.MAX_NEWTON_FITS;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.ruvale.query.expression.TruthTables;
 import org.ruvale.query.measure.Study;
 import org.ruvale.query.plan.ModelFit;
 import org.ruvale.query.plan.Release;
@@ -111,8 +111,7 @@ public final class DisclosureControl {
     var truthTables = new TruthTables(study.facts());
     List<Component> components = StudyStatistics.listComponents(study, truthTables);
     var separation =
-        new SeparationFlags(
-components, study.getRetainedCondition(), truthTables, parameters);
+        new SeparationFlags(components, study.getRetainedCondition(), truthTables, parameters);
     Mechanism onUnits =
         new DisclosureControl(parameters, components, separation, false).buildMechanism();
     if (parameters.unitLimit == 1) {
@@ -189,7 +188,9 @@ components, study.getRetainedCondition(), truthTables, parameters);
         parts,
         List.copyOf(allocations.values()),
         new Mechanism.Separation(
-            separation.listFlaggedSets(), separation.getCombinations(), parameters.epsilon * separationShare),
+            separation.listFlaggedSets(),
+            separation.getCombinations(),
+            parameters.epsilon * separationShare),
         // A larger population is refused for free, so a finer limit would reveal its exact size.
         Long.highestOneBit((long) Math.max(0, maxPersonCount)));
   }

@@ -1,18 +1,18 @@
 package org.ruvale.query.privacy;
 
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.TruthTables;
 
 /**
- * Gives one {@link CountedSet#members} to sets of different measures that are equal or complementary
- * in the cohort, such as the men and the women of a cohort that has no other sex. They then show one
- * count; as two sets with a difference of 0, the later one would be withheld.
+ * Gives one {@link CountedSet#members} to sets of different measures that are equal or
+ * complementary in the cohort, such as the men and the women of a cohort that has no other sex.
+ * They then show one count; as two sets with a difference of 0, the later one would be withheld.
  */
 final class EquivalentSets {
   private static final Set<Integer> EQUAL_ROWS = Set.of(0b00, 0b11);

@@ -49,7 +49,8 @@ public record Mechanism(
    * @param flaggedSets each flag's {@link CountedSet#members}
    * @param combinations the flag of a combination's last set also tests the combination
    */
-  public record Separation(List<Expression> flaggedSets, List<CountCombination> combinations, double epsilon) {}
+  public record Separation(
+      List<Expression> flaggedSets, List<CountCombination> combinations, double epsilon) {}
 
   /**
    * A vector of statistics and its part of epsilon.

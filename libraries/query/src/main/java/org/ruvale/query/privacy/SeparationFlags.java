@@ -1,9 +1,5 @@
 package org.ruvale.query.privacy;
 
-import org.ruvale.query.privacy.StudyStatistics.Component;
-import org.ruvale.query.expression.TruthTables;
-import java.util.Map;
-import java.util.HashMap;
 import static com.google.common.base.Preconditions.checkArgument;
 import static org.ruvale.query.QueryLimits.MAX_COMPARED_COUNTS;
 import static org.ruvale.query.QueryLimits.MAX_COMPARED_PAIRS;
@@ -12,22 +8,26 @@ import static org.ruvale.query.expression.Expressions.TRUE;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.ruvale.query.expression.Expression;
+import org.ruvale.query.expression.TruthTables;
 import org.ruvale.query.plan.Release;
 import org.ruvale.query.plan.Release.Term;
 import org.ruvale.query.plan.Release.Threshold;
+import org.ruvale.query.privacy.StudyStatistics.Component;
 
 /**
  * Thresholds the differences between the counts of different measures.
  *
  * <p>The distance of two {@link CountedSet}s is the size of their symmetric difference, or of its
  * complement if that is less. For nested sets it is at most the difference of their counts. A set's
- * flag thresholds its smallest distance from an earlier set, and the support of each {@link CountCombination} that it ends. One unit changes each such minimum by
- * at most 1, so one vector of cube noise protects all flags of a group, however many pairs they
- * test.
+ * flag thresholds its smallest distance from an earlier set, and the support of each {@link
+ * CountCombination} that it ends. One unit changes each such minimum by at most 1, so one vector of
+ * cube noise protects all flags of a group, however many pairs they test.
  */
 final class SeparationFlags {
   /** What one unit adds to a distance. Cube noise is up to its dimension even at a scale of 0. */
@@ -38,7 +38,11 @@ final class SeparationFlags {
   private final List<CountCombination> combinations = new ArrayList<>();
 
   /** {@code retained} is true for the units that remain after attrition. */
-  SeparationFlags(List<Component> components, Expression retained, TruthTables truthTables, DisclosureControl.Parameters parameters) {
+  SeparationFlags(
+      List<Component> components,
+      Expression retained,
+      TruthTables truthTables,
+      DisclosureControl.Parameters parameters) {
     this.retained = retained;
     int groupCount = parameters.groupCount();
     List<List<CountedSet>> setsByMeasure = components.stream().map(Component::countedSets).toList();
@@ -85,7 +89,8 @@ final class SeparationFlags {
    * Returns a lower bound of the noise variance of each set's count, in persons. A consistent group
    * size can halve the Laplace variance, and the measures that share a set average their counts.
    */
-  private static Map<Expression, Double> estimateNoiseVariances(List<Component> components, double epsilon) {
+  private static Map<Expression, Double> estimateNoiseVariances(
+      List<Component> components, double epsilon) {
     var variances = new HashMap<Expression, Double>();
     for (Component component : components) {
       double scale = 1 / (epsilon * component.share());

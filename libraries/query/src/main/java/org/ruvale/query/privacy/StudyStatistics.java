@@ -1,6 +1,5 @@
 package org.ruvale.query.privacy;
 
-import org.ruvale.query.expression.TruthTables;
 import static org.ruvale.query.expression.Expressions.TRUE;
 import static org.ruvale.query.expression.Expressions.and;
 import static org.ruvale.query.expression.Expressions.constant;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.query.expression.Expression;
+import org.ruvale.query.expression.TruthTables;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.Study;
 import org.ruvale.query.measure.Study.AttritionStep;
@@ -73,7 +73,7 @@ final class StudyStatistics {
   }
 
   static List<Component> listComponents(Study study, TruthTables truthTables) {
- var equivalentSets = new EquivalentSets(truthTables);
+    var equivalentSets = new EquivalentSets(truthTables);
     Study.Truncation truncation = study.truncation();
     double share =
         (truncation == null ? 1 : 1 - TRUNCATION_SHARE)
@@ -103,7 +103,10 @@ final class StudyStatistics {
                   : null,
               entry.measure() instanceof Measure.NewtonRegression regression
                   && regression.usesTable(),
-              study.entries().size() > 1 ? equivalentSets.unifySets(CountedSets.listSets(entry, section), section.findGroupRows()) : List.of()));
+              study.entries().size() > 1
+                  ? equivalentSets.unifySets(
+                      CountedSets.listSets(entry, section), section.findGroupRows())
+                  : List.of()));
     }
     if (!study.attrition().isEmpty()) {
       components.add(

@@ -77,7 +77,8 @@ final class ClampingBias {
       }
       // No mean is outside the range of the values' type.
       double maxAllowance = distance + excess.maxExcess() - halfWidth;
-      interval[(sign + 1) / 2] += sign * Math.max(allowance, Math.min(allowance + outlierAllowance, maxAllowance));
+      interval[(sign + 1) / 2] +=
+          sign * Math.max(allowance, Math.min(allowance + outlierAllowance, maxAllowance));
     }
     cell.set("confidence_interval", formatNumbers(interval));
   }

@@ -1,19 +1,19 @@
 package org.ruvale.query.result;
 
-import org.ruvale.query.privacy.Mechanism;
-import org.ruvale.query.privacy.CountCombination;
-import java.util.Map;
-import java.util.HashMap;
 import com.google.common.collect.ImmutableSortedMultiset;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.Study;
+import org.ruvale.query.privacy.CountCombination;
 import org.ruvale.query.privacy.CountedSet;
+import org.ruvale.query.privacy.Mechanism;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -69,7 +69,8 @@ final class CountSeparation {
         findConflict(count)
             .map(other -> List.of(other.measureName))
             .or(() -> findConflictingCombination(count, counts, cell))
-            .ifPresent(names -> withholdFields(listFields(entry.measure(), count.set), names, cell));
+            .ifPresent(
+                names -> withholdFields(listFields(entry.measure(), count.set), names, cell));
       }
     }
     shownCounts.addAll(counts.stream().filter(count -> isNewlyShown(count.set, cell)).toList());
@@ -78,7 +79,8 @@ final class CountSeparation {
   private boolean isNewlyShown(CountedSet set, ObjectNode cell) {
     boolean isShown =
         switch (set.pointer()) {
-          case CountedSet.NON_EVENTS_POINTER -> cell.hasNonNull("events") && cell.hasNonNull("missing");
+          case CountedSet.NON_EVENTS_POINTER ->
+              cell.hasNonNull("events") && cell.hasNonNull("missing");
           case "/mean" -> cell.hasNonNull("mean") || cell.hasNonNull("clamped_mean");
           default -> cell.at(set.pointer()).isNumber();
         };
@@ -93,8 +95,8 @@ final class CountSeparation {
   }
 
   /**
-   * Returns the other measures of a combination that {@code count} would complete, and that could be
-   * of too few persons. {@code cellCounts} are those of the measure of {@code count}.
+   * Returns the other measures of a combination that {@code count} would complete, and that could
+   * be of too few persons. {@code cellCounts} are those of the measure of {@code count}.
    */
   private Optional<List<String>> findConflictingCombination(
       Count count, List<Count> cellCounts, ObjectNode cell) {
@@ -137,7 +139,8 @@ final class CountSeparation {
       sum += sign * count.released.countUnits(rows);
       double scale = getCommonScale(count.released);
       rows.stream()
-          .forEach(row -> coefficients.merge(new NoisyRow(count.measureName, row, scale), sign, Integer::sum));
+          .forEach(row ->
+              coefficients.merge(new NoisyRow(count.measureName, row, scale), sign, Integer::sum));
     }
     coefficients.values().removeIf(coefficient -> coefficient == 0);
     ImmutableSortedMultiset<Double> scales =
@@ -182,13 +185,15 @@ final class CountSeparation {
 
   /** Returns the fields that determine the size of {@code set}. */
   private static List<String> listFields(Measure measure, CountedSet set) {
-    if (set.pointer().equals(CountedSet.MISSING_POINTER) || set.pointer().equals(CountedSet.NON_EVENTS_POINTER)) {
+    if (set.pointer().equals(CountedSet.MISSING_POINTER)
+        || set.pointer().equals(CountedSet.NON_EVENTS_POINTER)) {
       return DENOMINATOR_FIELDS;
     }
     return measure instanceof Measure.StandardizedRate ? CRUDE_FIELDS : OUTCOME_FIELDS;
   }
 
-  private static void withholdFields(List<String> fields, List<String> otherNames, ObjectNode cell) {
+  private static void withholdFields(
+      List<String> fields, List<String> otherNames, ObjectNode cell) {
     List<ObjectNode> parents = CohortTables.listCellAndIntervals(cell);
     List<String> withheld =
         fields.stream().filter(field -> parents.stream().anyMatch(x -> x.has(field))).toList();
@@ -203,7 +208,8 @@ final class CountSeparation {
     String reason =
         ("%s: null, because the difference from a count of '%s' could be of too few persons for"
                 + " this epsilon; the two may describe nearly the same persons")
-            .formatted(String.join(", ", withheld), String.join("' combined with one of '", otherNames));
+            .formatted(
+                String.join(", ", withheld), String.join("' combined with one of '", otherNames));
     cell.put(
         "warning",
         cell.optional("warning")

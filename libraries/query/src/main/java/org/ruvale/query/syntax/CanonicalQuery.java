@@ -1,14 +1,13 @@
 package org.ruvale.query.syntax;
 
-import java.util.LinkedHashMap;
-import org.ruvale.query.schema.CodePatterns;
-import com.google.common.collect.SetMultimap;
-import com.google.common.collect.HashMultimap;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.SetMultimap;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -19,6 +18,7 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.ruvale.query.InvalidQueryException;
 import org.ruvale.query.QuerySettings;
+import org.ruvale.query.schema.CodePatterns;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -33,9 +33,10 @@ import tools.jackson.databind.node.ObjectNode;
  * field without a rule here keeps its spelling and order, which can only separate two queries.
  *
  * @param text JSON without {@code title} and {@code epoch}, with the code lists that the query uses
- * @param version2Text the identity in release 0.2.0, which kept the position of a count in {@code measures}, the
- *     parentheses in {@code (a AND b) AND c} and the decimal places of {@code bins}
- * @param version1Text the identity in release 0.1.0, which normalized code patterns. A pattern with an ambiguous x stays as typed, or {@code L01.x} would find the result of {@code L01X}.
+ * @param version2Text the identity in release 0.2.0, which kept the position of a count in {@code
+ *     measures}, the parentheses in {@code (a AND b) AND c} and the decimal places of {@code bins}
+ * @param version1Text the identity in release 0.1.0, which normalized code patterns. A pattern with
+ *     an ambiguous x stays as typed, or {@code L01.x} would find the result of {@code L01X}.
  * @param title empty if the document has none
  * @param namesSites whether the document has {@code sites}
  */
@@ -71,7 +72,11 @@ public record CanonicalQuery(
         formatText(body, codeLists),
         formatText(version2Body, codeLists),
         formatText(
-            version2Body, Maps.transformEntries(codeLists, (name, patterns) -> normalizeAsVersion1(patterns, formatter.columnsByCodeList.get(name)))),
+            version2Body,
+            Maps.transformEntries(
+                codeLists,
+                (name, patterns) ->
+                    normalizeAsVersion1(patterns, formatter.columnsByCodeList.get(name)))),
         title == null ? "" : title.readString(),
         epoch == null
             ? OptionalLong.empty()
@@ -90,7 +95,10 @@ public record CanonicalQuery(
 
   private static List<String> normalizeAsVersion1(List<String> patterns, Set<String> columns) {
     return patterns.stream()
-        .map(pattern -> columns.stream().anyMatch(column -> CodePatterns.hasAmbiguousX(pattern, column)) ? pattern : Ascii.toUpperCase(CharMatcher.anyOf(". ").removeFrom(pattern)))
+        .map(pattern ->
+            columns.stream().anyMatch(column -> CodePatterns.hasAmbiguousX(pattern, column))
+                ? pattern
+                : Ascii.toUpperCase(CharMatcher.anyOf(". ").removeFrom(pattern)))
         .map(pattern -> pattern.contains("-") ? pattern : pattern + "-" + pattern)
         .distinct()
         .sorted()
@@ -152,7 +160,8 @@ public record CanonicalQuery(
     /** The order of the other measures decides which of two close counts is withheld. */
     private static Map<String, DocumentNode> sortCountMeasures(Map<String, DocumentNode> measures) {
       Map<String, DocumentNode> sorted =
-          new LinkedHashMap<>(new TreeMap<>(Maps.filterValues(measures, Formatter::isCountMeasure)));
+          new LinkedHashMap<>(
+              new TreeMap<>(Maps.filterValues(measures, Formatter::isCountMeasure)));
       sorted.putAll(measures);
       return sorted;
     }

@@ -72,7 +72,8 @@ public final class CodePatterns {
   }
 
   /** Returns whether {@code last} can mean the last characters of {@code first}, as in C09A-D. */
-  private static boolean canReplaceSuffix(String first, String last, String column, boolean omitsPunctuation) {
+  private static boolean canReplaceSuffix(
+      String first, String last, String column, boolean omitsPunctuation) {
     int omittedCount = first.length() - last.length();
     if (omittedCount <= 0
         || (isDiagnosis(column) && last.length() >= DIAGNOSIS_CATEGORY_LENGTH)

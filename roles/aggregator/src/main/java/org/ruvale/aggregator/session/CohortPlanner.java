@@ -12,6 +12,7 @@ import org.ruvale.circuit.QueryCircuit.SelectedChunk;
 import org.ruvale.circuit.compact.Capacity;
 import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.Party;
+import org.ruvale.protocol.wire.ControlQuery;
 
 /** Opens the capacities of a shard's chunks, and gives each chunk its cheapest route. */
 record CohortPlanner(Task task, QueryCircuit circuit) {
@@ -20,6 +21,11 @@ record CohortPlanner(Task task, QueryCircuit circuit) {
 
   boolean hasCapacities() {
     return task.chunks().stream().anyMatch(this::hasCapacity);
+  }
+
+  /** Chunks of another size would have other paddings, which is a second release. */
+  boolean areCapacitiesDebited(ControlQuery debit) {
+    return debit.getBatchSlotCount() == 0 || debit.getBatchSlotCount() == task.batchSlotCount();
   }
 
   /** Samples for the whole layout, so that a chunk's padding does not depend on the shards. */
@@ -48,7 +54,7 @@ record CohortPlanner(Task task, QueryCircuit circuit) {
     for (Selected chunk : chunks) {
       List<Slice> slices = chunk.source().slices();
       ChunkJob job =
-          hasCapacity(chunk.source())
+          hasCapacity(chunk.source()) && !capacities.isEmpty()
               ? circuit.planJob(
                   chunk.shares().chunk(),
                   nextCapacity.next(),

@@ -19,8 +19,10 @@ import org.ruvale.protocol.wire.ControlQuery;
 public record DebitVerifier(String workerName, ControlClient control, LedgerJournal debits) {
   private static final Duration JOURNAL_TIMEOUT = Duration.ofSeconds(10);
 
-  /** Returns once a linearizable read has shown the debit of exactly {@code task}. */
-  void verifyDebit(Task task) {
+  /**
+   * Returns the ledger entry, once a linearizable read has shown the debit of exactly {@code task}.
+   */
+  ControlQuery verifyDebit(Task task) {
     ControlQuery debit;
     try {
       debit =
@@ -48,6 +50,7 @@ public record DebitVerifier(String workerName, ControlClient control, LedgerJour
           Failpoints.hit("aggregator.debit-confirmed");
           debits.awaitDurable();
         });
+    return debit;
   }
 
   /** A worker whose disk hangs still sends heartbeats, so it must fail its sessions itself. */

@@ -38,6 +38,7 @@ import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.wire.AggregatorFailure.Kind;
 import org.ruvale.protocol.wire.AggregatorHello;
+import org.ruvale.protocol.wire.ControlQuery;
 
 /**
  * One worker's steps in one attempt of a query. They run on a virtual thread, which hands all
@@ -121,22 +122,23 @@ final class Session {
     timer.endPhase("fetch");
 
     // The selection opens nothing, so it runs while the debit is committed.
-    CompletableFuture<Void> debit =
+    CompletableFuture<ControlQuery> debit =
         caller
             .requestDebit()
-            .thenRunAsync(
-                () -> worker.debitVerifier().verifyDebit(task), Thread::startVirtualThread);
+            .thenApplyAsync(
+                _ -> worker.debitVerifier().verifyDebit(task), Thread::startVirtualThread);
     List<Selected> selected = selectPersons(remaining.chunks(), agreement, plan, contributions);
     if (agreement.admission() != null) {
       agreement.admission().columns().close();
     }
     timer.endPhase("select");
-    channel.awaitResult(debit);
+    ControlQuery entry = channel.awaitResult(debit);
     timer.endPhase("debit");
 
     List<Capacity> capacities =
         paddings
             .map(channel::awaitResult)
+            .filter(_ -> planner.areCapacitiesDebited(entry))
             .map(all -> runner.runLane(party -> planner.openCapacities(party, selected, all)))
             .orElse(List.of());
     List<PlannedChunk> chunks = runner.compute(() -> planner.planChunks(selected, capacities));

@@ -290,7 +290,10 @@ class LedgerTest {
     driver.formatVersion = ControlState.FORMAT_VERSION;
     Function<String, String> findQueryId =
         typed ->
-            admitQuery(createSpelling.apply(typed).addTextDigests(ControlDigests.hashQueryText("I110")))
+            admitQuery(
+                    createSpelling
+                        .apply(typed)
+                        .addTextDigests(ControlDigests.hashQueryText("I110")))
                 .getId();
 
     assertThat(lowerCase.getId()).as("a replayed entry of 0.2.0").isNotEqualTo(dotted.getId());

@@ -50,6 +50,9 @@ public record QueryService(
       return awaitOutcome(ledger.readQuery(QueryId.fromQuery(debited)), waitEndNanos);
     }
     ControlAdmitQuery.Builder admission = submission.createAdmission(settings, compiled);
+    admission
+        .getQueryBuilder()
+        .setBatchSlotCount(AdmittedPlans.getBatchSlotCount(context.network()));
     ControlResponse response;
     try (var _ = reserveCapacity(submission, admission, compiled)) {
       response = ledger.admitQuery(admission);

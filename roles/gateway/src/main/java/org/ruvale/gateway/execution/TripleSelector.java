@@ -65,6 +65,21 @@ final class TripleSelector {
     return selected;
   }
 
+  /**
+   * Adds the triple of {@code reportingWorker} to {@code failedTriples}, as the site may be
+   * unreachable for that worker only. If {@code attempt} had a failed triple, too few others were
+   * left to avoid any, so the earlier failures are dropped.
+   */
+  static void recordUnreachableSite(
+      Set<Triple> failedTriples, List<Triple> attempt, String reportingWorker) {
+    if (!Collections.disjoint(failedTriples, attempt)) {
+      failedTriples.clear();
+    }
+    attempt.stream()
+        .filter(triple -> triple.hasWorker(reportingWorker))
+        .forEach(failedTriples::add);
+  }
+
   void releaseTriples(List<Triple> triples, long weight) {
     addWeight(triples, -weight);
   }

@@ -299,10 +299,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
                       reported, findWorker(failure.getReportingWorker()).orElse(reported)));
       // Mixed triples start with cold caches, so they are tried only for failures of workers.
       if (failure.getKind() == Kind.SITE_UNAVAILABLE && triples.size() > 1) {
-        // The site may be unreachable only for the reporting worker.
-        triples.stream()
-            .filter(triple -> triple.hasWorker(failure.getReportingWorker()))
-            .forEach(failedTriples::add);
+        TripleSelector.recordUnreachableSite(failedTriples, triples, failure.getReportingWorker());
       } else if (failure.getKind() != Kind.TRANSIENT && failureCount > 0) {
         failedTriples.clear();
       } else {

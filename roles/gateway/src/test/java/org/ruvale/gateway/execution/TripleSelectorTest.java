@@ -3,6 +3,7 @@ package org.ruvale.gateway.execution;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -37,6 +38,20 @@ class TripleSelectorTest {
     assertThat(selector.isWholeGroup(acquireTriples())).isTrue();
     workers.healths.put("b1", Health.DOWN);
     assertThat(selector.isWholeGroup(acquireTriples())).isFalse();
+  }
+
+  @Test
+  void workerThatCannotReachASiteIsAvoidedAfterAnOutageOfThatSite() {
+    Set<Triple> failedTriples = new HashSet<>();
+    for (int position = 0; position < 4; position++) {
+      TripleSelector.recordUnreachableSite(
+          failedTriples, selector.acquireTriples(failedTriples, 0), "b" + position);
+    }
+
+    TripleSelector.recordUnreachableSite(
+        failedTriples, selector.acquireTriples(failedTriples, 0), "b1");
+
+    assertThat(formatTriples(selector.acquireTriples(failedTriples, 0))).isEqualTo("0 2 3 4 5");
   }
 
   @Test

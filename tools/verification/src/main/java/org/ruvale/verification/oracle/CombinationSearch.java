@@ -17,13 +17,18 @@ record CombinationSearch(Strata strata, double unitLimit) {
   /** Returns whether such a sum has {@code keyIndex} and at least two of {@code otherKeys}. */
   boolean findsSmallCombination(int keyIndex, List<Integer> otherKeys) {
     List<List<Integer>> others =
-        otherKeys.stream().map(this::readKey).filter(x -> x.contains(0) && x.contains(1)).distinct().toList();
+        otherKeys.stream()
+            .map(this::readKey)
+            .filter(x -> x.contains(0) && x.contains(1))
+            .distinct()
+            .toList();
     List<Integer> first = readKey(keyIndex);
     int maxAddendCount = others.size() > MAX_EXHAUSTIVE_KEY_COUNT ? 3 : others.size();
     return first.contains(0) && first.contains(1) && searchSums(first, others, 0, maxAddendCount);
   }
 
-  private boolean searchSums(List<Integer> sums, List<List<Integer>> others, int addendCount, int maxAddendCount) {
+  private boolean searchSums(
+      List<Integer> sums, List<List<Integer>> others, int addendCount, int maxAddendCount) {
     if (addendCount >= 2 && countDeviatingUnits(sums) < unitLimit) {
       return true;
     }
@@ -31,8 +36,11 @@ record CombinationSearch(Strata strata, double unitLimit) {
       List<Integer> addend = others.get(index);
       for (int sign : List.of(-1, 1)) {
         List<Integer> next =
-            IntStream.range(0, sums.size()).mapToObj(i -> sums.get(i) + sign * addend.get(i)).toList();
-        if (searchSums(next, others.subList(index + 1, others.size()), addendCount + 1, maxAddendCount)) {
+            IntStream.range(0, sums.size())
+                .mapToObj(i -> sums.get(i) + sign * addend.get(i))
+                .toList();
+        if (searchSums(
+            next, others.subList(index + 1, others.size()), addendCount + 1, maxAddendCount)) {
           return true;
         }
       }

@@ -1,6 +1,5 @@
 package org.ruvale.verification.oracle;
 
-import java.util.function.BiPredicate;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,9 +25,15 @@ record DifferenceCheck(List<Count> counts, Map<List<String>, List<Stratum>> stra
 
   /**
    * The field at {@code pointer} determines the number of units with the SQL {@code condition}. An
-   * implied count has an empty pointer; it only justifies a withheld field, and only if it {@code isDetermined}.
+   * implied count has an empty pointer; it only justifies a withheld field, and only if it {@code
+   * isDetermined}.
    */
-  record Count(int keyIndex, int measureIndex, String pointer, String condition, BiPredicate<JsonNode, Strata> isDetermined) {}
+  record Count(
+      int keyIndex,
+      int measureIndex,
+      String pointer,
+      String condition,
+      BiPredicate<JsonNode, Strata> isDetermined) {}
 
   /** {@code evaluator} returns the strata of a measure on the cohort after attrition. */
   static DifferenceCheck create(
@@ -44,10 +50,17 @@ record DifferenceCheck(List<Count> counts, Map<List<String>, List<Stratum>> stra
       var conditions = new LinkedHashMap<>(measures.get(index).listCounts(isComplete));
       conditions.put("/missing", isComplete);
       for (Map.Entry<String, String> entry : conditions.entrySet()) {
-        counts.add(new Count(counts.size(), index, entry.getKey(), entry.getValue(), (cell, _) -> cell.at(entry.getKey()).isNumber()));
+        counts.add(
+            new Count(
+                counts.size(),
+                index,
+                entry.getKey(),
+                entry.getValue(),
+                (cell, _) -> cell.at(entry.getKey()).isNumber()));
       }
       for (Measure.ImpliedCount implied : measures.get(index).listImpliedCounts(isComplete)) {
-        counts.add(new Count(counts.size(), index, "", implied.condition(), implied.isDetermined()));
+        counts.add(
+            new Count(counts.size(), index, "", implied.condition(), implied.isDetermined()));
       }
     }
     List<Stratum> strata =
@@ -64,7 +77,9 @@ record DifferenceCheck(List<Count> counts, Map<List<String>, List<Stratum>> stra
   void checkGroup(List<String> labels, List<CellCheck> cells, List<Strata> measureStrata) {
     List<Count> determined =
         counts.stream()
-            .filter(x -> x.isDetermined.test(cells.get(x.measureIndex).node(), measureStrata.get(x.measureIndex)))
+            .filter(x ->
+                x.isDetermined.test(
+                    cells.get(x.measureIndex).node(), measureStrata.get(x.measureIndex)))
             .toList();
     var strata = new Strata(strataByGroup.getOrDefault(labels, List.of()));
     boolean[] mayWithhold = new boolean[cells.size()];
@@ -98,16 +113,21 @@ record DifferenceCheck(List<Count> counts, Map<List<String>, List<Stratum>> stra
       if (!mayWithhold[index]
           && !cell.withheldFields().isEmpty()
           && !(cell.node().path("warning").asString("").contains("combined with")
-              && hasSmallCombination(index, determined, strata, getCertainDifference(cell.noise())))) {
+              && hasSmallCombination(
+                  index, determined, strata, getCertainDifference(cell.noise())))) {
         cell.reportMismatch("withholds a count that is far from all earlier ones");
       }
     }
   }
 
   /** Returns whether a count of the measure, plus or minus others, is of few units. */
-  private boolean hasSmallCombination(int measureIndex, List<Count> determined, Strata strata, double unitLimit) {
+  private boolean hasSmallCombination(
+      int measureIndex, List<Count> determined, Strata strata, double unitLimit) {
     List<Integer> earlierKeys =
-        determined.stream().filter(x -> x.measureIndex < measureIndex).map(Count::keyIndex).toList();
+        determined.stream()
+            .filter(x -> x.measureIndex < measureIndex)
+            .map(Count::keyIndex)
+            .toList();
     var search = new CombinationSearch(strata, unitLimit);
     return counts.stream()
         .filter(count -> count.measureIndex == measureIndex)

@@ -95,7 +95,12 @@ public final class ExpectedResult {
     tables.forEach(table -> checkTable(table, document, cellsByGroup));
     cellsByGroup.forEach((labels, cells) -> {
       if (cells.size() == tables.size()) {
-        differences.checkGroup(labels, cells, tables.stream().map(x -> new Strata(x.groups.getOrDefault(labels, List.of()))).toList());
+        differences.checkGroup(
+            labels,
+            cells,
+            tables.stream()
+                .map(x -> new Strata(x.groups.getOrDefault(labels, List.of())))
+                .toList());
       }
     });
     return document.mismatches();

@@ -39,7 +39,8 @@ record IncidenceMeasure(String time, String event, BigDecimal maxDays) implement
 
   @Override
   public List<ImpliedCount> listImpliedCounts(String isComplete) {
-    return List.of(ImpliedCount.ofNonEvents("%s AND NOT (%s)".formatted(isComplete, listKeys().getFirst())));
+    return List.of(
+        ImpliedCount.ofNonEvents("%s AND NOT (%s)".formatted(isComplete, listKeys().getFirst())));
   }
 
   @Override

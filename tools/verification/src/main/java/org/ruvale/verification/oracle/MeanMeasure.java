@@ -1,7 +1,7 @@
 package org.ruvale.verification.oracle;
 
-import java.util.function.BiPredicate;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
@@ -46,7 +46,8 @@ record MeanMeasure(Term value, String unclampedValue, double min, double max) im
   @Override
   public List<ImpliedCount> listImpliedCounts(String isComplete) {
     BiPredicate<JsonNode, Strata> hasFewValues =
-        (cell, strata) -> (cell.hasNonNull("mean") || cell.hasNonNull("clamped_mean")) && strata.getSum(4) <= 3;
+        (cell, strata) ->
+            (cell.hasNonNull("mean") || cell.hasNonNull("clamped_mean")) && strata.getSum(4) <= 3;
     return Stream.of(" = " + min, " = " + max, " NOT IN (" + min + ", " + max + ")")
         .map(test -> new ImpliedCount(isComplete + " AND " + value.sql() + test, hasFewValues))
         .toList();
@@ -110,7 +111,8 @@ record MeanMeasure(Term value, String unclampedValue, double min, double max) im
   private boolean canNoiseHideVariance(NoiseBound noise, long count, double variance) {
     double deviation = noise.scale() * Math.sqrt(2.0 * MAX_COUNTED_VALUES);
     double limit = (8 * deviation + noise.getTolerance(MAX_COUNTED_VALUES)) / (count / 2.0);
-    return variance <= limit * (max - min) * (max - min) + 1e-13 * value.magnitude() * value.magnitude();
+    return variance
+        <= limit * (max - min) * (max - min) + 1e-13 * value.magnitude() * value.magnitude();
   }
 
   /**
@@ -119,7 +121,8 @@ record MeanMeasure(Term value, String unclampedValue, double min, double max) im
    */
   private boolean canClampingBiasVariance(Strata strata, double variance) {
     double range = max - min;
-    double maxAllowance = 5 * (2 * strata.getSum(8) + strata.getSum(6) * range / 16) / strata.countUnits();
+    double maxAllowance =
+        5 * (2 * strata.getSum(8) + strata.getSum(6) * range / 16) / strata.countUnits();
     return strata.getSum(6) >= CellCheck.MIN_CELL_SIZE
         && (strata.getSum(9) >= CellCheck.MIN_CELL_SIZE || maxAllowance * 3 * range > variance / 2);
   }

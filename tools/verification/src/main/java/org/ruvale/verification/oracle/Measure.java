@@ -1,8 +1,8 @@
 package org.ruvale.verification.oracle;
 
-import java.util.function.BiPredicate;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import tools.jackson.databind.JsonNode;
 
 /** What a measure needs from the SQL statement, and how its released cells are checked. */

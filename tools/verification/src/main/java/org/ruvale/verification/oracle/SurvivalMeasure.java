@@ -49,7 +49,10 @@ record SurvivalMeasure(String time, String event, Bins bins) implements Measure 
   @Override
   public List<ImpliedCount> listImpliedCounts(String isComplete) {
     return IntStream.range(1, bins.getCount())
-        .mapToObj(bin -> new ImpliedCount("%s AND %s < %d".formatted(isComplete, bins.formatIndex(time), bin), (cell, _) -> cell.at("/intervals/" + bin + "/at_risk").isNumber()))
+        .mapToObj(bin ->
+            new ImpliedCount(
+                "%s AND %s < %d".formatted(isComplete, bins.formatIndex(time), bin),
+                (cell, _) -> cell.at("/intervals/" + bin + "/at_risk").isNumber()))
         .toList();
   }
 

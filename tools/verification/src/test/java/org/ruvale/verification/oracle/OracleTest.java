@@ -1,9 +1,5 @@
 package org.ruvale.verification.oracle;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.ruvale.verification.oracle.EpochLinks.NO_PERSON;
@@ -12,11 +8,15 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.verification.evaluation.Oracles;
 import org.ruvale.verification.oracle.ExpectedResult.GroupCounts;
@@ -212,36 +212,57 @@ class OracleTest {
     addNumberedPersons();
     String query = "{%s, attrition: {large: bmi >= 30}, measure: {type: count}, epsilon: 1e15%s}";
     String plain = query.formatted(BMI_VARIABLE, "");
-    String grouped = query.formatted(BMI_VARIABLE, ", group_by: {g: {value: bmi, bins: [30, %s, 80]}}");
+    String grouped =
+        query.formatted(BMI_VARIABLE, ", group_by: {g: {value: bmi, bins: [30, %s, 80]}}");
     String result =
         "{'epoch': 2, 'sites': ['a', 'b'], 'attrition': [{'step': 'large', 'count': %d, 'excluded': %d}], 'cells': [%s]}";
     String total = "{'group': {}, 'count': 300}";
-    String released = "{'group': {'g': '[30,40)'}, 'count': 100}, {'group': {'g': '[40,80)'}, 'count': 200}";
-    String suppressed = "{'group': {'g': '[30,59.7)'}, 'count': 297}, {'group': {'g': '[59.7,80)'}, 'suppressed': true}";
+    String released =
+        "{'group': {'g': '[30,40)'}, 'count': 100}, {'group': {'g': '[40,80)'}, 'count': 200}";
+    String suppressed =
+        "{'group': {'g': '[30,59.7)'}, 'count': 297}, {'group': {'g': '[59.7,80)'}, 'suppressed': true}";
 
-    assertThat(IntStream.range(270, 330).filter(x -> isAccepted(plain, result.formatted(x, 200, total))))
+    assertThat(
+            IntStream.range(270, 330)
+                .filter(x -> isAccepted(plain, result.formatted(x, 200, total))))
         .containsExactly(300);
     assertThat(isAccepted(plain, result.formatted(300, 199, total))).isFalse();
-    assertThat(IntStream.range(270, 330).filter(x -> isAccepted(grouped.formatted(40), result.formatted(x, 200, released))))
+    assertThat(
+            IntStream.range(270, 330)
+                .filter(x -> isAccepted(grouped.formatted(40), result.formatted(x, 200, released))))
         .isEqualTo(IntStream.rangeClosed(290, 310).boxed().toList());
-    assertThat(IntStream.range(270, 330).filter(x -> isAccepted(grouped.formatted("59.7"), result.formatted(x, 200, suppressed))))
+    assertThat(
+            IntStream.range(270, 330)
+                .filter(x ->
+                    isAccepted(grouped.formatted("59.7"), result.formatted(x, 200, suppressed))))
         .isEqualTo(IntStream.rangeClosed(290, 320).boxed().toList());
   }
 
   @Test
   void withheldCountNeedsACloseCountThatTheResultDetermines() throws IOException {
     addNumberedPersons();
-    String query = "{" + BMI_VARIABLE + ", measures: {%s, last: {type: rate, event: bmi < %s}}, epsilon: 1e15}";
-    String result = "{'epoch': 2, 'sites': ['a', 'b'], 'measures': {%s, 'last': [{'group': {}, 'count': 500, 'events': null, 'rate': null, 'confidence_interval': null, 'warning': 'events, rate, confidence_interval: null, because the difference from a count of a combined with one of b'}]}}";
-    String rates = "a: {type: rate, event: bmi < 20}, b: {type: rate, event: bmi BETWEEN 20 AND 29.9}";
-    String rateCell = "[{'group': {}, 'count': 500, 'events': 100, 'rate': 0.2, 'confidence_interval': [0.1, 0.3]}]";
+    String query =
+        "{"
+            + BMI_VARIABLE
+            + ", measures: {%s, last: {type: rate, event: bmi < %s}}, epsilon: 1e15}";
+    String result =
+        "{'epoch': 2, 'sites': ['a', 'b'], 'measures': {%s, 'last': [{'group': {}, 'count': 500, 'events': null, 'rate': null, 'confidence_interval': null, 'warning': 'events, rate, confidence_interval: null, because the difference from a count of a combined with one of b'}]}}";
+    String rates =
+        "a: {type: rate, event: bmi < 20}, b: {type: rate, event: bmi BETWEEN 20 AND 29.9}";
+    String rateCell =
+        "[{'group': {}, 'count': 500, 'events': 100, 'rate': 0.2, 'confidence_interval': [0.1, 0.3]}]";
     String rateResult = result.formatted("'a': " + rateCell + ", 'b': " + rateCell);
     // A mean of many values does not determine the number of those at min.
     String mean = "a: {type: mean, value: 'GREATEST(bmi, 30)', min: 30, max: 60}";
 
-    assertThat(listMismatches(query.formatted(rates, "30.3"), rateResult)).noneMatch(x -> x.contains("withholds"));
-    assertThat(listMismatches(query.formatted(rates, "32"), rateResult)).anyMatch(x -> x.contains("withholds"));
-    assertThat(listMismatches(query.formatted(mean, "30.3"), result.formatted("'a': [{'group': {}, 'count': 500, 'mean': 38.97}]")))
+    assertThat(listMismatches(query.formatted(rates, "30.3"), rateResult))
+        .noneMatch(x -> x.contains("withholds"));
+    assertThat(listMismatches(query.formatted(rates, "32"), rateResult))
+        .anyMatch(x -> x.contains("withholds"));
+    assertThat(
+            listMismatches(
+                query.formatted(mean, "30.3"),
+                result.formatted("'a': [{'group': {}, 'count': 500, 'mean': 38.97}]")))
         .anyMatch(x -> x.contains("withholds"));
   }
 
@@ -253,20 +274,30 @@ class OracleTest {
     "40, it is biased by values above max, true",
     "40, the noise hides it, false"
   })
-  void nullStandardDeviationNeedsATrueReason(String max, String reason, boolean isExpected) throws IOException {
+  void nullStandardDeviationNeedsATrueReason(String max, String reason, boolean isExpected)
+      throws IOException {
     addNumberedPersons();
     String query = "{%s, measure: {type: mean, value: bmi, min: 10, max: %s}, epsilon: 1e15}";
-    String cell = "'count': 500, 'standard_deviation': null, 'note': 'standard_deviation is null: %s'";
+    String cell =
+        "'count': 500, 'standard_deviation': null, 'note': 'standard_deviation is null: %s'";
 
-    assertThat(listMismatches(query.formatted(BMI_VARIABLE, max), formatResult(2, cell.formatted(reason))).stream()
-            .noneMatch(x -> x.contains("standard_deviation")))
+    assertThat(
+            listMismatches(
+                    query.formatted(BMI_VARIABLE, max), formatResult(2, cell.formatted(reason)))
+                .stream()
+                .noneMatch(x -> x.contains("standard_deviation")))
         .isEqualTo(isExpected);
   }
 
   /** Adds epoch 2, in which 500 persons have a last bmi from 10.0 to 59.9, each a different one. */
   private void addNumberedPersons() throws IOException {
-    addBatch("a", IntStream.range(0, 500).mapToObj(i -> "%d,,,,,2026-01-01,,,%d.%d\n".formatted(i + 4, 10 + i / 10, i % 10)).collect(Collectors.joining()));
-    long[] persons = LongStream.concat(LongStream.rangeClosed(1, 3), LongStream.rangeClosed(1, 500)).toArray();
+    addBatch(
+        "a",
+        IntStream.range(0, 500)
+            .mapToObj(i -> "%d,,,,,2026-01-01,,,%d.%d\n".formatted(i + 4, 10 + i / 10, i % 10))
+            .collect(Collectors.joining()));
+    long[] persons =
+        LongStream.concat(LongStream.rangeClosed(1, 3), LongStream.rangeClosed(1, 500)).toArray();
     oracle.addEpoch(new EpochLinks(2, new long[][] {persons, {1, 2, 2}}));
   }
 
