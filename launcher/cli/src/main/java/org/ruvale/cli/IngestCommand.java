@@ -1,5 +1,6 @@
 package org.ruvale.cli;
 
+import java.util.Map;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -61,12 +62,25 @@ final class IngestCommand implements Callable<Integer> {
       description = "Identifies the batch instead of its bytes.")
   @Nullable String idempotencyKey;
 
+  @Option(
+      names = "--replace-lost-batch",
+      paramLabel = "BATCH_ID",
+      description = "If this batch is lost for good: replace all the site's records by the file's.")
+  @Nullable String lostBatchId;
+
   @Mixin PublicationTimeoutOption timeoutOption;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     if (idempotencyKey != null && files.size() > 1) {
       throw new IllegalArgumentException("--idempotency-key identifies one batch; give one file");
+    }
+    List<Map.Entry<String, String>> parameters = new ArrayList<>(format.listParameters());
+    if (lostBatchId != null) {
+      if (files.size() > 1) {
+        throw new IllegalArgumentException("--replace-lost-batch takes one file with all records");
+      }
+      parameters.add(Map.entry("replace_lost_batch", lostBatchId));
     }
     for (Path file : files) {
       if (!Files.isRegularFile(file)) {
@@ -86,7 +100,7 @@ final class IngestCommand implements Callable<Integer> {
                     client,
                     file,
                     new IngestOptions(
-                        idempotencyKey, isDryRun, false, timeout, format.listParameters())));
+                        idempotencyKey, isDryRun, false, timeout, parameters)));
     for (Path file : files) {
       try {
         batches.add(uploads.uploadFile(batches.size(), dryRun));

@@ -1,5 +1,6 @@
 package org.ruvale.site;
 
+import io.grpc.StatusRuntimeException;
 import io.grpc.Channel;
 import java.time.Duration;
 import java.util.List;
@@ -70,12 +71,27 @@ public final class PeerHistoryCheck {
     }
   }
 
+  /** Refuses unless every other replica is running, and confirms the history. */
+  public void checkAllPeersAnswer() {
+    peers.get().forEach((name, peer) -> {
+      try {
+        var _ = callPeer(peer);
+      } catch (StatusRuntimeException e) {
+        throw new RefusedException(
+            ErrorCode.UNAVAILABLE, "Replica " + name + " must answer first: " + e.getMessage());
+      }
+    });
+  }
+
+  private static SiteHistoryResponse callPeer(Channel peer) {
+    return SitePeerServiceGrpc.newBlockingStub(peer)
+        .withDeadlineAfter(CALL_TIMEOUT)
+        .checkHistory(SiteHistoryRequest.getDefaultInstance());
+  }
+
   private Callable<SiteHistoryResponse> createCall(Channel peer, AtomicInteger unmarkedPeerCount) {
     return () -> {
-      SiteHistoryResponse response =
-          SitePeerServiceGrpc.newBlockingStub(peer)
-              .withDeadlineAfter(CALL_TIMEOUT)
-              .checkHistory(SiteHistoryRequest.getDefaultInstance());
+      SiteHistoryResponse response = callPeer(peer);
       if (!response.getHasInitializationMarker() && !marker.isPresent()) {
         unmarkedPeerCount.incrementAndGet();
         throw new IllegalStateException("The peer has an empty disk too");

@@ -154,6 +154,9 @@ final class SiteService extends SiteServiceGrpc.SiteServiceImplBase {
         follower
             .awaitColumns(watermark, COLUMN_CATCH_UP_TIMEOUT)
             .orElseThrow(() -> createLagException(watermark));
+    checkRequest(
+        watermark == 0 || watermark > snapshot.discardedRowCount(),
+        "the site has discarded the rows before watermark");
     authorizer.authorizeRequest(caller, request);
     List<RecordExpression> columns =
         request.getColumnsList().stream().map(column -> parseColumn(column, snapshot)).toList();

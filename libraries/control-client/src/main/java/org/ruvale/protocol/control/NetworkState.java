@@ -119,4 +119,9 @@ public record NetworkState(
   private static ControlWatermark createEmptyWatermark(String site) {
     return ControlWatermark.newBuilder().setSite(site).build();
   }
+
+  /** Returns whether {@code watermark} has rows that its site has discarded according to {@code head}. */
+  public static boolean hasDiscardedRows(ControlWatermark watermark, ControlWatermark head) {
+    return watermark.getRowCount() > 0 && watermark.getRowCount() <= head.getDiscardedRowCount();
+  }
 }

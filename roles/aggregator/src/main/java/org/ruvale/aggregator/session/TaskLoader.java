@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.session;
 
+import org.ruvale.protocol.control.NetworkState;
 import com.google.common.base.Throwables;
 import java.nio.file.NoSuchFileException;
 import java.util.Optional;
@@ -46,6 +47,14 @@ public record TaskLoader(NodeContext context, ControlClient control, LayoutCache
       }
     }
     ControlEpoch epoch = readEpoch(new EpochNumber(request.getEpoch()));
+    // Cached and standby shares of discarded rows have no values.
+    for (String site : query.plan().sites()) {
+      if (NetworkState.hasDiscardedRows(
+          NetworkState.getWatermark(epoch, site), control.getState().getHead(site))) {
+        throw SessionFailure.forSite(
+            Kind.SITE_DENIED, site, "Site " + site + " has lost rows of epoch " + epoch.getNumber());
+      }
+    }
     ShardLayout shardLayout = loadShard(epoch, shard, links);
     if (shardLayout.layout().getPersonCount() > query.plan().maxPersonCount()) {
       throw new SessionFailure(

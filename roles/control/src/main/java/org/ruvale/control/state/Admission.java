@@ -206,6 +206,19 @@ record Admission(Transaction transaction, ControlLogEntry entry, long logIndex) 
           missing);
     }
     BatchLog batches = new BatchLog(transaction);
+    List<String> replaced =
+        sites.stream()
+            .filter(site ->
+                NetworkState.hasDiscardedRows(
+                    NetworkState.getWatermark(epoch, site), batches.getHead(site)))
+            .toList();
+    if (!replaced.isEmpty()) {
+      throw new ControlException(
+          ErrorCode.SITE_WITHOUT_DATA,
+          "%s lost rows of epoch %d, and has replaced its records since; name the other sites in `sites`, or use an epoch after the relink that follows"
+              .formatted(String.join(", ", replaced), epochNumber),
+          replaced);
+    }
     List<String> partial =
         sites.stream()
             .filter(site -> batches.hasPartialBatch(NetworkState.getWatermark(epoch, site)))

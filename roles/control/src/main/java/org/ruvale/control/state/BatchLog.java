@@ -86,6 +86,8 @@ record BatchLog(Transaction transaction) {
       watermark
           .setRowCount(last.getFirstRow() + last.getRowCount())
           .setReplacingRowCount(last.getReplacingRowCount())
+          .setDiscardedRowCount(last.getDiscardedRowCount())
+          .setLostRecordCount(last.getLostRecordCount())
           .setChainedDigest(last.getChainedDigest())
           .setCommittedAtMillis(last.getCommittedAtMillis());
     }

@@ -45,7 +45,7 @@ final class ResultDocuments {
         .putNull("linkage");
   }
 
-  /** Names those of the query's {@code sites} of which the epoch has no batch, or skips one. */
+  /** Names those of the query's {@code sites} of which the epoch has no batch, skips one, or may lack lost records. */
   private static Optional<ObjectNode> describeIncompleteSites(
       ControlEpoch epoch, List<String> sites) {
     List<String> absentSites =
@@ -56,7 +56,14 @@ final class ResultDocuments {
         sites.stream()
             .filter(site -> NetworkState.getWatermark(epoch, site).getDeferredCount() > 0)
             .toList();
+    List<String> lossySites =
+        sites.stream()
+            .filter(site -> NetworkState.getWatermark(epoch, site).getLostRecordCount() > 0)
+            .toList();
     List<String> warnings = new ArrayList<>();
+    if (!lossySites.isEmpty()) {
+      warnings.add("this epoch may lack lost records of " + String.join(", ", lossySites));
+    }
     if (!absentSites.isEmpty()) {
       warnings.add("this epoch has no records of " + String.join(", ", absentSites));
     }
@@ -71,7 +78,7 @@ final class ResultDocuments {
             .putPOJO(
                 "sites",
                 sites.stream()
-                    .filter(site -> absentSites.contains(site) || deferredSites.contains(site))
+                    .filter(site -> absentSites.contains(site) || deferredSites.contains(site) || lossySites.contains(site))
                     .toList())
             .put("warning", String.join("; ", warnings)));
   }

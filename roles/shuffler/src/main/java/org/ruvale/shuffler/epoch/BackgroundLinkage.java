@@ -159,7 +159,7 @@ final class BackgroundLinkage implements AutoCloseable {
 
   private String explainUnusableState(Backlog backlog) {
     if (backlog.isBelowRestoreFloor()) {
-      return "a restore has recovered batches";
+      return "a restore has recovered batches, or a site has replaced its records";
     }
     return publishedKeyRefused ? "the sites have a new encoder" : "the linkage state is lost";
   }

@@ -119,8 +119,15 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
         : end.toBuilder().clearDeferred().addAllDeferred(remaining).build();
   }
 
-  /** Returns the site's watermark when the latest restore had recovered all batches. */
+  /**
+   * Returns the site's watermark when the latest restore had recovered all batches, or its head if
+   * it has replaced its records since the latest epoch. Only a relink reaches either.
+   */
   ControlWatermark getRestoreFloor(String site) {
+    ControlWatermark head = getHead(site);
+    if (head.getDiscardedRowCount() > getPublished(site).getDiscardedRowCount()) {
+      return head;
+    }
     return findWatermark(LinkageRegisters.parseRestoreFloor(getState()).getWatermarksList(), site);
   }
 

@@ -26,12 +26,14 @@ public final class ColumnStore {
   private final List<ColumnChunk> fullChunks = new ArrayList<>();
   private final Map<String, ValueColumn> valueColumns = new HashMap<>();
   private final Map<String, CodeColumnBuilder> codeColumns = new HashMap<>();
+  private final long discardedRowCount;
   private long rowCount;
 
   /** The first {@code rowCount} rows of the site, encoded under {@code dictionary}. */
-  public record Snapshot(DataDictionary dictionary, List<ColumnChunk> chunks, long rowCount) {}
+  public record Snapshot(DataDictionary dictionary, List<ColumnChunk> chunks, long rowCount, long discardedRowCount) {}
 
-  public ColumnStore(DataDictionary dictionary, int sitePosition) {
+  public ColumnStore(DataDictionary dictionary, int sitePosition, long discardedRowCount) {
+    this.discardedRowCount = discardedRowCount;
     this.dictionary = dictionary;
     long[] positions = new long[CHUNK_ROWS];
     Arrays.fill(positions, sitePosition);
@@ -41,6 +43,11 @@ public final class ColumnStore {
 
   public DataDictionary getDictionary() {
     return dictionary;
+  }
+
+  /** Returns the number of first rows that are empty, because the site has discarded them. */
+  public long getDiscardedRowCount() {
+    return discardedRowCount;
   }
 
   public long getRowCount() {
@@ -95,7 +102,7 @@ public final class ColumnStore {
   public Snapshot createSnapshot() {
     List<ColumnChunk> chunks = new ArrayList<>(fullChunks);
     chunks.add(buildChunk());
-    return new Snapshot(dictionary, chunks, rowCount);
+    return new Snapshot(dictionary, chunks, rowCount, discardedRowCount);
   }
 
   private void appendRows(RowGroup rowGroup, int start, int count, int chunkRow) {

@@ -72,6 +72,7 @@ public record SiteApi(
   private static final List<String> UPLOAD_PARAMETERS =
       List.of(
           "dry_run",
+          "replace_lost_batch",
           "date_format",
           "charset",
           "decimal_separator",
@@ -126,6 +127,12 @@ public record SiteApi(
     checkRequest(dryRun.matches("true|false"), "dry_run must be true or false");
     String idempotencyKey = parseIdempotencyKey(request);
     InputStream body = request.bodyInputStream();
+    String lostBatchId = parameters.getValue("replace_lost_batch");
+    if (lostBatchId != null) {
+      checkRequest(idempotencyKey == null, "replace_lost_batch takes no Idempotency-Key");
+      sendReceipt(request, ingester.replaceRecords(body, format, lostBatchId, dryRun.equals("true")));
+      return;
+    }
     if (!isReady.getAsBoolean()) {
       checkAvailable(dryRun.equals("false"));
       sendReceipt(request, ingester.recreateBatch(body, format));

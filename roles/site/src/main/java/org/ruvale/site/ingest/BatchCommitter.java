@@ -1,5 +1,7 @@
 package org.ruvale.site.ingest;
 
+import org.ruvale.protocol.control.LiveRowDigest;
+import java.util.stream.LongStream;
 import static org.ruvale.protocol.error.ErrorCode.DISK_FULL;
 import static org.ruvale.protocol.error.ErrorCode.IDEMPOTENCY_KEY_REUSED;
 import static org.ruvale.protocol.error.ErrorCode.UNAVAILABLE;
@@ -206,6 +208,9 @@ public final class BatchCommitter {
 
   /** Returns the ids of the batches in a range of rows whose files changed a record of a file. */
   private List<String> listChangingBatches(ParsedBatch batch, long firstRow, long endRow) {
+    if (hasReplacement(firstRow, endRow)) {
+      return List.of(log.getBatchOfRow(log.getDiscardedRowCount()).entry().getIdempotencyKey());
+    }
     return index
         .findRowGroups(firstRow, endRow, batch.rows()::containsKey)
         .filter(group ->
@@ -235,7 +240,7 @@ public final class BatchCommitter {
     var refusal =
         new RefusedException(
             UNAVAILABLE,
-            "This replica lacks batch %s, committed at %s, and this upload does not recreate it"
+            "This replica lacks batch %s, committed at %s, and this upload does not recreate it. If its file is lost too, see `ruvale ingest --replace-lost-batch`"
                 .formatted(
                     entry.getIdempotencyKey(), Instant.ofEpochMilli(entry.getCommittedAtMillis())));
     if (!entry.getMetadata().equals(uploadDigest)) {
@@ -252,6 +257,73 @@ public final class BatchCommitter {
       });
     }
     return new Outcome(entry.getIdempotencyKey(), entry, true, changes.summarizeBatch());
+  }
+
+  /**
+   * Commits {@code batch} as all the site's records, because the segment of {@code lostBatchId} is
+   * lost. The earlier rows cannot stay: nobody knows which of them that batch withdrew or corrected.
+   */
+  Outcome replaceRecords(ParsedBatch batch, ByteString uploadDigest, String lostBatchId)
+      throws IOException, InterruptedException {
+    String batchId =
+        secrets.computeBatchId(
+            "replacement " + HexFormat.of().formatHex(uploadDigest.toByteArray()) + lostBatchId);
+    ControlWatermark head = control.readState().getHead(site);
+    Optional<Outcome> earlier = findOutcome(batchId, true);
+    if (earlier.isPresent()) {
+      return earlier.get();
+    }
+    ChangeSet changes = findReplacement(batch, lostBatchId, head);
+    checkRestoreIsCollected();
+    StoredFile file = storeSegment(changes);
+    long endRow = head.getRowCount() + changes.getRowCount();
+    long recordCount = head.getRowCount() - head.getReplacingRowCount() + head.getLostRecordCount();
+    // After a conflict with another batch, the client repeats the request.
+    ControlBatch entry =
+        control.commitBatch(
+            ControlBatch.newBuilder()
+                .setSite(site)
+                .setSequence(head.getBatchCount())
+                .setIdempotencyKey(batchId)
+                .setDigest(secrets.computeBatchDigest(file.digest()))
+                .setMetadata(uploadDigest)
+                .setRowCount(changes.getRowCount())
+                .setReplacingRowCount(head.getRowCount())
+                .setDiscardedRowCount(head.getRowCount())
+                .setLostRecordCount(Math.max(0, recordCount - changes.getRowCount()))
+                .setLiveRowDigest(
+                    LongStream.range(head.getRowCount(), endRow).map(LiveRowDigest::hashRow).sum())
+                .build());
+    requireRows(endRow);
+    return new Outcome(batchId, entry, false, changes.summarizeBatch());
+  }
+
+  /** Returns what {@link #replaceRecords} would store. */
+  BatchSummary previewReplacement(ParsedBatch batch, String lostBatchId) {
+    return findReplacement(batch, lostBatchId, control.readState().getHead(site)).summarizeBatch();
+  }
+
+  private ChangeSet findReplacement(ParsedBatch batch, String lostBatchId, ControlWatermark head) {
+    ControlBatch lost =
+        control
+            .findBatch(site, lostBatchId)
+            .filter(entry -> entry.getFirstRow() >= head.getDiscardedRowCount())
+            .orElseThrow(() ->
+                new RefusedException(
+                    ErrorCode.INVALID_REQUEST,
+                    "replace_lost_batch names no batch of the site, or one that is replaced"));
+    // A peer that is down may have the segment.
+    peerCheck.checkAllPeersAnswer();
+    if (log.canObtainSegment(lost)) {
+      throw new RefusedException(
+          ErrorCode.INVALID_REQUEST, "Batch %s is not lost; nothing was replaced".formatted(lostBatchId));
+    }
+    ChangeSet changes = findChanges(batch, 0);
+    if (changes.getRowCount() == 0) {
+      throw new RefusedException(
+          ErrorCode.INVALID_REQUEST, "A file that replaces the site's records needs a record");
+    }
+    return changes;
   }
 
   /** While a restore collects the lost batches, this replica's log may lack some of them. */
@@ -318,7 +390,14 @@ public final class BatchCommitter {
   }
 
   private boolean hasRecordOf(ParsedBatch batch, long firstRow, long endRow) {
-    return index.findRowGroups(firstRow, endRow, batch.rows()::containsKey).findAny().isPresent();
+    return hasReplacement(firstRow, endRow)
+        || index.findRowGroups(firstRow, endRow, batch.rows()::containsKey).findAny().isPresent();
+  }
+
+  /** Returns whether a batch in a range of rows has replaced all the site's records. */
+  private boolean hasReplacement(long firstRow, long endRow) {
+    long discardedRowCount = log.getDiscardedRowCount();
+    return discardedRowCount > 0 && firstRow <= discardedRowCount && discardedRowCount < endRow;
   }
 
   private Optional<Upload> findUpload(String batchId) {
@@ -411,6 +490,10 @@ public final class BatchCommitter {
         }
         entry.setReplacingRowCount(
             head.getReplacingRowCount() + changes.getRowCount() - changes.countChanges().added());
+        entry
+            .setDiscardedRowCount(head.getDiscardedRowCount())
+            .setLostRecordCount(
+                Math.max(0, head.getLostRecordCount() - changes.countChanges().added()));
         entry.setLiveRowDigest(
             new LiveRows(log, index).computeDigest(entry.setFirstRow(head.getRowCount()).build()));
         try {

@@ -86,6 +86,25 @@ public final class Ingester {
     return committer.hasMissingBatch();
   }
 
+  /** Commits a file as all the site's records, if the segment of {@code lostBatchId} is lost. */
+  public BatchReceipt replaceRecords(
+      InputStream upload, InputFormat format, String lostBatchId, boolean isDryRun)
+      throws IOException, InterruptedException {
+    try (UploadReader.Upload parsed = reader.readUpload(upload, format)) {
+      if (isDryRun) {
+        return new BatchReceipt(
+            null,
+            BatchProgress.VALID,
+            false,
+            committer.previewReplacement(parsed.batch(), lostBatchId));
+      }
+      return awaitOutcome(
+          committer.replaceRecords(parsed.batch(), parsed.digest(), lostBatchId),
+          Duration.ZERO,
+          false);
+    }
+  }
+
   /** Answers the retry of the upload whose segment is missing, and stores that segment again. */
   public BatchReceipt recreateBatch(InputStream upload, InputFormat format)
       throws IOException, InterruptedException {

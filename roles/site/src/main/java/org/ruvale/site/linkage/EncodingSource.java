@@ -99,7 +99,7 @@ public final class EncodingSource {
         recordIndex.findLaterRecordIds(
             request.getFirstRow(), request.getEndRow(), request.getLaterLinkedRowsList());
     Queue<Worker> idleWorkers = new ConcurrentLinkedQueue<>();
-    return log.listRowGroups(request.getFirstRow(), request.getEndRow())
+    return log.listAllRowGroups(request.getFirstRow(), request.getEndRow())
         .gather(
             Gatherers.mapConcurrent(
                 parameters.threadCount(),
@@ -143,7 +143,11 @@ public final class EncodingSource {
   }
 
   private NameCounts getNameCounts(long endRow) {
-    long horizon = NameCounts.getHorizon(endRow);
+    long discardedRowCount = log.getDiscardedRowCount();
+    if (endRow <= discardedRowCount) {
+      return NameCounts.EMPTY;
+    }
+    long horizon = discardedRowCount + NameCounts.getHorizon(endRow - discardedRowCount);
     return Caches.getOrLoad(
         nameCountsByHorizon, horizon, () -> nameCountStore.getCounts(horizon, this::countNames));
   }
@@ -233,7 +237,7 @@ public final class EncodingSource {
                 + "/";
     for (int index = 0; index < rowCount; index++) {
       int row = (int) (firstRow - rowGroup.getFirstRow()) + index;
-      if (outdatedIds.contains(identities.getRecordId(row))) {
+      if (firstRow < log.getDiscardedRowCount() || outdatedIds.contains(identities.getRecordId(row))) {
         withdrawals.set(index);
         continue;
       }

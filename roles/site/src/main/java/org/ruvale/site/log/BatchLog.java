@@ -39,6 +39,7 @@ public final class BatchLog {
   private final ConcurrentNavigableMap<Long, StoredBatch> batchesByFirstRow =
       new ConcurrentSkipListMap<>();
   private final Map<ByteString, StoredBatch> lastBatchesByUpload = new ConcurrentHashMap<>();
+  private volatile long discardedRowCount;
 
   public BatchLog(
       SiteDirectory directory, BatchEntries entries, ReplicatedStore store, SiteSecrets secrets) {
@@ -67,6 +68,32 @@ public final class BatchLog {
     }
   }
 
+  /** Returns the number of first rows that are not live, and whose segments are not read. */
+  public long getDiscardedRowCount() {
+    return discardedRowCount;
+  }
+
+  /** Discards the batches before {@code endRow}, also those that are appended later. */
+  void discardRows(long endRow) {
+    if (endRow > discardedRowCount) {
+      discardedRowCount = endRow;
+      batchesByFirstRow.headMap(endRow).replaceAll((_, batch) -> createDiscarded(batch.entry()));
+    }
+  }
+
+  private static StoredBatch createDiscarded(ControlBatch entry) {
+    return new StoredBatch(entry, Segment.createDiscarded(entry.getRowCount()));
+  }
+
+  /** Returns whether this replica or a peer has an intact copy of a batch's segment. */
+  public boolean canObtainSegment(ControlBatch entry) {
+    try (MappedFile _ = mapSegment(entry)) {
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   /** Appends the next committed batch, which has at least one row. */
   public void appendBatch(ControlBatch entry) throws IOException {
     checkState(
@@ -75,7 +102,8 @@ public final class BatchLog {
         entry.getSequence(),
         entry.getFirstRow(),
         getRowCount());
-    StoredBatch batch = openBatch(entry);
+    StoredBatch batch =
+ entry.getFirstRow() < discardedRowCount ? createDiscarded(entry) : openBatch(entry);
     entries.storeEntry(entry);
     directory.writeBatchOrder(entry.getSequence(), SiteDirectory.getSegmentName(entry.getDigest()));
     lastBatchesByUpload.put(entry.getMetadata(), batch);
@@ -107,9 +135,15 @@ public final class BatchLog {
   }
 
   /**
-   * Returns the row groups that overlap the rows from {@code firstRow} to before {@code endRow}.
+   * Returns the row groups that overlap the rows from {@code firstRow} to before {@code endRow},
+   * except for discarded ones.
    */
   public Stream<RowGroupReference> listRowGroups(long firstRow, long endRow) {
+    return listAllRowGroups(Math.min(Math.max(firstRow, discardedRowCount), endRow), endRow);
+  }
+
+  /** As {@link #listRowGroups}, with the empty row groups of the discarded batches. */
+  public Stream<RowGroupReference> listAllRowGroups(long firstRow, long endRow) {
     return listBatches(firstRow, endRow).stream()
         .flatMap(batch ->
             batch.segment().getRowGroups().stream()
@@ -128,7 +162,9 @@ public final class BatchLog {
   /** Verifies every segment, so that a damaged copy is repaired while the other one is intact. */
   public void verifySegments() throws IOException {
     for (StoredBatch batch : batchesByFirstRow.values()) {
-      mapSegment(batch.entry()).close();
+      if (batch.getEndRow() > discardedRowCount) {
+        mapSegment(batch.entry()).close();
+      }
       entries.storeEntry(batch.entry());
     }
   }

@@ -67,10 +67,17 @@ public record BatchRecovery(
       names.add(SiteDirectory.getSegmentName(entry.get().getDigest()));
     }
     List<ControlBatch> committed = control.listBatches(site, 0);
+    int firstKeptSequence = findFirstKeptSequence(committed.size(), names.size());
     for (int sequence = 0; sequence < names.size(); sequence++) {
       String name = names.get(sequence);
       if (sequence >= committed.size()) {
-        commitBatch(sequence, name);
+        Optional<ControlBatch> discarded =
+            sequence < firstKeptSequence ? entries.findBackupEntry(sequence) : Optional.empty();
+        if (discarded.isPresent()) {
+          control.commitBatch(discarded.get());
+        } else {
+          commitBatch(sequence, name);
+        }
       } else if (isOtherSegment(name, committed.get(sequence))
           || hasOtherBackupEntry(committed.get(sequence))) {
         throw new IOException(
@@ -95,6 +102,21 @@ public record BatchRecovery(
       checkSegmentsAreCommitted();
     }
     Files.deleteIfExists(directory.getRestoreMarkerFile());
+  }
+
+  /** Returns the last sequence in a range whose batch has replaced all earlier ones, or 0. */
+  private int findFirstKeptSequence(int firstSequence, int endSequence) throws IOException {
+    int keptSequence = 0;
+    long discardedRowCount = 0;
+    for (int sequence = firstSequence; sequence < endSequence; sequence++) {
+      long rowCount =
+          entries.findBackupEntry(sequence).map(ControlBatch::getDiscardedRowCount).orElse(0L);
+      if (rowCount > discardedRowCount) {
+        discardedRowCount = rowCount;
+        keptSequence = sequence;
+      }
+    }
+    return keptSequence;
   }
 
   boolean hasBackupEntry(long sequence) {

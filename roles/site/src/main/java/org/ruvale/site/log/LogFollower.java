@@ -66,12 +66,17 @@ public final class LogFollower {
       hasRecovered = true;
     }
     if (!isReady() || awaitNewBatch()) {
-      for (ControlBatch entry : control.listBatches(site, log.getBatchCount())) {
+      List<ControlBatch> entries = control.listBatches(site, log.getBatchCount());
+      if (!entries.isEmpty()) {
+        log.discardRows(entries.getLast().getDiscardedRowCount());
+      }
+      for (ControlBatch entry : entries) {
         try {
           log.appendBatch(entry);
         } catch (IOException e) {
           missingBatch = entry;
-          throw e;
+          throw new IOException(
+              "Cannot load batch %s: %s".formatted(entry.getIdempotencyKey(), e.getMessage()), e);
         }
         signalProgress();
       }
@@ -128,12 +133,12 @@ public final class LogFollower {
   private void updateColumns() {
     NetworkConfig config = network.get();
     ColumnStore current = store;
-    boolean isNew = current == null || !current.getDictionary().equals(config.dictionary());
+    boolean isNew = current == null || !current.getDictionary().equals(config.dictionary()) || current.getDiscardedRowCount() != log.getDiscardedRowCount();
     if (current == null || isNew) {
-      current = new ColumnStore(config.dictionary(), config.getSitePosition(site));
+      current = new ColumnStore(config.dictionary(), config.getSitePosition(site), log.getDiscardedRowCount());
     }
     List<RowGroupReference> rowGroups =
-        log.listRowGroups(current.getRowCount(), log.getRowCount()).toList();
+        log.listAllRowGroups(current.getRowCount(), log.getRowCount()).toList();
     // A failure leaves the store at a row group boundary, from which the next call continues.
     for (RowGroupReference rowGroup : rowGroups) {
       current.checkCompatible(rowGroup.batch().segment().getClinicalColumns());

@@ -1,5 +1,7 @@
 package org.ruvale.site.segment;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.LongStream;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.primitives.Ints;
@@ -32,7 +34,7 @@ public final class Segment {
   private static final JsonMapper JSON = new JsonMapper();
   private static final Interner<Schema> SCHEMAS = Interners.newWeakInterner();
 
-  private final Path path;
+  private final @Nullable Path path;
   private final List<Frame> rowGroups;
   private final Frame footer;
   private final Schema schema;
@@ -71,6 +73,22 @@ public final class Segment {
     sharedIdentities = Set.copyOf(Objects.requireNonNullElse(parsed.sharedIdentities(), List.of()));
   }
 
+  private Segment(long rowCount) {
+    path = null;
+    rowGroups =
+        LongStream.iterate(0, row -> row < rowCount, row -> row + RowGroup.MAX_ROW_COUNT)
+            .mapToObj(
+                row -> new Frame(0, 0, 0, row, (int) Math.min(RowGroup.MAX_ROW_COUNT, rowCount - row)))
+            .toList();
+    footer = new Frame(0, 0, 0, rowCount, 0);
+    schema = new Schema(List.of(), List.of());
+  }
+
+  /** Returns the segment of a discarded batch. It needs no file, and all its cells are empty. */
+  public static Segment createDiscarded(long rowCount) {
+    return new Segment(rowCount);
+  }
+
   public static void writeRowGroup(OutputStream output, byte[] rowGroup) throws IOException {
     output.write(Ints.toByteArray(rowGroup.length));
     output.write(rowGroup);
@@ -98,17 +116,22 @@ public final class Segment {
   }
 
   public RowGroup readRowGroup(Frame frame) throws IOException {
-    return new RowGroup(schema.columnNames(), ByteBuffer.wrap(readFrame(frame)));
+    return new RowGroup(
+        schema.columnNames(),
+        ByteBuffer.wrap(path == null ? Ints.toByteArray(frame.rowCount()) : readFrame(path, frame)));
   }
 
   public BatchSummary readSummary() throws IOException {
-    SegmentFooter parsed = JSON.readValue(readFrame(footer), SegmentFooter.class);
+    if (path == null) {
+      return new BatchSummary(countRows(), null, null);
+    }
+    SegmentFooter parsed = JSON.readValue(readFrame(path, footer), SegmentFooter.class);
     RowChanges changes = parsed.changes();
     return new BatchSummary(
         changes == null ? countRows() : changes.countFileRows(), changes, parsed.quality());
   }
 
-  private byte[] readFrame(Frame frame) throws IOException {
+  private static byte[] readFrame(Path path, Frame frame) throws IOException {
     byte[] bytes = new byte[frame.size()];
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {
       file.seek(frame.offset());

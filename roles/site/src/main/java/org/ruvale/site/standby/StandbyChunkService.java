@@ -58,7 +58,7 @@ public final class StandbyChunkService extends StandbyChunkServiceGrpc.StandbyCh
         follower
             .awaitColumns(endRow, CATCH_UP_TIMEOUT)
             .orElseThrow(() -> createError(Status.UNAVAILABLE, "The replica lacks row " + endRow));
-    StandbyLayout layout = settings.createLayout(snapshot.dictionary());
+    StandbyLayout layout = settings.createLayout(snapshot);
     if (!settings.enabled() || !layout.getId().equals(request.getLayoutId())) {
       throw createError(Status.FAILED_PRECONDITION, "The replica has other standby settings");
     }

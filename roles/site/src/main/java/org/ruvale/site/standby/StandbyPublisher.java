@@ -121,7 +121,7 @@ public final class StandbyPublisher {
 
   private void applySettings(ColumnStore.Snapshot snapshot) throws IOException {
     try {
-      StandbyLayout layout = settings.createLayout(snapshot.dictionary());
+      StandbyLayout layout = settings.createLayout(snapshot);
       if (layout.getColumns().equals(appliedColumns)) {
         return;
       }
@@ -199,6 +199,8 @@ public final class StandbyPublisher {
     if (snapshot.isEmpty()) {
       return;
     }
+    // The new batches can have discarded the earlier rows, which changes the layout.
+    applySettings(snapshot.get());
     StandbyLayout layout = getActiveLayout();
     checkRows(layout, snapshot.get());
     storeRows(

@@ -1,5 +1,6 @@
 package org.ruvale.site.standby;
 
+import org.ruvale.site.columns.ColumnStore;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.List;
@@ -50,14 +51,14 @@ public record StandbySettings(
   }
 
   /** Returns the clinical and derived columns, never an identifier; none if not enabled. */
-  StandbyLayout createLayout(DataDictionary dictionary) {
-    List<Column> columns = enabled() ? ColumnEncoding.listColumns(dictionary) : List.of();
+  StandbyLayout createLayout(ColumnStore.Snapshot snapshot) {
+    List<Column> columns = enabled() ? ColumnEncoding.listColumns(snapshot.dictionary()) : List.of();
     StandbyLayout layout =
         new StandbyLayout(
             columns.stream()
                 // The principal diagnosis is the first slot of the diagnoses.
                 .filter(column -> !column.equals(ColumnEncoding.PRINCIPAL_DIAGNOSIS))
-                .map(this::describeColumn)
+                .map(column -> describeColumn(column, snapshot.discardedRowCount()))
                 .toList());
     checkArgument(
         layout.getPlaneCount() <= MAX_PLANE_COUNT,
@@ -67,10 +68,11 @@ public record StandbySettings(
     return layout;
   }
 
-  private StandbyColumn describeColumn(Column column) {
+  private StandbyColumn describeColumn(Column column, long discardedRowCount) {
     StandbyColumn.Builder description =
         StandbyColumn.newBuilder()
             .setName(column.name())
+.setDiscardedRowCount(discardedRowCount)
             .setDefinition(StandbyLayout.formatDefinition(column));
     if (column.kind() == DataDictionary.Kind.CODES) {
       int defaultSlots =
