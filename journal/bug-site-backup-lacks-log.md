@@ -21,4 +21,5 @@ committed segments, but neither an order nor log entries.
 
 That missed a site of which control's backup has no batch, whose segments look like a failed first upload. A replica that
 starts with segments, but without an order or a position in control's log, now records that in `segments-restored` until the check
-passes. By reading, the scrub also deleted such segments, and now deletes nothing while the log is empty.
+passes. By reading, the scrub also deleted such segments, and now deletes nothing while the log is empty or behind a
+log entry in `segments/` (`SegmentScrubTest`).

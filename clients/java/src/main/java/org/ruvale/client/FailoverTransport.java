@@ -54,6 +54,7 @@ final class FailoverTransport {
     Instant nextRoundStart = lastContact;
     int index = preferredIndex.get();
     boolean hasAbandonedCopy = false;
+    String lastRefusal = "";
     for (int attempt = 1; ; attempt++) {
       URI server = servers.get(index);
       Instant attemptStart = Instant.now();
@@ -76,6 +77,7 @@ final class FailoverTransport {
         if (failure instanceof RefusalException refusal) {
           lastContact = now;
           hasAbandonedCopy = true;
+          lastRefusal = server + " refused with " + refusal.getMessage() + "; then ";
           nextRoundStart = getLater(nextRoundStart, now.plus(refusal.getRetryDelay()));
         } else if (now.isAfter(attemptStart.plus(MAX_IMMEDIATE_FAILURE_TIME))) {
           lastContact = now;
@@ -86,7 +88,7 @@ final class FailoverTransport {
           nextAttemptStart = getLater(nextRoundStart, now.plus(RETRY_DELAY));
         }
         if (nextAttemptStart.isAfter(deadline) || now.isAfter(lastContact.plus(MAX_OUTAGE))) {
-          throw failure instanceof RefusalException ? failure : describeOutage(server, failure);
+          throw failure instanceof RefusalException ? failure : describeOutage(server, lastRefusal, failure);
         }
         Thread.sleep(Duration.between(now, nextAttemptStart));
       }
@@ -106,13 +108,13 @@ final class FailoverTransport {
     return first.isAfter(second) ? first : second;
   }
 
-  private IOException describeOutage(URI server, IOException failure) {
+  private IOException describeOutage(URI server, String prefix, IOException failure) {
     boolean isProxied =
         http.proxy().stream()
             .flatMap(selector -> selector.select(server).stream())
             .anyMatch(proxy -> proxy.type() != Proxy.Type.DIRECT);
     return new IOException(
-        "no answer from " + servers + (isProxied ? " through HTTPS_PROXY: " : ": ") + failure,
+        prefix + "no answer from " + servers + (isProxied ? " through HTTPS_PROXY: " : ": ") + failure,
         failure);
   }
 

@@ -1,5 +1,7 @@
 package org.ruvale.client;
 
+import java.time.Instant;
+import java.net.http.HttpRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -47,6 +49,23 @@ class GatewayClientTest {
           createClient(URI.create("http://127.0.0.1:" + paused.getLocalPort()), gateway);
 
       assertThat(client.runQuery("{}").parseBody().path("epoch").asInt()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void outageNamesTheRefusalOfTheServerThatAnswers() throws Exception {
+    URI replica =
+        startServer(exchange ->
+            sendResponse(exchange, 503, "{\"code\":\"unavailable\",\"detail\":\"no peer\"}"));
+    try (ServerSocket paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      var transport =
+          new FailoverTransport(
+              HttpClient.newHttpClient(),
+              List.of(replica, URI.create("http://127.0.0.1:" + paused.getLocalPort())));
+
+      assertThatThrownBy(
+              () -> transport.send("/v1/policy", HttpRequest.newBuilder(), Instant.now().plusSeconds(4)))
+          .hasMessageContaining("unavailable: no peer");
     }
   }
 

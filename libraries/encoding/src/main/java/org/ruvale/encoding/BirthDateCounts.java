@@ -1,5 +1,7 @@
 package org.ruvale.encoding;
 
+import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
 
 import it.unimi.dsi.fastutil.HashCommon;
@@ -35,19 +37,22 @@ public final class BirthDateCounts {
    * What is counted of a row.
    *
    * @param date the birth date as the number yyyymmdd; 0 if it has no year or is a placeholder
-   * @param nameKeys a hash of each name, the lower one in the upper half; 0 without a name
+   * @param nameKeys a hash of each name, the lower one in the upper half; 0 if nothing
+   *     identifies the person
    */
   public record Entry(int date, long nameKeys) {}
 
   /** Thread-safe. */
   public static Entry parseEntry(Identity identity) {
     NormalizedIdentity normalized = NormalizedIdentity.parse(identity, NameCounts.EMPTY);
-    BirthDate date = normalized.birthDate();
+    // The normalized date is missing beside a placeholder name, and incomplete on 1 January.
+    BirthDate date =
+        DataQualityFlag.PLACEHOLDER_BIRTH_DATE.isSet(normalized.flags())
+            ? BirthDate.MISSING
+            : BirthDate.parse(identity.birthDate());
     int[] keys =
-        Stream.of(normalized.given(), normalized.family())
-            .filter(name -> !name.isMissing())
-            .mapToInt(name ->
-                Long.hashCode(murmurHash3(name.sound() + murmurHash3((long) date.toNumber()))))
+        hashNames(identity, normalized)
+            .mapToInt(hash -> Long.hashCode(murmurHash3(hash + murmurHash3((long) date.toNumber()))))
             .sorted()
             .toArray();
     return new Entry(
@@ -57,7 +62,22 @@ public final class BirthDateCounts {
             : (long) keys[0] << Integer.SIZE | Integer.toUnsignedLong(keys[keys.length - 1]));
   }
 
-  /** Ignores a row without a name or a year of birth. */
+  /** Without a usable name, the patient number tells persons apart, or for an invented name the row. */
+  private static LongStream hashNames(Identity identity, NormalizedIdentity normalized) {
+    if (!normalized.given().isMissing() || !normalized.family().isMissing()) {
+      return Stream.of(normalized.given(), normalized.family())
+          .filter(name -> !name.isMissing())
+          .mapToLong(name -> name.sound());
+    }
+    if (!NormalizedIdentity.isPlaceholderIdentifier(identity.patientId())) {
+      return LongStream.of(identity.patientId().hashCode());
+    }
+    return DataQualityFlag.PLACEHOLDER_IDENTITY.isSet(normalized.flags())
+        ? LongStream.of(identity.recordId().hashCode())
+        : LongStream.empty();
+  }
+
+  /** Ignores a row without a name and a patient number, or without a year of birth. */
   public void addEntry(Entry entry) {
     if (entry.date() != 0 && entry.nameKeys() != 0) {
       nameKeysByDate
@@ -91,10 +111,19 @@ public final class BirthDateCounts {
         .filter(dates -> dates.size() < TraitLearner.MIN_DEFAULT_MONTH_DAY_YEARS)
         .flatMap(List::stream)
         .filter(date -> date.isValid() && 2L * counts.getOrDefault(date, 0) <= personCount)
+        .filter(date -> !isBareYear(date, counts))
         .forEach(date ->
             defaultDates.add(
                 LocalDate.of(date.year(), date.getMonthDay() / 100, date.getMonthDay() % 100)));
     return defaultDates;
+  }
+
+  /** A site that enters 1 January for a known year does so in the adjacent years too. */
+  private static boolean isBareYear(BirthDate date, Map<BirthDate, Integer> counts) {
+    return date.getMonthDay() == 101
+        && IntStream.of(date.year() - 1, date.year() + 1)
+            .map(year -> counts.getOrDefault(new BirthDate(year, 1, 1), 0))
+            .anyMatch(count -> 5L * count >= counts.getOrDefault(date, 0));
   }
 
   private static int countPersons(LongArrayList nameKeys) {

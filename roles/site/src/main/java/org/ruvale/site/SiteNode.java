@@ -281,9 +281,7 @@ public final class SiteNode implements RoleServer {
 
   private void scrubSegments() throws IOException {
     log.verifySegments();
-    // With an empty log, the segments can be batches that a backup of control lacks.
-    if (log.getBatchCount() > 0
-        && control.readState().getHead(site).getBatchCount() == log.getBatchCount()) {
+    if (control.readState().getHead(site).getBatchCount() == log.getBatchCount()) {
       log.deleteUncommittedSegments(context.clock().instant().minus(UNCOMMITTED_SEGMENT_LIFETIME));
     }
   }

@@ -171,6 +171,10 @@ public final class BatchLog {
 
   /** Deletes the segments written before {@code cutoff} that this log lacks: failed uploads. */
   public void deleteUncommittedSegments(Instant cutoff) throws IOException {
+    // With an empty log, or an entry beyond it, the segments can be batches that control has lost.
+    if (getBatchCount() == 0 || entries.findBackupEntry(getBatchCount()).isPresent()) {
+      return;
+    }
     FileStore files = store.getLocalStore();
     Set<String> names = new HashSet<>(SiteDirectory.listSegmentNames(files));
     batchesByFirstRow

@@ -1,5 +1,8 @@
 package org.ruvale.site.ingest;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.function.IntFunction;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.site.segment.RowGroup.NULL;
@@ -121,6 +124,40 @@ class DefaultBirthDatesTest {
       }
     }
     return ages;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'P%d,Unknown,Unknown,1980-01-01'",
+    "'P%d,John,Doe,1955-05-05'",
+    "'P%d,,,1955-05-05'",
+    "',Unknown,Unknown,1955-05-05'"
+  })
+  void removesTheAgesOfPatientsWithoutAUsableName(String cells) throws Exception {
+    ingestPersons(PERSONS.subList(DEFAULT_COUNT, PERSON_COUNT));
+    for (int first = 0; first < 40; first += 5) {
+      ingestCells(IntStream.range(first, first + 5), index -> cells.formatted(7351 + index));
+    }
+    assertThat(readLiveAges(site).values()).filteredOn(age -> age == NULL).hasSize(40);
+  }
+
+  @Test
+  void keepsTheAgesOfANamelessFrequentPatientAndOfBareYears() throws Exception {
+    ingestPersons(PERSONS.subList(DEFAULT_COUNT, PERSON_COUNT));
+    ingestCells(IntStream.range(0, 40), _ -> "P7351,,,1955-05-05");
+    ingestCells(IntStream.range(40, 80), _ -> ",,,1956-05-05");
+    ingestCells(
+        IntStream.range(80, 140), index -> "P%d,,,%d-01-01".formatted(7351 + index, 1940 + index % 3));
+    assertThat(site.readValues("age")).doesNotContain(NULL);
+  }
+
+  private void ingestCells(IntStream indexes, IntFunction<String> formatIdentity) throws Exception {
+    site.ingestText(
+        indexes
+            .mapToObj(index -> "u" + index + "," + formatIdentity.apply(index) + ",2025-06-01")
+            .collect(
+                joining(
+                    "\n", "record_id,patient_id,given_name,family_name,birth_date,start_date\n", "")));
   }
 
   @Test
