@@ -17,7 +17,7 @@ shares therefore stay valid.
 Skipping only the lost batch was rejected: the records that it withdrew would be live again, and its corrections undone. The entry's
 `discarded_row_count` makes the earlier rows empty withdrawals at the site, forces a relink, and changes the id of the standby layout.
 Control and the workers refuse the site at earlier epochs, whose values no longer exist. `lost_record_count` puts it under `incomplete`.
-`LostSegmentTest` runs this under a schedule, with cached columns and standby shares.
+`LostSegmentTest` runs this under a schedule, with cached columns and standby shares, and then restores control from before the loss.
 
 **Cost.** A relink of the network, during which queries of the site are refused. The loss is estimated from counts, so withdrawn records count
 as lost, and new ones as recovered. It still takes the site's key and two running replicas: no other party may void a site's records.

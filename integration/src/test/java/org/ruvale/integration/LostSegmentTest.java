@@ -1,5 +1,8 @@
 package org.ruvale.integration;
 
+import static org.ruvale.integration.CommandResult.runSuccessfully;
+import static org.ruvale.integration.CommandResult.runProgram;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -58,6 +61,11 @@ class LostSegmentTest {
       // The first chunk is full, so that the workers cache it.
       Path firstFile = writeRecords("first", 0, 66_000);
       ingestFile(SITE, firstFile);
+      Path controlBackup = cluster.directory.resolve("raft-backup");
+      NodeProcess member = cluster.local.getNode("control-1");
+      cluster.local.stop(List.of(member));
+      copyDirectory(getRaftDirectory(member), controlBackup);
+      cluster.startNodes("control-1");
       Set<Path> earlierFiles = listSegments(replicas.getFirst());
       String lostId = ingestFile(SITE, writeRecords("lost", 66_000, 66_030)).path("batch_id").asString();
       Set<Path> lostFiles = Set.copyOf(Sets.difference(listSegments(replicas.getFirst()), earlierFiles));
@@ -105,7 +113,46 @@ class LostSegmentTest {
       JsonNode complete = runQuery(QueryOptions.DEFAULT);
       assertThat(complete.at("/cells/0/count").asInt()).isEqualTo(66_060);
       assertThat(complete.has("incomplete")).isFalse();
+
+      // Without a mix delay, only the restore's relink publishes a lone site's recovered batches.
+      cluster.local.start();
+      ingestFile(SITE, writeRecords("late", 70_000, 70_015));
+      setMixDelay(SITE, null);
+      restoreControl(controlBackup);
+      assertThat(runQuery(QueryOptions.DEFAULT).at("/cells/0/count").asInt()).isEqualTo(66_075);
     }
+  }
+
+  private void restoreControl(Path backup) throws Exception {
+    List<NodeProcess> members = cluster.local.getNodes(Role.CONTROL);
+    List<NodeProcess> others =
+        cluster.local.getNodes().stream()
+            .filter(node -> node.getDescriptor().role() != Role.CONTROL)
+            .toList();
+    cluster.local.stop(members);
+    for (NodeProcess member : members) {
+      MoreFiles.deleteRecursively(getRaftDirectory(member), RecursiveDeleteOption.ALLOW_INSECURE);
+      copyDirectory(backup, getRaftDirectory(member));
+    }
+    cluster.local.stop(others);
+    cluster.local.start(members, TIMEOUT, _ -> {});
+    assertThat(cluster.runCommand("restore begin").exitStatus()).isZero();
+    runSuccessfully(
+        Stream.concat(
+                Stream.of("restore", "reset"),
+                others.stream().map(node -> node.getDirectory().path()))
+            .toArray());
+    cluster.local.start(others, TIMEOUT, _ -> {});
+    CommandResult result = cluster.runCommand("restore finish");
+    assertThat(result.exitStatus()).as(result.errorOutput()).isZero();
+  }
+
+  private static Path getRaftDirectory(NodeProcess member) {
+    return member.getDirectory().getDataDirectory().resolve("raft");
+  }
+
+  private static void copyDirectory(Path source, Path target) throws Exception {
+    runProgram(new ProcessBuilder("cp", "-aT", source.toString(), target.toString()));
   }
 
   private void setMixDelay(String site, Integer seconds) throws Exception {

@@ -1,5 +1,6 @@
 package org.ruvale.integration;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.integration.CommandResult.runProgram;
@@ -150,10 +151,18 @@ class SiteRestoreTest {
       assertRefusesUnlistedSegments(replicas.getFirst());
 
       replicas.getFirst().kill();
-      assertThat(cluster.runCommand("restore begin").exitStatus()).isZero();
       for (Path file : otherFiles) {
         Files.copy(file, segments.resolve(file.getFileName()));
       }
+      // The last log entry is damaged, and the others are intact.
+      Path lastEntry = segments.resolve("log-entry-0000000000000002");
+      byte[] entryBytes = Files.readAllBytes(lastEntry);
+      Files.write(lastEntry, Arrays.copyOf(entryBytes, entryBytes.length - 1));
+      replicas.getFirst().start();
+      assertRefusesUnlistedSegments(replicas.getFirst());
+      replicas.getFirst().kill();
+      Files.write(lastEntry, entryBytes);
+      assertThat(cluster.runCommand("restore begin").exitStatus()).isZero();
       cluster.local.start(replicas, TIMEOUT, _ -> {});
       assertThat(cluster.admin.getControl().readState().getHead(SITE).getBatchCount()).isEqualTo(3);
       JsonNode retry = ingestText(client, withdrawal);

@@ -86,18 +86,10 @@ public record BatchRecovery(
                 .formatted(sequence, directory.getOrderFile(), BatchEntries.BACKUP_PREFIX));
       }
     }
-    // Unless control has been restored, a segment that its log lacks is a failed upload. A backup
-    // without log entries is always checked, because control can be on its backup before `restore
-    // begin`.
-    boolean isBackupWithoutEntries =
-        names.isEmpty()
-            && (Files.exists(directory.getRestoreMarkerFile())
-                || committed.stream()
-                    .anyMatch(batch ->
-                        store
-                            .getLocalStore()
-                            .contains(SiteDirectory.getSegmentName(batch.getDigest()))));
-    if (isBackupWithoutEntries
+    // In a directory that has received uploads, a segment that is in no log is a failed one. A
+    // backup is always checked, because control can be on its own before `restore begin`.
+    if (Files.exists(directory.getRestoreMarkerFile())
+        || Files.notExists(directory.getOrderFile())
         || (!hasOwnOrder && Restores.getRestore(control.readState()).getBeginIndex() > 0)) {
       checkSegmentsAreCommitted();
     }
@@ -149,9 +141,9 @@ public record BatchRecovery(
     if (!names.isEmpty()) {
       throw new IOException(
           ("Control may have been restored, and no log entry names these files in %s: %s. They are"
-                  + " batches that control lost, or failed uploads. Restore batch-order.v1 and"
-                  + " batch-entries/ too; or move the files away, and upload again, in their order,"
-                  + " all files since control's backup")
+                  + " batches that control lost, or failed uploads. Restore intact log-entry-* files,"
+                  + " or batch-order.v1 and batch-entries/; or move the files away and, if control was"
+                  + " restored, upload again, in their order, all files since its backup")
               .formatted(directory.getSegmentDirectory(), names));
     }
   }
