@@ -137,7 +137,7 @@ class FormatSettingsTest {
   @ParameterizedTest
   @ValueSource(strings = {"UTF-16LE", "UTF-16BE"})
   void utf16WithoutAByteOrderMarkNeedsItsCharset(String charset) throws Exception {
-    byte[] file = "record_id,city\nr1,Ely".getBytes(charset);
+    byte[] file = "record_id,city\nr1,Ely".getBytes(Charset.forName(charset));
     assertThatThrownBy(() -> site.ingestFile(file, InputFormat.DEFAULT))
         .hasMessageContaining("for UTF-16, set charset");
     site.ingestFile(file, new InputFormat(Map.of(), List.of(), null, charset, null, null));
