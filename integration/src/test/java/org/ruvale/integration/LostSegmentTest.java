@@ -1,10 +1,9 @@
 package org.ruvale.integration;
 
-import static org.ruvale.integration.CommandResult.runSuccessfully;
-import static org.ruvale.integration.CommandResult.runProgram;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.ruvale.integration.CommandResult.runProgram;
+import static org.ruvale.integration.CommandResult.runSuccessfully;
 
 import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
@@ -16,16 +15,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.ruvale.client.GatewayClient;
+import org.ruvale.client.QueryOptions;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.NodeState;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.site.SiteDirectory;
-import org.ruvale.client.GatewayClient;
-import org.ruvale.client.QueryOptions;
-import org.ruvale.cluster.NodeProcess;
-import org.ruvale.protocol.config.Role;
 import tools.jackson.databind.JsonNode;
 
 /** A site that has lost a segment, its backup and its file, in a network with an epoch schedule. */
@@ -67,8 +64,10 @@ class LostSegmentTest {
       copyDirectory(getRaftDirectory(member), controlBackup);
       cluster.startNodes("control-1");
       Set<Path> earlierFiles = listSegments(replicas.getFirst());
-      String lostId = ingestFile(SITE, writeRecords("lost", 66_000, 66_030)).path("batch_id").asString();
-      Set<Path> lostFiles = Set.copyOf(Sets.difference(listSegments(replicas.getFirst()), earlierFiles));
+      String lostId =
+          ingestFile(SITE, writeRecords("lost", 66_000, 66_030)).path("batch_id").asString();
+      Set<Path> lostFiles =
+          Set.copyOf(Sets.difference(listSegments(replicas.getFirst()), earlierFiles));
       ingestFile(SITE, writeRecords("last", 66_030, 66_040));
       JsonNode before = runQuery(QueryOptions.DEFAULT);
       assertThat(before.at("/cells/0/count").asInt()).isEqualTo(66_060);
@@ -95,16 +94,19 @@ class LostSegmentTest {
       JsonNode after = runQuery(QueryOptions.DEFAULT);
       assertThat(after.at("/cells/0/count").asInt()).isEqualTo(45);
       assertThat(after.at("/incomplete/warning").asString()).contains("lost records of north");
-      assertThatThrownBy(() -> runQuery(QueryOptions.DEFAULT.withEpoch(before.path("epoch").asLong())))
+      assertThatThrownBy(
+              () -> runQuery(QueryOptions.DEFAULT.withEpoch(before.path("epoch").asLong())))
           .hasMessageContaining("site_without_data");
-      assertThat(ingestFile(SITE, table, "--replace-lost-batch", lostId).path("replayed").asBoolean())
+      assertThat(
+              ingestFile(SITE, table, "--replace-lost-batch", lostId).path("replayed").asBoolean())
           .isTrue();
       assertThat(runIngest(SITE, firstFile).errorOutput()).contains("idempotency_key_required");
 
       // An empty replica needs no discarded segment, and the standby shares are the new ones.
       replicas.getLast().kill();
       MoreFiles.deleteDirectoryContents(
-          replicas.getLast().getDirectory().getDataDirectory(), RecursiveDeleteOption.ALLOW_INSECURE);
+          replicas.getLast().getDirectory().getDataDirectory(),
+          RecursiveDeleteOption.ALLOW_INSECURE);
       cluster.local.start();
       setMixDelay(SITE, 0);
       assertThat(ingestFile(SITE, writeRecords("all", 0, 66_040)).path("unchanged").asInt())

@@ -88,7 +88,9 @@ final class FailoverTransport {
           nextAttemptStart = getLater(nextRoundStart, now.plus(RETRY_DELAY));
         }
         if (nextAttemptStart.isAfter(deadline) || now.isAfter(lastContact.plus(MAX_OUTAGE))) {
-          throw failure instanceof RefusalException ? failure : describeOutage(server, lastRefusal, failure);
+          throw failure instanceof RefusalException
+              ? failure
+              : describeOutage(server, lastRefusal, failure);
         }
         Thread.sleep(Duration.between(now, nextAttemptStart));
       }
@@ -114,7 +116,11 @@ final class FailoverTransport {
             .flatMap(selector -> selector.select(server).stream())
             .anyMatch(proxy -> proxy.type() != Proxy.Type.DIRECT);
     return new IOException(
-        prefix + "no answer from " + servers + (isProxied ? " through HTTPS_PROXY: " : ": ") + failure,
+        prefix
+            + "no answer from "
+            + servers
+            + (isProxied ? " through HTTPS_PROXY: " : ": ")
+            + failure,
         failure);
   }
 

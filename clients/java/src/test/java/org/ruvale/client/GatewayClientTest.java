@@ -1,7 +1,5 @@
 package org.ruvale.client;
 
-import java.time.Instant;
-import java.net.http.HttpRequest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,7 +13,9 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -63,8 +63,8 @@ class GatewayClientTest {
               HttpClient.newHttpClient(),
               List.of(replica, URI.create("http://127.0.0.1:" + paused.getLocalPort())));
 
-      assertThatThrownBy(
-              () -> transport.send("/v1/policy", HttpRequest.newBuilder(), Instant.now().plusSeconds(4)))
+      assertThatThrownBy(() ->
+              transport.send("/v1/policy", HttpRequest.newBuilder(), Instant.now().plusSeconds(4)))
           .hasMessageContaining("unavailable: no peer");
     }
   }

@@ -1,6 +1,5 @@
 package org.ruvale.cli;
 
-import java.util.Map;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -11,6 +10,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import me.tongfei.progressbar.ProgressBar;
 import me.tongfei.progressbar.wrapped.ProgressBarWrappedInputStream;
@@ -99,8 +99,7 @@ final class IngestCommand implements Callable<Integer> {
                 uploadFile(
                     client,
                     file,
-                    new IngestOptions(
-                        idempotencyKey, isDryRun, false, timeout, parameters)));
+                    new IngestOptions(idempotencyKey, isDryRun, false, timeout, parameters)));
     for (Path file : files) {
       try {
         batches.add(uploads.uploadFile(batches.size(), dryRun));

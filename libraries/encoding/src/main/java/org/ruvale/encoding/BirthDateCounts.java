@@ -1,7 +1,5 @@
 package org.ruvale.encoding;
 
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
 import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
 
 import it.unimi.dsi.fastutil.HashCommon;
@@ -18,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -37,8 +37,8 @@ public final class BirthDateCounts {
    * What is counted of a row.
    *
    * @param date the birth date as the number yyyymmdd; 0 if it has no year or is a placeholder
-   * @param nameKeys a hash of each name, the lower one in the upper half; 0 if nothing
-   *     identifies the person
+   * @param nameKeys a hash of each name, the lower one in the upper half; 0 if nothing identifies
+   *     the person
    */
   public record Entry(int date, long nameKeys) {}
 
@@ -52,7 +52,8 @@ public final class BirthDateCounts {
             : BirthDate.parse(identity.birthDate());
     int[] keys =
         hashNames(identity, normalized)
-            .mapToInt(hash -> Long.hashCode(murmurHash3(hash + murmurHash3((long) date.toNumber()))))
+            .mapToInt(
+                hash -> Long.hashCode(murmurHash3(hash + murmurHash3((long) date.toNumber()))))
             .sorted()
             .toArray();
     return new Entry(
@@ -62,7 +63,9 @@ public final class BirthDateCounts {
             : (long) keys[0] << Integer.SIZE | Integer.toUnsignedLong(keys[keys.length - 1]));
   }
 
-  /** Without a usable name, the patient number tells persons apart, or for an invented name the row. */
+  /**
+   * Without a usable name, the patient number tells persons apart, or for an invented name the row.
+   */
   private static LongStream hashNames(Identity identity, NormalizedIdentity normalized) {
     if (!normalized.given().isMissing() || !normalized.family().isMissing()) {
       return Stream.of(normalized.given(), normalized.family())

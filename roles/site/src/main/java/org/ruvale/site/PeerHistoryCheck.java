@@ -1,7 +1,7 @@
 package org.ruvale.site;
 
-import io.grpc.StatusRuntimeException;
 import io.grpc.Channel;
+import io.grpc.StatusRuntimeException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -73,14 +73,16 @@ public final class PeerHistoryCheck {
 
   /** Refuses unless every other replica is running, and confirms the history. */
   public void checkAllPeersAnswer() {
-    peers.get().forEach((name, peer) -> {
-      try {
-        var _ = callPeer(peer);
-      } catch (StatusRuntimeException e) {
-        throw new RefusedException(
-            ErrorCode.UNAVAILABLE, "Replica " + name + " must answer first: " + e.getMessage());
-      }
-    });
+    peers
+        .get()
+        .forEach((name, peer) -> {
+          try {
+            var _ = callPeer(peer);
+          } catch (StatusRuntimeException e) {
+            throw new RefusedException(
+                ErrorCode.UNAVAILABLE, "Replica " + name + " must answer first: " + e.getMessage());
+          }
+        });
   }
 
   private static SiteHistoryResponse callPeer(Channel peer) {

@@ -120,7 +120,10 @@ public record NetworkState(
     return ControlWatermark.newBuilder().setSite(site).build();
   }
 
-  /** Returns whether {@code watermark} has rows that its site has discarded according to {@code head}. */
+  /**
+   * Returns whether {@code watermark} has rows that its site has discarded according to {@code
+   * head}.
+   */
   public static boolean hasDiscardedRows(ControlWatermark watermark, ControlWatermark head) {
     return watermark.getRowCount() > 0 && watermark.getRowCount() <= head.getDiscardedRowCount();
   }

@@ -1,6 +1,5 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.protocol.control.NetworkState;
 import com.google.common.base.Throwables;
 import java.nio.file.NoSuchFileException;
 import java.util.Optional;
@@ -15,6 +14,7 @@ import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.EpochNumber;
+import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.control.SitePolicies;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.node.NodeContext;
@@ -52,7 +52,9 @@ public record TaskLoader(NodeContext context, ControlClient control, LayoutCache
       if (NetworkState.hasDiscardedRows(
           NetworkState.getWatermark(epoch, site), control.getState().getHead(site))) {
         throw SessionFailure.forSite(
-            Kind.SITE_DENIED, site, "Site " + site + " has lost rows of epoch " + epoch.getNumber());
+            Kind.SITE_DENIED,
+            site,
+            "Site " + site + " has lost rows of epoch " + epoch.getNumber());
       }
     }
     ShardLayout shardLayout = loadShard(epoch, shard, links);

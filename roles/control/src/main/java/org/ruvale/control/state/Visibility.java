@@ -110,7 +110,9 @@ public record Visibility(Principal caller) {
       case GATEWAY -> {
         ControlWatermark.Builder filtered =
             watermark.toBuilder().clearRowCount().clearReplacingRowCount().clearChainedDigest();
-        filtered.clearDiscardedRowCount().setLostRecordCount(Math.min(1, watermark.getLostRecordCount()));
+        filtered
+            .clearDiscardedRowCount()
+            .setLostRecordCount(Math.min(1, watermark.getLostRecordCount()));
         filtered.getDeferredBuilderList().forEach(rows -> rows.clearFirstRow().clearEndRow());
         yield Optional.of(filtered.build());
       }

@@ -45,7 +45,10 @@ final class ResultDocuments {
         .putNull("linkage");
   }
 
-  /** Names those of the query's {@code sites} of which the epoch has no batch, skips one, or may lack lost records. */
+  /**
+   * Names those of the query's {@code sites} of which the epoch has no batch, skips one, or may
+   * lack lost records.
+   */
   private static Optional<ObjectNode> describeIncompleteSites(
       ControlEpoch epoch, List<String> sites) {
     List<String> absentSites =
@@ -78,7 +81,10 @@ final class ResultDocuments {
             .putPOJO(
                 "sites",
                 sites.stream()
-                    .filter(site -> absentSites.contains(site) || deferredSites.contains(site) || lossySites.contains(site))
+                    .filter(site ->
+                        absentSites.contains(site)
+                            || deferredSites.contains(site)
+                            || lossySites.contains(site))
                     .toList())
             .put("warning", String.join("; ", warnings)));
   }

@@ -30,7 +30,8 @@ public final class ColumnStore {
   private long rowCount;
 
   /** The first {@code rowCount} rows of the site, encoded under {@code dictionary}. */
-  public record Snapshot(DataDictionary dictionary, List<ColumnChunk> chunks, long rowCount, long discardedRowCount) {}
+  public record Snapshot(
+      DataDictionary dictionary, List<ColumnChunk> chunks, long rowCount, long discardedRowCount) {}
 
   public ColumnStore(DataDictionary dictionary, int sitePosition, long discardedRowCount) {
     this.discardedRowCount = discardedRowCount;

@@ -130,7 +130,8 @@ public record SiteApi(
     String lostBatchId = parameters.getValue("replace_lost_batch");
     if (lostBatchId != null) {
       checkRequest(idempotencyKey == null, "replace_lost_batch takes no Idempotency-Key");
-      sendReceipt(request, ingester.replaceRecords(body, format, lostBatchId, dryRun.equals("true")));
+      sendReceipt(
+          request, ingester.replaceRecords(body, format, lostBatchId, dryRun.equals("true")));
       return;
     }
     if (!isReady.getAsBoolean()) {

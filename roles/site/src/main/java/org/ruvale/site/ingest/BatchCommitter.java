@@ -1,7 +1,5 @@
 package org.ruvale.site.ingest;
 
-import org.ruvale.protocol.control.LiveRowDigest;
-import java.util.stream.LongStream;
 import static org.ruvale.protocol.error.ErrorCode.DISK_FULL;
 import static org.ruvale.protocol.error.ErrorCode.IDEMPOTENCY_KEY_REUSED;
 import static org.ruvale.protocol.error.ErrorCode.UNAVAILABLE;
@@ -19,12 +17,14 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.EpochSchedule;
+import org.ruvale.protocol.control.LiveRowDigest;
 import org.ruvale.protocol.control.NetworkState;
 import org.ruvale.protocol.control.Restores;
 import org.ruvale.protocol.error.ErrorCode;
@@ -261,7 +261,8 @@ public final class BatchCommitter {
 
   /**
    * Commits {@code batch} as all the site's records, because the segment of {@code lostBatchId} is
-   * lost. The earlier rows cannot stay: nobody knows which of them that batch withdrew or corrected.
+   * lost. The earlier rows cannot stay: nobody knows which of them that batch withdrew or
+   * corrected.
    */
   Outcome replaceRecords(ParsedBatch batch, ByteString uploadDigest, String lostBatchId)
       throws IOException, InterruptedException {
@@ -316,7 +317,8 @@ public final class BatchCommitter {
     peerCheck.checkAllPeersAnswer();
     if (log.canObtainSegment(lost)) {
       throw new RefusedException(
-          ErrorCode.INVALID_REQUEST, "Batch %s is not lost; nothing was replaced".formatted(lostBatchId));
+          ErrorCode.INVALID_REQUEST,
+          "Batch %s is not lost; nothing was replaced".formatted(lostBatchId));
     }
     ChangeSet changes = findChanges(batch, 0);
     if (changes.getRowCount() == 0) {

@@ -237,7 +237,8 @@ public final class EncodingSource {
                 + "/";
     for (int index = 0; index < rowCount; index++) {
       int row = (int) (firstRow - rowGroup.getFirstRow()) + index;
-      if (firstRow < log.getDiscardedRowCount() || outdatedIds.contains(identities.getRecordId(row))) {
+      if (firstRow < log.getDiscardedRowCount()
+          || outdatedIds.contains(identities.getRecordId(row))) {
         withdrawals.set(index);
         continue;
       }

@@ -103,7 +103,7 @@ public final class BatchLog {
         entry.getFirstRow(),
         getRowCount());
     StoredBatch batch =
- entry.getFirstRow() < discardedRowCount ? createDiscarded(entry) : openBatch(entry);
+        entry.getFirstRow() < discardedRowCount ? createDiscarded(entry) : openBatch(entry);
     entries.storeEntry(entry);
     directory.writeBatchOrder(entry.getSequence(), SiteDirectory.getSegmentName(entry.getDigest()));
     lastBatchesByUpload.put(entry.getMetadata(), batch);

@@ -133,9 +133,14 @@ public final class LogFollower {
   private void updateColumns() {
     NetworkConfig config = network.get();
     ColumnStore current = store;
-    boolean isNew = current == null || !current.getDictionary().equals(config.dictionary()) || current.getDiscardedRowCount() != log.getDiscardedRowCount();
+    boolean isNew =
+        current == null
+            || !current.getDictionary().equals(config.dictionary())
+            || current.getDiscardedRowCount() != log.getDiscardedRowCount();
     if (current == null || isNew) {
-      current = new ColumnStore(config.dictionary(), config.getSitePosition(site), log.getDiscardedRowCount());
+      current =
+          new ColumnStore(
+              config.dictionary(), config.getSitePosition(site), log.getDiscardedRowCount());
     }
     List<RowGroupReference> rowGroups =
         log.listAllRowGroups(current.getRowCount(), log.getRowCount()).toList();

@@ -1,7 +1,5 @@
 package org.ruvale.site.segment;
 
-import org.jspecify.annotations.Nullable;
-import java.util.stream.LongStream;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.primitives.Ints;
@@ -16,7 +14,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.query.schema.DataDictionary.Column;
 import org.ruvale.storage.CorruptFileException;
 import org.ruvale.storage.FileFormat;
@@ -77,11 +77,12 @@ public final class Segment {
     path = null;
     rowGroups =
         LongStream.iterate(0, row -> row < rowCount, row -> row + RowGroup.MAX_ROW_COUNT)
-            .mapToObj(
-                row -> new Frame(0, 0, 0, row, (int) Math.min(RowGroup.MAX_ROW_COUNT, rowCount - row)))
+            .mapToObj(row ->
+                new Frame(0, 0, 0, row, (int) Math.min(RowGroup.MAX_ROW_COUNT, rowCount - row)))
             .toList();
     footer = new Frame(0, 0, 0, rowCount, 0);
     schema = new Schema(List.of(), List.of());
+    sharedIdentities = Set.of();
   }
 
   /** Returns the segment of a discarded batch. It needs no file, and all its cells are empty. */
@@ -118,7 +119,8 @@ public final class Segment {
   public RowGroup readRowGroup(Frame frame) throws IOException {
     return new RowGroup(
         schema.columnNames(),
-        ByteBuffer.wrap(path == null ? Ints.toByteArray(frame.rowCount()) : readFrame(path, frame)));
+        ByteBuffer.wrap(
+            path == null ? Ints.toByteArray(frame.rowCount()) : readFrame(path, frame)));
   }
 
   public BatchSummary readSummary() throws IOException {

@@ -1,6 +1,5 @@
 package org.ruvale.site.standby;
 
-import org.ruvale.site.columns.ColumnStore;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.util.List;
@@ -13,6 +12,7 @@ import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.schema.CodeRange;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.query.schema.DataDictionary.Column;
+import org.ruvale.site.columns.ColumnStore;
 
 /**
  * Whether a site keeps standby shares, and the sizes to which its code lists are padded. The
@@ -52,7 +52,8 @@ public record StandbySettings(
 
   /** Returns the clinical and derived columns, never an identifier; none if not enabled. */
   StandbyLayout createLayout(ColumnStore.Snapshot snapshot) {
-    List<Column> columns = enabled() ? ColumnEncoding.listColumns(snapshot.dictionary()) : List.of();
+    List<Column> columns =
+        enabled() ? ColumnEncoding.listColumns(snapshot.dictionary()) : List.of();
     StandbyLayout layout =
         new StandbyLayout(
             columns.stream()
@@ -72,7 +73,7 @@ public record StandbySettings(
     StandbyColumn.Builder description =
         StandbyColumn.newBuilder()
             .setName(column.name())
-.setDiscardedRowCount(discardedRowCount)
+            .setDiscardedRowCount(discardedRowCount)
             .setDefinition(StandbyLayout.formatDefinition(column));
     if (column.kind() == DataDictionary.Kind.CODES) {
       int defaultSlots =

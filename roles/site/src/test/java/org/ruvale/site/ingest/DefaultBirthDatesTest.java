@@ -1,8 +1,5 @@
 package org.ruvale.site.ingest;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.IntFunction;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.site.segment.RowGroup.NULL;
@@ -17,10 +14,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.ruvale.encoding.Identity;
 import org.ruvale.site.segment.BatchSummary;
 import org.ruvale.site.segment.RowChanges;
@@ -147,7 +147,8 @@ class DefaultBirthDatesTest {
     ingestCells(IntStream.range(0, 40), _ -> "P7351,,,1955-05-05");
     ingestCells(IntStream.range(40, 80), _ -> ",,,1956-05-05");
     ingestCells(
-        IntStream.range(80, 140), index -> "P%d,,,%d-01-01".formatted(7351 + index, 1940 + index % 3));
+        IntStream.range(80, 140),
+        index -> "P%d,,,%d-01-01".formatted(7351 + index, 1940 + index % 3));
     assertThat(site.readValues("age")).doesNotContain(NULL);
   }
 
@@ -157,7 +158,9 @@ class DefaultBirthDatesTest {
             .mapToObj(index -> "u" + index + "," + formatIdentity.apply(index) + ",2025-06-01")
             .collect(
                 joining(
-                    "\n", "record_id,patient_id,given_name,family_name,birth_date,start_date\n", "")));
+                    "\n",
+                    "record_id,patient_id,given_name,family_name,birth_date,start_date\n",
+                    "")));
   }
 
   @Test
