@@ -20,8 +20,8 @@ apart, which is this bug; it now requires 4 persons, with the same bound on comp
 
 **Cost.** The first upload after a start reads all stored identifiers once. Patients who share a default name, birth
 date and address are merged unless the site has learned that default from their patient numbers, as they were below
-5,000 rows; the alarm for oversized persons fires. A person still counts twice above 32,768 records at all sites
-together.
+5,000 rows; the alarm for oversized persons fires. The limit across sites was
+[raised later](bug-person-divided-at-32768-records.md).
 
 The case that first showed the bug, two files of 16,500 rows under one `patient_id`, now ends with the rejection of the second file, so it
 reaches no count. The case of 5,100 rows without `patient_id` counts one person.

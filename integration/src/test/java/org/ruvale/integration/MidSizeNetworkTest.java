@@ -1,14 +1,14 @@
 package org.ruvale.integration;
 
-import org.ruvale.synthetic.PopulationWriter;
-import org.ruvale.synthetic.Population;
-import org.ruvale.protocol.config.Role;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.integration.TestCluster.SITES;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.ruvale.protocol.config.LinkageSettings;
+import org.ruvale.protocol.config.Role;
+import org.ruvale.synthetic.Population;
+import org.ruvale.synthetic.PopulationWriter;
 import tools.jackson.databind.JsonNode;
 
 /** Sites encode for the network's real size, however many persons its description expects. */

@@ -1,0 +1,18 @@
+# One patient was several persons above 32,768 records, or under 32 patient numbers
+
+**Found by** the review of the known issues.
+
+**Symptom.** 11,000 records of one patient at each of three sites gave two persons. 60 records with 60 patient numbers gave 60.
+
+**Cause.** Clusters were divided at the limit of one site, although a query counts 1,048,575 records of a person. A site took
+any identity with 32 patient numbers for a placeholder.
+
+**Fix.** Clusters are divided only at the limit of queries. An identity whose rows have one sex and few addresses stays one person.
+Without a sex or an address, those rows are exactly what [unidentified patients](bug-default-identity-in-daily-files.md) give, and stay apart.
+
+**Tests.** `SkewTest.linksAPatientWith11000RecordsAtEachOfThreeSites`; `links100000IdenticalRecordsIntoOnePerson`, which required four persons;
+`TraitLearnerTest.dropsAnIdentityOfManyPatientNumbersOnlyIfItsRowsShowSeveralPersons`. On real processes, a patient with 96,000 records at three
+sites and one with 60 numbers each counted once.
+
+**Cost.** Such a person is one wide row of every circuit: a query with episodes took 20 s beside the 96,000 records, on a loaded machine.
+Unidentified patients with one default name, birth date, sex and address are now one person. `name-counts/` has format 2, and is recomputed.
