@@ -1,5 +1,10 @@
 package org.ruvale.query.schema;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.stream.Collectors;
+import java.util.TreeSet;
+import java.util.SplittableRandom;
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.ruvale.query.schema.CodePatterns.parsePattern;
@@ -72,5 +77,33 @@ class CodePatternsTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> parsePattern(pattern, column))
         .withMessageContaining(expectedMessage);
+  }
+
+  /** Workers compile the normalized form, so they would refuse or misread a valid query. */
+  @ParameterizedTest
+  @ValueSource(strings = {"diagnoses", "procedures", "medications"})
+  void normalizedFormOfAnAcceptedPatternHasTheSameMeaning(String column) {
+    var random = new SplittableRandom(1);
+    String alphabet = "0015559IIiCXx..--* ";
+    var changedPatterns = new TreeSet<String>();
+    for (int run = 0; run < 100_000; run++) {
+      String pattern =
+          random.ints(random.nextInt(1, 10), 0, alphabet.length())
+              .mapToObj(index -> alphabet.substring(index, index + 1))
+              .collect(Collectors.joining());
+      Optional<CodeRange> range = tryParsePattern(pattern, column);
+      if (!range.flatMap(x -> tryParsePattern(x.toString(), column)).equals(range)) {
+        changedPatterns.add(pattern);
+      }
+    }
+    assertThat(changedPatterns).isEmpty();
+  }
+
+  private static Optional<CodeRange> tryParsePattern(String pattern, String column) {
+    try {
+      return Optional.of(CodePatterns.parsePattern(pattern, column));
+    } catch (IllegalArgumentException refusal) {
+      return Optional.empty();
+    }
   }
 }
