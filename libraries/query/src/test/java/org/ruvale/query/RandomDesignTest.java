@@ -239,15 +239,10 @@ class RandomDesignTest {
       })
   void declaredExcessFollowsFromNumberColumnsOnly(String variable, String cohort, double expected) {
     String query =
-        "{index: {select: first}, variables: {v: %s}, cohort: %s, measure: {type: mean, value: v, min: 0, max: 100}, epsilon: 1}";
+        "{index: {select: first}, variables: {v: %s}, cohort: %s, measure: {type: mean, value: v, min: 0, max: 100}, epsilon: 1}"
+            .formatted(variable, cohort);
     var mean =
-        (Measure.Mean)
-            TestQueries.COMPILER
-                .compile(query.formatted(variable, cohort))
-                .study()
-                .entries()
-                .getFirst()
-                .measure();
+        (Measure.Mean) TestQueries.COMPILER.compile(query).study().entries().getFirst().measure();
 
     assertThat(mean.excesses().getLast().declaredExcess()).isEqualTo(expected);
   }

@@ -38,7 +38,7 @@ record CountCombinations(
             .map(pair -> List.of(pair.getValue(), pair.getKey()))
             .toList();
     for (int size = 3; !subsets.isEmpty(); size++) {
-      int countPerSubset = (size - 1) << (size - 1);
+      int countPerSubset = (size - 1) * (1 << (size - 1));
       subsets =
           subsets.stream()
               .flatMap(this::extendSubset)

@@ -68,15 +68,13 @@ public record CanonicalQuery(
     Map<String, List<String>> codeLists =
         formatter.resolveCodeLists(
             definitions == null ? Map.of() : definitions.readOrderedFields());
+    Map<String, List<String>> version1Lists = new TreeMap<>(codeLists);
+    version1Lists.replaceAll(
+        (name, patterns) -> normalizeAsVersion1(patterns, formatter.columnsByCodeList.get(name)));
     return new CanonicalQuery(
         formatText(body, codeLists),
         formatText(version2Body, codeLists),
-        formatText(
-            version2Body,
-            Maps.transformEntries(
-                codeLists,
-                (name, patterns) ->
-                    normalizeAsVersion1(patterns, formatter.columnsByCodeList.get(name)))),
+        formatText(version2Body, version1Lists),
         title == null ? "" : title.readString(),
         epoch == null
             ? OptionalLong.empty()

@@ -1,16 +1,16 @@
 package org.ruvale.query.schema;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.stream.Collectors;
-import java.util.TreeSet;
-import java.util.SplittableRandom;
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.ruvale.query.schema.CodePatterns.parsePattern;
 
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CodePatternsTest {
   @ParameterizedTest
@@ -88,7 +88,8 @@ class CodePatternsTest {
     var changedPatterns = new TreeSet<String>();
     for (int run = 0; run < 100_000; run++) {
       String pattern =
-          random.ints(random.nextInt(1, 10), 0, alphabet.length())
+          random
+              .ints(random.nextInt(1, 10), 0, alphabet.length())
               .mapToObj(index -> alphabet.substring(index, index + 1))
               .collect(Collectors.joining());
       Optional<CodeRange> range = tryParsePattern(pattern, column);
