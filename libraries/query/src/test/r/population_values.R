@@ -28,6 +28,13 @@ fit_cox <- function(terms, end = 730, event = "died") {
   summarize_fit(survival::coxph(reformulate(terms, str2lang(outcome)), persons))
 }
 
+fit_correlated <- function(pressure) {
+  fit_cox(
+    c("age", "I(age >= 65)", "sex", "d1", "d2", "I(d1 | d3)", pressure),
+    event = "died & (d1 | (age > 60 & sex) | systolic_bp > 150)"
+  )
+}
+
 estimate_survival <- function(rows, edges) {
   fit <- survival::survfit(survival::Surv(days, died) ~ 1, persons[rows, ])
   list_values(summary(fit, times = edges - 0.5, extend = TRUE)$surv)
@@ -46,6 +53,7 @@ persons$marker <- (persons$systolic_bp >= 150) != persons$d7
 persons$strong_marker <- persons$systolic_bp >= 173 & !persons$d2
 persons$clamped <- pmin(pmax(persons$systolic_bp, 100), 180)
 ten_terms <- c("age", "index", "sex", paste0("d", 1:7))
+raw_terms <- replace(ten_terms, 2, "I(bmi / 10)")
 everyone <- seq_len(nrow(persons))
 
 values <- list(
@@ -104,9 +112,18 @@ values <- list(
     glm(systolic_bp >= 176 ~ age + strong_marker + sex, binomial, persons)
   ),
   `Cox regression, rare events` = fit_cox(ten_terms, 12),
-  `Cox regression, correlated covariates` = fit_cox(
-    c("age", "I(age >= 65)", "sex", "d1", "d2", "I(d1 | d3)", "clamped"),
-    event = "died & (d1 | (age > 60 & sex) | pressure > 150)"
+  `Cox regression, correlated covariates from 100` = fit_correlated("clamped"),
+  `Cox regression, correlated covariates from 80` = fit_correlated("pressure"),
+  `Cox regression, correlated covariates, unclamped` = fit_correlated(
+    "systolic_bp"
+  ),
+  `unclamped logistic regression, 10 covariates` = fit_logistic(raw_terms),
+  `unclamped Poisson regression, 10 covariates` = summarize_fit(glm(
+    reformulate(c(raw_terms, "offset(log(years))"), "deaths"), poisson, persons
+  )),
+  `unclamped Cox regression, 10 covariates` = fit_cox(raw_terms),
+  `survival to the last day` = estimate_survival(
+    persons$age >= 75, c(365, 730, 1095)
   ),
   `Cox regression` = fit_cox(c("age", "sex", "d1")),
   `Cox regression, rare patterns` = fit_cox(c("sex", paste0("d", 1:7)))

@@ -155,8 +155,9 @@ class AggregatorTest {
   }
 
   /** One model's steps sum over the units, and the other's over a table of 1,024 patterns. */
-  @Test
-  void fitsRepeatTheirNoiseOnAnyShards() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"visits", "GREATEST(LEAST(visits, 4), 1)"})
+  void fitsRepeatTheirNoiseOnAnyShards(String visits) throws Exception {
     String query =
         """
         variables:
@@ -171,7 +172,7 @@ class AggregatorTest {
             time: age
             event: admitted
             max: 90
-            covariates: {male: male, visits: {value: 'GREATEST(LEAST(visits, 4), 1)', min: 1, max: 4}}
+            covariates: {male: male, visits: {value: '%s', min: 1, max: 4}}
           table:
             type: logistic_regression
             outcome: admitted
@@ -186,7 +187,8 @@ class AggregatorTest {
               f: age > 50
               g: age > 70
         epsilon: 2
-        """;
+        """
+            .formatted(visits);
     JsonNode result = client.runQuery(query).parseBody();
     Function<List<List<NodeDescriptor>>, long[]> rerun =
         shards ->
@@ -204,6 +206,12 @@ class AggregatorTest {
     // This attempt takes half of its units from the previous one.
     assertThat(rerun.apply(List.of(getTriple(0, 1, 1)))).isEqualTo(expected);
     for (JsonNode cells : result.get("measures")) {
+      if (visits.equals("visits") && cells.equals(result.at("/measures/units"))) {
+        // Many persons have over 4 visits, so the plain bounds bias this fit.
+        assertThat(cells.requiredAt("/0/coefficients/2").isNull()).isTrue();
+        assertThat(cells.requiredAt("/0/warning").asString()).contains("'visits' above max");
+        continue;
+      }
       double coefficient = cells.requiredAt("/0/coefficients/1").doubleValue();
       assertThat(Arrays.stream(expected).mapToDouble(Double::longBitsToDouble))
           .anyMatch(value -> Math.abs(value / coefficient - 1) < 1e-8);

@@ -457,6 +457,18 @@ class GatewayApiTest {
     assertThat(result.path("dummy_data").asBoolean()).isTrue();
     assertThat(result.at("/attrition/0/count").asInt()).isBetween(2000, 3000);
     assertThat(submitQuery(1, study, parameters, 0).json()).isEqualTo(result);
+    assertThat(result.at("/measures/hazard/0/coefficients/1").isNumber()).isTrue();
+    // Many persons have over 4 visits, so plain bounds withhold the fit or widen its intervals.
+    String clamped = study.replace("'GREATEST(LEAST(visits, 4), 1)'", "visits");
+    JsonNode hazard = submitQuery(0, clamped, parameters, 0).json().at("/measures/hazard/0");
+    if (hazard.at("/coefficients/1").isNull()) {
+      assertThat(hazard.path("warning").asString("")).contains("'visits' above max");
+    } else {
+      assertThat(hazard.at("/confidence_intervals/1/1").asDouble())
+          .isGreaterThan(
+              hazard.at("/coefficients/1").asDouble()
+                  + 10 * hazard.at("/standard_errors/1").asDouble());
+    }
     for (String invalid :
         List.of("&people=200001", "&people=0", "&epoch=1", "&dry_run=true", "&timeout=61")) {
       assertThat(submitQuery(0, study, "?dummy_data=true" + invalid, 0).getCode())

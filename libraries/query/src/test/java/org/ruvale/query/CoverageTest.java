@@ -110,13 +110,21 @@ class CoverageTest {
         continue;
       }
       double width = interval.get(1).asDouble() - interval.get(0).asDouble();
-      boolean isBinned =
-          measure.matches("quantiles|.*tail|survival.*|Cox.*") && !measure.startsWith("mean");
       assertThat(Math.abs(estimate.asDouble() - expected.get(index).asDouble()))
           .as("%s of %s", index, cell)
-          .isLessThanOrEqualTo(
-              (isBinned ? 0.3 : query.mechanism().fits().isEmpty() ? 1e-4 : 0.01) * width);
+          .isLessThanOrEqualTo(getMaxRelativeError(measure) * width);
     }
+  }
+
+  /** Returns the error that bins may cause, in interval widths. */
+  private static double getMaxRelativeError(String measure) {
+    if (measure.matches("quantiles|quantiles.*tail")) {
+      return 0.15;
+    }
+    if (measure.matches("survival.*|Cox.*")) {
+      return measure.endsWith("end of follow-up") ? 0.03 : 0.004;
+    }
+    return 1e-4;
   }
 
   /** The population is repeated to 2M and 180M persons, so its rounding errors add up. */
@@ -145,7 +153,6 @@ class CoverageTest {
     }
   }
 
-  /** The noise is unbounded, and withholds a coefficient in about one Cox fit of 3,000. */
   @ParameterizedTest
   @ValueSource(strings = {"logistic", "Poisson", "Cox"})
   void tenCovariatesOn50000PersonsAreReleasedWithNarrowIntervals(String model) {
@@ -157,29 +164,98 @@ class CoverageTest {
 
     System.out.println(measure + ": " + formatOutcomes(outcomes, RUN_COUNT));
     assertThat(outcomes)
-        .allMatch(outcome -> outcome.releasedCount >= 0.998 * RUN_COUNT)
+        .allMatch(outcome -> outcome.releasedCount == RUN_COUNT)
         .allMatch(outcome -> outcome.missCount <= computeMissLimit(outcome.releasedCount))
         .allMatch(outcome -> outcome.meanWidth <= 1.5);
   }
 
-  /** Two pairs of covariates are nearly collinear, and the model lacks strong interactions. */
+  /**
+   * The bounds of {@code bmi} clamp 2% of its values, and R's fit is to the values without them.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"logistic", "Poisson", "Cox"})
+  void tenCovariatesWithPlainBoundsCoverTheUnclampedFit(String model) {
+    String text =
+        TestQueries.MEASURES
+            .get(model + " regression, 10 covariates")
+            .replace(formatWinsorized("age", 20, 89), "{value: age, min: 20, max: 89}")
+            .replace(formatWinsorized("bmi", 18, 38), "{value: bmi, min: 18, max: 38}");
+    CompiledQuery query = compileMeasure(text, 1);
+    String measure = "unclamped %s regression, 10 covariates".formatted(model);
+
+    List<Outcome> outcomes =
+        simulateCohorts(measure, query, new TestPopulation(query.plan()), 50_000, RUN_COUNT / 2);
+
+    System.out.println(measure + ": " + formatOutcomes(outcomes, RUN_COUNT / 2));
+    assertThat(outcomes)
+        .allMatch(outcome -> outcome.releasedCount == RUN_COUNT / 2)
+        .allMatch(outcome -> outcome.missCount <= computeMissLimit(outcome.releasedCount))
+        .allMatch(outcome -> outcome.meanWidth <= 2.5);
+  }
+
+  /** Almost nobody is followed to day 1,095, so the last estimate must cover or have a reason. */
+  @ParameterizedTest
+  @ValueSource(ints = {5_000, 50_000, 1_000_000})
+  void survivalToTheLastDayOfFollowUpCoversOrHasAReason(int cohortSize) {
+    CompiledQuery query =
+        compileMeasure(
+            TestQueries.MEASURES.get("survival to the end of follow-up").replace("1000", "1095"),
+            1);
+
+    List<Outcome> outcomes =
+        simulateCohorts(
+            "survival to the last day",
+            query,
+            new TestPopulation(query.plan()),
+            cohortSize,
+            RUN_COUNT);
+
+    assertThat(outcomes.getFirst().releasedCount)
+        .isGreaterThanOrEqualTo(cohortSize < 50_000 ? RUN_COUNT * 95 / 100 : RUN_COUNT);
+    assertThat(outcomes).allMatch(x -> x.missCount <= computeMissLimit(x.releasedCount));
+  }
+
+  /** Almost every unit is at the lower bound of {@code x}, so its coefficient is null. */
   @Test
-  void intervalsCoverInAMisspecifiedModelOfCorrelatedCovariates() {
+  void intervalAllowsForClampingOfACovariateWithANullCoefficient() {
+    CompiledQuery query =
+        compileMeasure(
+            "{type: logistic_regression, outcome: event, covariates: {male: male,"
+                + " x: {value: 'CASE WHEN pressure > 175 THEN pressure ELSE 175 END', min: 175, max: 200}}}",
+            1);
+
+    JsonNode cell =
+        new TestPopulation(query.plan()).releaseCell(query, _ -> 1, new SplittableRandom(1));
+
+    assertThat(cell.at("/coefficients/2").isNull()).as("%s", cell).isTrue();
+    assertThat(cell.at("/confidence_intervals/1/1").asDouble())
+        .isGreaterThan(
+            cell.at("/coefficients/1").asDouble()
+                + 1.961 * cell.at("/standard_errors/1").asDouble());
+  }
+
+  /** Two pairs of covariates are nearly collinear, and the model lacks strong interactions. */
+  @ParameterizedTest
+  @CsvSource({"true, 100, 180", "true, 80, 200", "false, 80, 200"})
+  void intervalsCoverInAMisspecifiedModelOfCorrelatedCovariates(
+      boolean winsorizes, int min, int max) {
     CompiledQuery query =
         compileMeasure(
             "{type: cox_regression, time: days, bins: [0, 60, 180, 365, 730],"
                 + " event: died AND (d1 OR (age > 60 AND male) OR pressure > 150),"
                 + " covariates: {age: "
-                + formatWinsorized("age", 20, 89)
+                + (winsorizes ? formatWinsorized("age", 20, 89) : "{value: age, min: 20, max: 89}")
                 + ", old: age >= 65, male: male,"
                 + " d1: d1, d2: d2, either: d1 OR d3, pressure: "
-                + formatWinsorized("pressure", 100, 180)
+                + (winsorizes
+                    ? formatWinsorized("pressure", min, max)
+                    : "{value: pressure, min: %d, max: %d}".formatted(min, max))
                 + "}}",
             1);
 
     List<Outcome> outcomes =
         simulateCohorts(
-            "Cox regression, correlated covariates",
+            "Cox regression, correlated covariates" + (winsorizes ? " from " + min : ", unclamped"),
             query,
             new TestPopulation(query.plan()),
             200_000,

@@ -3,22 +3,24 @@ package org.ruvale.query;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 import static org.ruvale.query.TestQueries.COMPILER;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.ruvale.query.SurvivalDesign.Person;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.result.ResultBuilder;
 import org.ruvale.query.simulation.PlaintextRecord;
@@ -161,34 +163,85 @@ class ExcludedUnitsTest {
         .containsOnly(0);
   }
 
-  @ExpectedToFail(
-      value = "Only the query's text shows the compiler which units lack a time",
-      withExceptions = AssertionError.class)
-  @Test
-  void timeThatOnlyTheDataLeavesNullForCensoredUnitsIsReported() {
+  /** A fifth of 20,000 persons die. The query's text does not relate {@code cost} to deaths. */
+  @ParameterizedTest
+  @CsvSource({
+    "0.8, 0, without the event",
+    "0.1, 0, without the event",
+    "0.6, 0.1, without the event",
+    "0, 0.3, with the event",
+    "0.3, 0.3, who are left out",
+    "0, 0, ''"
+  })
+  void timeThatOnlyTheDataLeavesNullIsReported(
+      double survivorNullShare, double deathNullShare, String expectedWarning) {
+    var random = new SplittableRandom(1);
+    var records = new ArrayList<PlaintextRecord>();
+    for (int index = 0; index < 20_000; index++) {
+      boolean died = index % 5 == 0;
+      var values =
+          new HashMap<>(Map.of("age", random.nextLong(40, 90), "record_type", died ? 4L : 0L));
+      values.putAll(Map.of("start_date", 19_000L, "end_date", 19_000L));
+      if (random.nextDouble() >= (died ? deathNullShare : survivorNullShare)) {
+        values.put("cost", died ? random.nextLong(365) : random.nextLong(200, 700));
+      }
+      records.add(new PlaintextRecord(values, Map.of("diagnoses", List.of())));
+    }
+    var measures = new ArrayList<>(TIMED_MEASURES);
+    measures.add(
+        "type: cox_regression, bins: [0, 365], covariates: {x: {value: age, min: 0, max: 90}}");
+
+    for (String measure : measures) {
+      for (boolean isStudy : List.of(false, true)) {
+        String text = "{%s, time: cost, event: died}".formatted(measure);
+        CompiledQuery query =
+            TestQueries.compileMeasure(
+                isStudy ? "{m: %s, n: {type: count}}".formatted(text) : text, 2);
+        var population = new TestPopulation(query.plan(), records);
+        long[] output =
+            PlaintextRelease.releaseCohort(
+                query.plan(), population.sumTotals(_ -> 1), population.listUnits(_ -> 1), random);
+        JsonNode cell =
+            PlanSimulator.buildResult(query, output).at(isStudy ? "/measures/m/0" : "/cells/0");
+
+        assertThat(
+                Stream.of("/rate", "/intervals/0/survival", "/coefficients/0")
+                    .noneMatch(pointer -> cell.at(pointer).isNumber()))
+            .as("%s is withheld", cell)
+            .isEqualTo(expectedWarning.endsWith("event"));
+        if (expectedWarning.isEmpty() || (isStudy && !expectedWarning.endsWith("event"))) {
+          assertThat(cell.has("warning")).as("%s", cell).isFalse();
+        } else {
+          assertThat(cell.path("warning").asString("")).contains(expectedWarning);
+        }
+        if (isStudy && !expectedWarning.isEmpty()) {
+          assertThat(cell.get("missing").asDouble())
+              .isCloseTo(16_000 * survivorNullShare + 4_000 * deathNullShare, within(250.0));
+        }
+      }
+    }
+  }
+
+  /** 1,000 events precede the follow-up; the others are 1,000 in 10,000 person years. */
+  @ParameterizedTest
+  @ValueSource(strings = {"type: incidence", "type: poisson_regression, covariates: {d1: d1}"})
+  void eventAtANegativeTimeDoesNotCount(String measure) {
     CompiledQuery query =
-        TestQueries.COMPILER.compile(
-            """
-            index: {select: first}
-            variables:
-              days: {aggregate: index, value: end_date - start_date}
-              died: {aggregate: index, value: cost > 0}
-            measure: {type: incidence, time: days, event: died, max: 365}
-            epsilon: 1e15
-            """);
-    List<List<long[]>> persons =
-        IntStream.range(0, 1000)
-            .mapToObj(index ->
-                index < 200
-                    ? Map.of("start_date", 0L, "end_date", 100L, "cost", 1L)
-                    : Map.of("start_date", 0L, "cost", 0L))
-            .map(record -> PlanSimulator.evaluateColumns(query.plan(), List.of(record)))
+        TestQueries.compileMeasure(
+            "{%s, time: days - 100, event: died, max: 1461}".formatted(measure),
+            TestQueries.EXACT_EPSILON);
+    List<PlaintextRecord> records =
+        IntStream.range(0, 3_500)
+            .mapToObj(x -> new Person(x < 1_000 ? 50 : 1_561, x < 2_000, x % 2 == 0, false, 60))
+            .map(Person::toRecord)
             .toList();
 
-    long[] output = PlaintextRelease.releasePersons(query.plan(), persons, new SplittableRandom(1));
+    JsonNode cell =
+        new TestPopulation(query.plan(), records)
+            .releaseCell(query, _ -> 1, new SplittableRandom(1));
 
-    assertThat(PlanSimulator.buildResult(query, output).toString())
-        .containsAnyOf("missing", "warning");
+    assertThat(cell.at(cell.has("rate") ? "/rate" : "/rate_ratios/0").asDouble())
+        .isCloseTo(0.1, within(1e-6));
   }
 
   private static PlaintextRecord createRecord(String type, String date, String diagnosis) {

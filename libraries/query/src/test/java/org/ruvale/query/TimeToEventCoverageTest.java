@@ -19,7 +19,7 @@ import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.query.SurvivalDesign.Person;
 import org.ruvale.query.simulation.PlaintextRecord;
 import tools.jackson.databind.JsonNode;
@@ -41,6 +41,8 @@ class TimeToEventCoverageTest {
           "newton",
               "type: cox_regression, covariates: {d1: d1, d2: d2, age: {value: age, min: 40, max: 89}}");
 
+  private static final String CSV_HEADER = "design,days,died,d1,d2,age,end";
+
   private static JsonNode designValues;
 
   /** The runs of one estimate. */
@@ -55,15 +57,19 @@ class TimeToEventCoverageTest {
 
   @BeforeAll
   static void computeDesignValuesInR(@TempDir Path directory) throws Exception {
-    Path records = directory.resolve("records.csv");
-    Path values = directory.resolve("values.json");
-    Path log = directory.resolve("r.log");
-    var lines = new ArrayList<>(List.of("design,days,died,d1,d2,age,end"));
+    var lines = new ArrayList<>(List.of(CSV_HEADER));
     for (int seed = 0; seed < DESIGN_COUNT; seed++) {
       SurvivalDesign design = SurvivalDesign.drawDesign(seed);
       String suffix = "," + design.listEdges().getLast();
       design.createPersons().forEach(x -> lines.add(design.seed() + "," + x.formatCsv() + suffix));
     }
+    designValues = fitInR(lines, directory);
+  }
+
+  private static JsonNode fitInR(List<String> lines, Path directory) throws Exception {
+    Path records = directory.resolve("records.csv");
+    Path values = directory.resolve("values.json");
+    Path log = directory.resolve("r.log");
     Files.write(records, lines);
     ProcessBuilder command =
         new ProcessBuilder(
@@ -72,7 +78,7 @@ class TimeToEventCoverageTest {
             .redirectOutput(log.toFile());
     command.environment().putAll(Map.of("OMP_NUM_THREADS", "1", "OPENBLAS_NUM_THREADS", "1"));
     assertThat(command.start().waitFor()).as(Files.readString(log)).isZero();
-    designValues = JsonMapper.shared().readTree(values);
+    return JsonMapper.shared().readTree(values);
   }
 
   /** A survival curve whose bins extend past the follow-up has no last estimate. */
@@ -289,7 +295,6 @@ class TimeToEventCoverageTest {
 
   /** The exposed are followed for under a third of the time; seven covariates have no effect. */
   @Test
-  @ExpectedToFail("the noise hides part of the exposure's correlation with time")
   void coxFitOfTenCovariatesCoversWithVeryUnequalFollowUp() {
     SurvivalDesign design = SurvivalDesign.drawDesign(26);
     CompiledQuery query =
@@ -313,7 +318,102 @@ class TimeToEventCoverageTest {
     List<Double> expected = List.of(designValues.at("/26/newton/values/0").asDouble());
 
     assertThat(simulateCohorts("Cox", query, population, expected, 12_000, 120))
+        .allMatch(x -> x.releasedCount >= 114)
         .allMatch(Outcome::isNominal);
+  }
+
+  /**
+   * Until day 190 the hazard is constant. A share of the remaining persons then has the event
+   * within a few days of day 265, in the last interval of the model.
+   */
+  @ParameterizedTest
+  @CsvSource({
+    "table, 0.9, 0.4, 0.4, 1",
+    "table, 1.5, 0, 0.6, 1",
+    "table, 0.1, 0.4, 0.4, 0.75",
+    "newton, 1.5, 0, 0.6, 1"
+  })
+  void coxFitCoversIfOneIntervalHasConcentratedEvents(
+      String kind,
+      double earlyHazard,
+      double earlyLogRatio,
+      double lateLogRatio,
+      double lateRisk,
+      @TempDir Path directory)
+      throws Exception {
+    CompiledQuery query =
+        compileMeasure(
+            "{%s, time: days, event: died, bins: [0, 330]}".formatted(MEASURE_FIELDS.get(kind)), 1);
+    var random = new SplittableRandom(1);
+    var persons = new ArrayList<Person>();
+    var lines = new ArrayList<>(List.of(CSV_HEADER));
+    for (int index = 0; index < TestPopulation.SIZE; index++) {
+      boolean d1 = index % 2 == 1;
+      double days = 190 * random.nextExponential() / earlyHazard / Math.exp(d1 ? earlyLogRatio : 0);
+      if (days >= 190) {
+        double hazard = random.nextExponential() / Math.exp(d1 ? lateLogRatio : 0);
+        days = hazard < -Math.log1p(-lateRisk) / 1.25 ? 265 + 3 * Math.log(hazard) : 400;
+      }
+      persons.add(
+          new Person((long) days, days < 400, d1, random.nextBoolean(), random.nextLong(40, 90)));
+      lines.add("0," + persons.getLast().formatCsv() + ",330");
+    }
+    double expected = fitInR(lines, directory).at("/0/%s/values/0".formatted(kind)).asDouble();
+
+    List<Outcome> outcomes =
+        simulateCohorts(
+            "Cox", query, createPopulation(query, persons::get), List.of(expected), 50_000, 20);
+
+    assertThat(outcomes).allMatch(x -> x.releasedCount == 20).allMatch(Outcome::isNominal);
+  }
+
+  /** All events are early. Half of a rare level has one, so its dispersion exceeds the cohort's. */
+  @ParameterizedTest
+  @ValueSource(strings = {"d1: d1", "d1: d1, age: {value: age, min: 0, max: 90}"})
+  void poissonIntervalAllowsForTheDispersionOfItsLevel(String covariates) {
+    CompiledQuery query =
+        compileMeasure(
+            "{type: poisson_regression, time: days, event: died, max: 365, covariates: {%s}}"
+                .formatted(covariates),
+            5);
+    var random = new SplittableRandom(1);
+    TestPopulation population =
+        createPopulation(
+            query,
+            index -> {
+              boolean d1 = index % 25 == 0;
+              boolean died = index / 25 % (d1 ? 2 : 10) == 0;
+              return new Person(died ? 1 : 365, died, d1, false, random.nextLong(40, 90));
+            });
+    double expected = Math.log((1 + 9 * 365.0) / (1 + 365));
+
+    Coverage coverage =
+        IntStream.range(0, 200)
+            .mapToObj(_ ->
+                population.releaseCell(query, TestPopulation.sampleWeights(50_000, random), random))
+            .map(cell -> Coverage.checkInterval(cell.at("/confidence_intervals/1"), expected))
+            .reduce(Coverage.EMPTY, Coverage::addRuns);
+
+    assertThat(coverage).matches(x -> x.releasedCount() == 200).matches(Coverage::isNominal);
+  }
+
+  /** Half of the persons die on the first day, so the events vary twice as much as Poisson's. */
+  @Test
+  void incidenceCoversIfEventsAreEarly() {
+    CompiledQuery query = compileMeasure("{type: incidence, time: days, event: died, max: 365}", 1);
+    TestPopulation population =
+        createPopulation(
+            query, index -> new Person(index % 2 == 0 ? 1 : 365, index % 2 == 0, false, false, 60));
+    var random = new SplittableRandom(1);
+
+    Coverage coverage =
+        IntStream.range(0, 400)
+            .mapToObj(_ ->
+                population.releaseCell(query, TestPopulation.sampleWeights(10_000, random), random))
+            .map(cell -> Coverage.checkInterval(cell.path("confidence_interval"), 365.25 / 366))
+            .reduce(Coverage.EMPTY, Coverage::addRuns);
+
+    assertThat(coverage).matches(x -> x.releasedCount() == 400).matches(Coverage::isNominal);
   }
 
   private static TestPopulation createPopulation(CompiledQuery query, IntFunction<Person> persons) {

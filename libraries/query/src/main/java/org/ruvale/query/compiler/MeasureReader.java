@@ -12,6 +12,8 @@ import static org.ruvale.query.expression.Expressions.and;
 import static org.ruvale.query.expression.Expressions.clamp;
 import static org.ruvale.query.expression.Expressions.constant;
 import static org.ruvale.query.expression.Expressions.divide;
+import static org.ruvale.query.expression.Expressions.not;
+import static org.ruvale.query.expression.Expressions.or;
 import static org.ruvale.query.expression.Expressions.subtract;
 
 import java.math.BigDecimal;
@@ -20,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.query.expression.Expression;
+import org.ruvale.query.expression.Implications;
 import org.ruvale.query.expression.Interval;
 import org.ruvale.query.measure.BoundedValue;
 import org.ruvale.query.measure.Excess;
@@ -27,6 +30,7 @@ import org.ruvale.query.measure.FollowUp;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.Measure.Model;
 import org.ruvale.query.measure.RegressionTerm;
+import org.ruvale.query.measure.Study;
 import org.ruvale.query.plan.Tabulation;
 import org.ruvale.query.plan.Tabulation.Factor;
 import org.ruvale.query.syntax.DocumentNode;
@@ -56,6 +60,7 @@ final class MeasureReader {
   private final Expression cohort;
   private final int groupCount;
   private final List<Expression> conditions = new ArrayList<>();
+  private Study.@Nullable NullTime nullTime;
 
   /** {@code cohort} is true for every unit that the measure describes. */
   MeasureReader(PersonScope scope, Expression cohort, int groupCount) {
@@ -66,6 +71,11 @@ final class MeasureReader {
 
   List<Expression> getConditions() {
     return conditions;
+  }
+
+  /** Returns null unless the measure has a {@code time} that can be null in the cohort. */
+  Study.@Nullable NullTime getNullTime() {
+    return nullTime;
   }
 
   Measure readMeasure(DocumentNode node) {
@@ -167,14 +177,19 @@ final class MeasureReader {
     SqlValue time = readTime(node);
     BigDecimal max = node.getField("max").readNumber();
     checkArgument(max.signum() > 0, "max must be a positive number of days");
-    Expression observed = SqlOperators.compare("<=", time, SqlValue.ofLiteral(max)).value();
+    // An event at a negative time precedes the follow-up, which has no person time for it.
+    Expression observed =
+        and(
+            SqlOperators.compare(">=", time, SqlValue.ofLiteral(BigDecimal.ZERO)).value(),
+            SqlOperators.compare("<=", time, SqlValue.ofLiteral(max)).value());
     return new Measure.Incidence(bound(time, BigDecimal.ZERO, max), and(readEvent(node), observed));
   }
 
   /** Leaves out the units whose time is before the first edge. */
   private Bins readTimeBins(DocumentNode node) {
     Bins bins = Bins.read(node.getField("bins"), readTime(node));
-    conditions.add(bins.mapBin(bin -> bin >= 0 ? 1 : 0));
+    Expression hasEntered = bins.mapBin(bin -> bin >= 0 ? 1 : 0);
+    conditions.add(nullTime == null ? hasEntered : or(not(nullTime.hasTime()), hasEntered));
     return bins;
   }
 
@@ -190,6 +205,9 @@ final class MeasureReader {
                   + " end of follow-up, as in COALESCE(death_date, '2025-12-31') - diagnosis_date with"
                   + " start_date <= '2025-12-31' in the where of death_date, or exclude the persons"
                   + " without a time in cohort");
+    }
+    if (!Implications.provesImplication(cohort, time.present())) {
+      nullTime = new Study.NullTime(time.present(), readEvent(measure));
     }
     return time;
   }

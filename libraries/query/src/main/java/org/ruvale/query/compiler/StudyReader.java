@@ -73,12 +73,17 @@ final class StudyReader {
       var reader = new MeasureReader(scope, cohort, groupCount);
       Measure measure = Errors.locate(node, () -> reader.readMeasure(node));
       var conditions = new ArrayList<>(reader.getConditions());
+      Study.NullTime nullTime = reader.getNullTime();
       if (nodes.size() == 1 && attrition.isEmpty()) {
+        if (nullTime != null) {
+          // The filter keeps the units with a null time, so that they can be counted.
+          conditions.removeIf(nullTime.hasTime()::equals);
+        }
         filters.addAll(conditions);
         conditions.clear();
       }
       conditions.removeIf(condition -> Implications.provesImplication(cohort, condition));
-      entries.add(new Study.Entry(name, measure, andAll(conditions)));
+      entries.add(new Study.Entry(name, measure, andAll(conditions), nullTime));
     });
     if (index.filter(IndexDefinition::all).isEmpty()) {
       return new Study(List.copyOf(entries), usesNames, TRUE, cohort, List.copyOf(attrition), null);

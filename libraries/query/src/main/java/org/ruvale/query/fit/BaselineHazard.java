@@ -18,6 +18,7 @@ import org.ruvale.query.measure.FollowUp;
  * @param tieBias see {@link BinningBias#estimateTieBias}
  * @param unexplainedDrift the variance of the risk set's log size within periods, relative to that
  *     between them; both are over the events
+ * @param logSizeVariance the whole variance of that log size
  * @param shapeBias the covariance of that log size with the log hazard within intervals, summed
  *     over the events
  */
@@ -26,7 +27,9 @@ record BaselineHazard(
     List<Integer> periodStarts,
     double tieBias,
     double unexplainedDrift,
-    double shapeBias) {
+    double logSizeVariance,
+    double shapeBias,
+    OrderingBias orderingBias) {
   /** Events times epsilon from which a fit affords one more period. */
   private static final List<Double> SIGNALS_OF_FURTHER_PERIODS =
       List.of(1e3, 2e4, 5e4, 1e5, 2e5, 5e5, 1e6);
@@ -48,7 +51,7 @@ record BaselineHazard(
 
   /** Returns a hazard of 1 in each time step. */
   static BaselineHazard createConstant(List<Long> widths) {
-    return new BaselineHazard(Doubles.toArray(widths), List.of(0), 0, 0, 0);
+    return new BaselineHazard(Doubles.toArray(widths), List.of(0), 0, 0, 0, 0, OrderingBias.NONE);
   }
 
   /**
@@ -66,6 +69,7 @@ record BaselineHazard(
     double[] hazards = new double[events.length];
     double[] logSizes = new double[events.length];
     double[] losses = new double[events.length];
+    double[] entrants = new double[events.length];
     for (int interval = 0; interval < events.length; interval++) {
       double later = (double) Arrays.stream(counts, 2 * interval + 2, counts.length).sum();
       // A unit that is censored in an interval of one step is at risk in all of it.
@@ -75,6 +79,7 @@ record BaselineHazard(
           MIN_RISK_SET_DEVIATIONS * noiseDeviation * Math.sqrt(counts.length - 2.0 * interval);
       double size = Math.max(Math.max(1, meanAtRisk), Math.max(minimum, events[interval] / 2));
       hazards[interval] = events[interval] / size;
+      entrants[interval] = Math.max(minimum, later + counts[2 * interval] + events[interval]);
       logSizes[interval] = StrictMath.log(size);
       losses[interval] =
           widths.get(interval) > FollowUp.COX_STEP_DIVISOR
@@ -93,7 +98,9 @@ record BaselineHazard(
         periods.squares
             / Math.max(
                 Double.MIN_NORMAL, Math.max(periods.squares, totalSquares - periods.squares)),
-        estimateShapeBias(widths, hazards, events, losses));
+        totalSquares / Arrays.stream(events).sum(),
+        estimateShapeBias(widths, hazards, events, losses),
+        OrderingBias.estimateBias(widths, events, entrants, hazards));
   }
 
   /** {@code losses} are the changes of the risk set's log size within each interval. */

@@ -56,6 +56,9 @@ final class FitSummary {
   /** From this noise variance on, the information does not show a correlation with time. */
   private static final double HIDDEN_CORRELATION_VARIANCE = 0.02;
 
+  /** The assumed variance of a period's parameter; a noisier score leaves most of it unfitted. */
+  private static final double PERIOD_VARIANCE = 0.015;
+
   private final ModelFit fit;
   private final List<Column> columns;
   private final Information information;
@@ -116,7 +119,10 @@ final class FitSummary {
     double censoringBias =
         (method == FitSchedule.Method.RARE_EVENTS ? 1 : CENSORED_HAZARD_ERROR)
             * Math.max(0, censoredHazard.value() - Math.sqrt(censoredHazard.variance()) / 2);
-    double relativeBias = baseline.tieBias() + estimateAttenuation(slopes, baseline);
+    double relativeBias =
+        baseline.tieBias()
+            + Math.max(
+                estimateAttenuation(slopes, baseline), estimateHiddenAttenuation(slopes, baseline));
     double samplingFactor = dispersion * fit.unitLimit();
     double[] errors =
         IntStream.range(0, columns.size())
@@ -151,12 +157,19 @@ final class FitSummary {
             score.contrasts().get(column).variance()
                 / 2
                 * square(spreads[column] / information.getSumOfSquares(column));
+        double columnFactor = scaleDispersion(dispersion, column, slopes[column]) * fit.unitLimit();
         double variance =
-            computeVariance(direction, 0, samplingFactor, errors)
+            computeVariance(direction, 0, columnFactor, errors)
                     * square(computeWidening(direction, 0, noise))
                 + (method == FitSchedule.Method.EVENT_WEIGHTS
                     ? computeInteractionError(column) / square(width)
                     : 0);
+        variance +=
+            square(
+                baseline
+                    .orderingBias()
+                    .computeAllowance(
+                        coefficient, inverse.getEntry(column, column) / square(width)));
         output[2 * column + 2] = coefficient;
         output[2 * column + 3] =
             Math.max(levelWidenings[column], levelWidenings[getReferenceLevel(column)])
@@ -172,6 +185,19 @@ final class FitSummary {
                       + computeCentreError(chooseRelativeError(method, 0), censoringBias));
     }
     return Arrays.copyOfRange(output, design.showsIntercept() ? 0 : 2, output.length);
+  }
+
+  /**
+   * Returns a column's dispersion. Its excess over 1 is proportional to a unit's expected events,
+   * so a level's is that of the side with the higher risk.
+   */
+  private double scaleDispersion(double dispersion, int column, double slope) {
+    if (columns.get(column).isNumber()) {
+      return dispersion;
+    }
+    double share = information.getMean(column);
+    double ratio = StrictMath.exp(slope);
+    return 1 + (dispersion - 1) * Math.max(1, ratio) / (share * ratio + 1 - share);
   }
 
   /**
@@ -214,9 +240,20 @@ final class FitSummary {
             + square(centreStep) * information.getMarginVariance() / 2
             + square(censoringBias * deviation);
     for (int other = 0; other < columns.size(); other++) {
-      variance += information.getNoiseVariance(column, other) * square(computeChange(other));
+      variance +=
+          information.getNoiseVariance(column, other)
+              * (square(computeChange(other)) + computePeriodError(other));
     }
     return variance;
+  }
+
+  /** Returns the variance that the noise leaves in a period's parameter; 0 for a covariate. */
+  private double computePeriodError(int column) {
+    return columns.get(column).interval() == 0
+        ? 0
+        : score.contrasts().get(column).variance()
+            / 4
+            / square(information.getSumOfSquares(column));
   }
 
   /**
@@ -328,9 +365,7 @@ final class FitSummary {
     for (int period = 1; period < count; period++) {
       int other = first + period - 1;
       weights[period] = information.getTotalWeight() * information.getMean(other);
-      double product = information.getSumOfProducts(column, other);
-      double signal = square(product) - information.getNoiseVariance(other, column);
-      products[period] = Math.copySign(Math.sqrt(Math.max(0, signal)), product);
+      products[period] = information.getSumOfProducts(column, other);
       logRatios[period] = slopes[other] + step.getEntry(other);
       weights[0] -= weights[period];
       products[0] -= products[period];
@@ -387,6 +422,28 @@ final class FitSummary {
         * (baseline.unexplainedDrift() + share)
         * share
         / (1 - share);
+  }
+
+  /**
+   * Returns the allowance for that bias where the noise also hides the periods' parameters. Damped
+   * steps then leave them near 0, so {@link #estimateAttenuation} is smallest where the bias is
+   * largest. As the risk set's log size falls by 1, its mean predictor can change by the
+   * predictor's variance; both factors are measured far more precisely than the periods.
+   */
+  private double estimateHiddenAttenuation(double[] slopes, BaselineHazard baseline) {
+    double predictorSquares = 0;
+    double periodError = 0;
+    for (int column = 0; column < columns.size(); column++) {
+      if (columns.get(column).interval() == 0) {
+        predictorSquares +=
+            square(slopes[column] + step.getEntry(column)) * information.getSumOfSquares(column);
+      }
+      periodError = Math.max(periodError, computePeriodError(column));
+    }
+    double share = predictorSquares / information.getTotalWeight() * baseline.logSizeVariance();
+    return Math.min(MAX_TIME_SHARE, TIME_SHARE_FACTOR * share)
+        * periodError
+        / (periodError + PERIOD_VARIANCE);
   }
 
   private static double square(double value) {

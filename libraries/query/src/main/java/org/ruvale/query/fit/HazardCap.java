@@ -30,7 +30,8 @@ final class HazardCap {
     growthFactor = hasRareEvents ? 2 : 1.25;
     // Frequent events need a higher cap, and a cohort whose noise is negligible affords one.
     // In standard errors, the bias of censoring grows with the cohort.
-    double sizeFactor = Math.clamp(samplingToNoise / 100, 1, 1.75);
+    double sizeFactor =
+        StrictMath.pow(Math.clamp(samplingToNoise / 100, 1, 1.75), design.isCox() ? 1 : 1.5);
     // A Cox model's lower cap offsets the noise of its periods.
     double minimum = design.isCox() ? 0.2 : 0.4;
     double required =

@@ -18,6 +18,12 @@ final class NewtonFit {
   /** The {@link Precision#tolerance} of the last step. */
   private static final double ROUNDING_TOLERANCE = 0.02;
 
+  /** The tolerance falls to this where the noise is smaller, so rounding never dominates it. */
+  private static final double MIN_ROUNDING_TOLERANCE = 2e-4;
+
+  /** The typical noise of a last score at a unit's epsilon of 1, in events. */
+  private static final double SCORE_NOISE_DEVIATION = 50;
+
   /** A step corrects the errors of the one before it, whose tolerance is larger by this factor. */
   private static final double TOLERANCE_RATIO = 8;
 
@@ -67,7 +73,12 @@ final class NewtonFit {
             FitSchedule.create(fit.design(), signal, eventShare, columnCount, correlation);
     schedule = scheduleOfCorrelation.apply(Information.Correlation.NONE);
     long maxRange = columns.stream().mapToLong(Column::range).max().orElseThrow();
-    precision = new Precision(eventCount + nonEventCount, rarerCount, maxRange, ROUNDING_TOLERANCE);
+    double tolerance =
+        Math.clamp(
+            SCORE_NOISE_DEVIATION / (unitEpsilon * Math.sqrt(rarerCount)),
+            MIN_ROUNDING_TOLERANCE,
+            ROUNDING_TOLERANCE);
+    precision = new Precision(eventCount + nonEventCount, rarerCount, maxRange, tolerance);
     double intercept =
         design.isCox()
             ? 0

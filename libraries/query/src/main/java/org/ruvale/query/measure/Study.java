@@ -31,8 +31,23 @@ public record Study(
    * One measure.
    *
    * @param complete false for the tabulated units that the measure leaves out because of a null
+   * @param nullTime null unless the measure has a {@code time} that can be null in the cohort
    */
-  public record Entry(String name, Measure measure, Expression complete) {}
+  public record Entry(
+      String name, Measure measure, Expression complete, @Nullable NullTime nullTime) {
+    /** Returns the condition for a unit of the cohort to add to the measure's own statistics. */
+    public Expression getIncludedCondition() {
+      return nullTime == null ? complete : Expressions.and(complete, nullTime.hasTime);
+    }
+
+    /** Counts the last rows of the measure's section, which are of the units that it leaves out. */
+    public int countExcludedRows() {
+      return (nullTime == null ? 0 : 2) + (complete.equals(Expressions.TRUE) ? 0 : 1);
+    }
+  }
+
+  /** The units without {@code hasTime} are counted by {@code event}, which shows a selection. */
+  public record NullTime(Expression hasTime, Expression event) {}
 
   public record AttritionStep(String name, Expression condition) {}
 

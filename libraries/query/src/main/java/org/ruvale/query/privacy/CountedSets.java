@@ -25,14 +25,14 @@ final class CountedSets {
   private final BitSet completeRows;
   private final Map<Expression, CountedSet> sets = new LinkedHashMap<>();
 
-  private CountedSets(Expression complete, Section section) {
-    this.complete = complete;
+  private CountedSets(Study.Entry entry, Section section) {
+    complete = entry.complete();
     groupRows = section.findGroupRows();
-    completeRows = groupRows.get(0, section.rows().size() - (complete.equals(TRUE) ? 0 : 1));
+    completeRows = groupRows.get(0, section.rows().size() - entry.countExcludedRows());
   }
 
   static List<CountedSet> listSets(Study.Entry entry, Section section) {
-    var builder = new CountedSets(entry.complete(), section);
+    var builder = new CountedSets(entry, section);
     builder.addSet(TRUE, builder.completeRows, MISSING_POINTER);
     switch (entry.measure()) {
       case Measure.Rate rate -> builder.addEventSets(rate.event());

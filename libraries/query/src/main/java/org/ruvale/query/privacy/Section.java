@@ -101,18 +101,25 @@ record Section(
   }
 
   /**
-   * Appends a row and a flag for the units with {@code condition}. It costs no epsilon, provided
-   * that those units add nothing to the other rows.
+   * Appends a row for the units with {@code condition}. It costs no epsilon, provided that those
+   * units add nothing to the other rows.
    */
   Section appendDisjointCount(Expression condition) {
     StatisticVector vector = rows.getFirst().vector;
     var row =
         new Row(vector, LinearForm.UNIT_COUNT.restrictTo(condition).times(vector.sensitivity));
-    List<ThresholdedCount> flag =
-        List.of(ThresholdedCount.ofSum(List.of(rows.size()), vector.sensitivity));
     return new Section(
-        Stream.concat(rows.stream(), Stream.of(row)).toList(),
-        thresholdedCounts,
-        Stream.concat(flags.stream(), Stream.of(flag)).toList());
+        Stream.concat(rows.stream(), Stream.of(row)).toList(), thresholdedCounts, flags);
+  }
+
+  /**
+   * Appends a flag for the sum of the last {@code rowCount} rows of {@link #appendDisjointCount}.
+   */
+  Section flagLastRows(int rowCount) {
+    List<Integer> indexes = MeasureStatistics.listIndexes(rows.size() - rowCount, rows.size());
+    List<ThresholdedCount> flag =
+        List.of(ThresholdedCount.ofSum(indexes, rows.getFirst().vector.sensitivity));
+    return new Section(
+        rows, thresholdedCounts, Stream.concat(flags.stream(), Stream.of(flag)).toList());
   }
 }

@@ -85,11 +85,10 @@ final class StudyStatistics {
       boolean hasFit = entry.measure() instanceof Measure.NewtonRegression;
       double mainShare = hasFit ? getStartShare(entry.measure()) : 1 - excess.getShare();
       Section main = MeasureStatistics.specifyMeasure(entry.measure());
+      Expression included = and(retained, entry.getIncludedCondition());
       Section section =
-          excess.appendRows(main, mainShare).restrictTo(and(retained, entry.complete()));
-      if (!entry.complete().equals(TRUE)) {
-        section = section.appendDisjointCount(and(retained, not(entry.complete())));
-      }
+          appendExcludedCounts(
+              excess.appendRows(main, mainShare).restrictTo(included), entry, retained);
       components.add(
           new Component(
               study.usesNames() ? entry.name() + ": " : "",
@@ -99,7 +98,7 @@ final class StudyStatistics {
               main.rows().size(),
               false,
               entry.measure() instanceof Measure.NewtonRegression regression
-                  ? FitStatistics.createDesign(regression, and(retained, entry.complete()))
+                  ? FitStatistics.createDesign(regression, included)
                   : null,
               entry.measure() instanceof Measure.NewtonRegression regression
                   && regression.usesTable(),
@@ -119,6 +118,30 @@ final class StudyStatistics {
       components.add(Component.createPooled("", specifyTruncation(truncation), TRUNCATION_SHARE));
     }
     return components;
+  }
+
+  /**
+   * Appends the {@link Study.Entry#countExcludedRows} rows: the units with a null time, without and
+   * with the event; and those with any other null. A flag thresholds their sum, if it is shown.
+   */
+  private static Section appendExcludedCounts(
+      Section section, Study.Entry entry, Expression retained) {
+    Section result = section;
+    Expression remaining = retained;
+    Study.NullTime nullTime = entry.nullTime();
+    if (nullTime != null) {
+      Expression lacksTime = and(retained, not(nullTime.hasTime()));
+      result =
+          result
+              .appendDisjointCount(and(lacksTime, not(nullTime.event())))
+              .appendDisjointCount(and(lacksTime, nullTime.event()));
+      remaining = and(retained, nullTime.hasTime());
+    }
+    return entry.complete().equals(TRUE)
+        ? result
+        : result
+            .appendDisjointCount(and(remaining, not(entry.complete())))
+            .flagLastRows(entry.countExcludedRows());
   }
 
   /** Rows and flags: the units that each step excludes first, then those that remain. */

@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
+import org.ruvale.query.measure.Study;
 import org.ruvale.query.measure.Study.AttritionStep;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
@@ -78,11 +79,12 @@ final class CohortTables {
    * Writes the number of units that a null left out. If they are too few, the cell's counts include
    * them, or else the difference from another measure's count would give that number.
    */
-  static void writeMissing(Released released, ObjectNode cell) {
+  static void writeMissing(Study.Entry entry, Released released, ObjectNode cell) {
     BitSet rows = released.part().groupRows();
     long count =
         Math.round(released.countUnits(rows))
-            - Math.round(released.countUnits(rows.get(0, rows.length() - 1)));
+            - Math.round(
+                released.countUnits(rows.get(0, rows.length() - entry.countExcludedRows())));
     if (released.flags().getLast()) {
       cell.put("missing", count);
       return;

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.hipparchus.linear.ArrayRealVector;
 import org.hipparchus.linear.RealVector;
 import org.ruvale.query.fit.BinningBias;
+import org.ruvale.query.fit.OrderingBias;
 import org.ruvale.query.measure.FollowUp;
 import org.ruvale.query.result.GeneralizedLinearModel.Row;
 import org.ruvale.query.result.GeneralizedLinearModel.Solution;
@@ -110,13 +111,33 @@ final class PartialLikelihood {
       Arrays.setAll(biases, i -> biases[i] + riskSet.shift.error * Math.abs(influence.getEntry(i)));
       hazards[interval] = exposure > 0 ? riskSet.events / exposure : 0;
     }
+    double[] events = riskSets.stream().mapToDouble(RiskSet::events).toArray();
     double tieBias =
         BinningBias.estimateTieBias(
-            followUp.widths().stream().mapToDouble(x -> x).toArray(),
-            hazards,
-            riskSets.stream().mapToDouble(RiskSet::events).toArray());
-    Arrays.setAll(biases, i -> biases[i] + tieBias * Math.abs(coefficients[i]));
+            followUp.widths().stream().mapToDouble(x -> x).toArray(), hazards, events);
+    OrderingBias ordering =
+        OrderingBias.estimateBias(followUp.widths(), events, countEntrants(), hazards);
+    Arrays.setAll(
+        biases,
+        i ->
+            Math.hypot(
+                biases[i] + tieBias * Math.abs(coefficients[i]),
+                ordering.computeAllowance(
+                    coefficients[i], solution.inverseInformation().getEntry(i, i))));
     return biases;
+  }
+
+  /** Returns the units at risk at the start of each interval. */
+  private double[] countEntrants() {
+    double[] entrants = new double[intervalCount];
+    double count = 0;
+    for (int interval = intervalCount - 1; interval >= 0; interval--) {
+      for (Row row : listRows(interval)) {
+        count += row.cell().countUnits(0) + row.cell().countUnits(1);
+      }
+      entrants[interval] = count;
+    }
+    return entrants;
   }
 
   private List<RiskSet> listRiskSets(double[] coefficients) {

@@ -278,7 +278,13 @@ final class PatternEstimator {
                     .multiply(inverse)
                     .scalarMultiply(noise));
     for (int index = 1; index <= columns.size(); index++) {
-      covariance.addToEntry(index, index, biases[index] * biases[index]);
+      double excessDispersion =
+          Math.max(0, estimateDispersion(columns.get(index - 1)) - dispersion);
+      covariance.addToEntry(
+          index,
+          index,
+          biases[index] * biases[index]
+              + excessDispersion * released.getDesignEffect() * inverse.getEntry(index, index));
     }
     RealMatrix widening = new DiagonalMatrix(listSelectionWidenings(columns));
     RealMatrix jacobian = createRealIdentityMatrix(1 + columns.size());
@@ -308,6 +314,18 @@ final class PatternEstimator {
         Arrays.stream(listReleasableIndexes(columns))
             .map(i -> isStable.test(i) ? i : -1)
             .toArray());
+  }
+
+  /** Returns the larger dispersion of a Poisson model's level and of its reference, or else 1. */
+  private double estimateDispersion(Column column) {
+    if (measure.model() != Model.POISSON || column.level == NUMBER) {
+      return 1;
+    }
+    return IntStream.of(0, column.level)
+        .mapToObj(level -> keptCells.stream().filter(x -> x.levels()[column.term] == level))
+        .mapToDouble(members -> PatternTable.estimateDispersion(members.toList()))
+        .max()
+        .orElseThrow();
   }
 
   /**

@@ -35,6 +35,9 @@ final class RegressionClamping {
   /** The distance of a number's mean from its farther bound, relative to its range, if unknown. */
   private static final double ASSUMED_DISTANCE = 0.75;
 
+  /** The effect of half of a number's range, in {@link Fit#outcomeScale}s, if it is not shown. */
+  private static final double ASSUMED_EFFECT = 1;
+
   /**
    * A column of the design other than the intercept, in its own unit.
    *
@@ -158,7 +161,9 @@ final class RegressionClamping {
     if (ownColumn < fit.columns.size()) {
       JsonNode coefficient = cell.get("coefficients").get(firstColumn + ownColumn);
       if (coefficient.isNull()) {
-        residualSum = bound.isCertain() ? Double.POSITIVE_INFINITY : 0;
+        double slope = 2 * ASSUMED_EFFECT * fit.outcomeScale / fit.columns.get(ownColumn).range;
+        residualSum *=
+            bound.isCertain() ? Double.POSITIVE_INFINITY : slope * fit.unitWeight.applyAsDouble(0);
       } else {
         double slope = coefficient.asDouble();
         double error = getStandardError(firstColumn + ownColumn);

@@ -176,7 +176,10 @@ public final class ResultBuilder {
         estimator.accept(released, cell);
       }
       if (!cell.get("suppressed").asBoolean() && !entry.complete().equals(TRUE)) {
-        CohortTables.writeMissing(released, cell);
+        CohortTables.writeMissing(entry, released, cell);
+      }
+      if (!cell.get("suppressed").asBoolean()) {
+        NullTimeSelection.adjustCell(entry, released, cell);
       }
     }
     // The text depends on the query alone: which threshold failed never leaves the circuit.

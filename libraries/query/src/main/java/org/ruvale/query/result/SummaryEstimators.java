@@ -20,6 +20,9 @@ final class SummaryEstimators {
   /** A stratum counts fully towards a standardized rate's threshold from this relative weight. */
   private static final double MIN_RELATIVE_UNIT_WEIGHT = 0.1;
 
+  /** With a higher bound, most units have the event, and their own times offset its variance. */
+  private static final double MAX_DISPERSION = 4;
+
   private SummaryEstimators() {}
 
   static void writeRate(Released released, ObjectNode cell) {
@@ -120,7 +123,9 @@ final class SummaryEstimators {
     return released.combineStatistics(coefficients);
   }
 
-  /** A Poisson interval on the logarithmic scale, with the noise of events and time. */
+  /**
+   * An overdispersed Poisson interval on the logarithmic scale, with the noise of events and time.
+   */
   static void writeIncidence(BoundedValue days, Released released, ObjectNode cell) {
     long events = released.values()[1];
     long count = released.values()[0] + events;
@@ -144,11 +149,26 @@ final class SummaryEstimators {
     double noise =
         released.propagateNoise(
             -yearsPerUnit / years, 1.0 / events - yearsPerUnit / years, yearsPerStatistic / years);
-    double factor =
-        StrictMath.exp(computeHalfWidth((double) released.getDesignEffect() / events, noise));
     double rate = events / years;
+    double maxYears = (days.offset() + days.range()) * days.getStepSize() / DAYS_PER_YEAR;
+    double dispersion = boundDispersion(rate * maxYears, events, count - events);
+    double factor =
+        StrictMath.exp(computeHalfWidth(dispersion * released.getDesignEffect() / events, noise));
     cell.set("rate", formatNumber(rate));
     double lowestRate = released.getLowestPlausibleCount(1) / years;
     cell.set("confidence_interval", formatNumbers(lowestRate / factor, rate * factor));
+  }
+
+  /**
+   * Returns the variance of the events minus the rate times the person time, relative to a Poisson
+   * count's. The times of the events are not released, so this is the worst case: all events are at
+   * time 0, and the censored times are exponential or, if that gives less, as unequal as {@code
+   * max} allows.
+   *
+   * @param maxHazard the rate times {@code max}
+   */
+  private static double boundDispersion(double maxHazard, long events, long nonEvents) {
+    double excess = Math.min(maxHazard, 2.0 * events / Math.max(1, nonEvents));
+    return Math.min(MAX_DISPERSION, 1 + excess);
   }
 }

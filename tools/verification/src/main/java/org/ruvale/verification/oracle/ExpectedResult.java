@@ -22,9 +22,13 @@ public final class ExpectedResult {
   private final DifferenceCheck differences;
 
   /** One measure's strata, and the JSON pointer to its cells. */
-  record Table(String pointer, Measure measure, Map<List<String>, List<Stratum>> groups) {
-    Table(String pointer, Measure measure, List<Stratum> strata) {
-      this(pointer, measure, strata.stream().collect(groupingBy(Stratum::group)));
+  record Table(
+      String pointer,
+      Measure measure,
+      Map<List<String>, List<Stratum>> groups,
+      NullTimeCheck nullTimes) {
+    Table(String pointer, Measure measure, List<Stratum> strata, NullTimeCheck nullTimes) {
+      this(pointer, measure, strata.stream().collect(groupingBy(Stratum::group)), nullTimes);
     }
   }
 
@@ -129,7 +133,9 @@ public final class ExpectedResult {
       if (!listedGroups.add(labels)) {
         check.reportMismatch("is listed twice");
       }
-      table.measure.checkCell(check, new Strata(groups.getOrDefault(labels, List.of())));
+      table.measure.checkCell(
+          table.nullTimes.checkReason(check, labels),
+          new Strata(groups.getOrDefault(labels, List.of())));
     }
     for (List<String> labels : groups.keySet()) {
       if (!listedGroups.contains(labels)) {

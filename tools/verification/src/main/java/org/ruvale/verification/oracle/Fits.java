@@ -49,6 +49,18 @@ final class Fits {
     }
   }
 
+  /** Expects each coefficient to within {@code tolerance} standard errors. */
+  static void checkCoefficients(
+      CellCheck cell, RealVector coefficients, RealMatrix covariance, double tolerance) {
+    for (int index = 0; index < coefficients.getDimension(); index++) {
+      double standardError =
+          Math.sqrt(cell.noise().unitLimit() * covariance.getEntry(index, index));
+      cell.getField("coefficients")
+          .getElement(index)
+          .expectEstimate(coefficients.getEntry(index), tolerance * standardError);
+    }
+  }
+
   /**
    * Expects coefficients and standard errors to within {@code tolerance} standard errors. A
    * person's units count as fully correlated.
@@ -63,12 +75,10 @@ final class Fits {
       double maxDispersion,
       double maxRelativeBias,
       double tolerance) {
+    checkCoefficients(cell, coefficients, covariance, tolerance);
     for (int index = 0; index < coefficients.getDimension(); index++) {
       double standardError =
           Math.sqrt(cell.noise().unitLimit() * covariance.getEntry(index, index));
-      cell.getField("coefficients")
-          .getElement(index)
-          .expectEstimate(coefficients.getEntry(index), tolerance * standardError);
       cell.getField("standard_errors")
           .getElement(index)
           .expectRange(

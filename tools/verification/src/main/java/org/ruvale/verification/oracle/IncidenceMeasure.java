@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import tools.jackson.databind.JsonNode;
 
-/** {@code {type: incidence}}: follow-up ends at {@code maxDays}, and later events do not count. */
+/** {@code {type: incidence}}: only the events from 0 to {@code maxDays} count. */
 record IncidenceMeasure(String time, String event, BigDecimal maxDays) implements Measure {
   private static final double EPSILON_DIVISOR = 4;
   private static final double DAYS_PER_YEAR = 365.25;
@@ -19,7 +19,7 @@ record IncidenceMeasure(String time, String event, BigDecimal maxDays) implement
 
   @Override
   public List<String> listKeys() {
-    return List.of(event + " AND " + time + " <= " + maxDays.toPlainString());
+    return List.of(event + " AND " + time + " BETWEEN 0 AND " + maxDays.toPlainString());
   }
 
   @Override

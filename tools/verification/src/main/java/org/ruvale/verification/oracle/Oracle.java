@@ -170,7 +170,13 @@ public final class Oracle implements AutoCloseable {
       QueryTranslator translator =
           createTranslator(
               AttritionCheck.applySteps(query, Integer.MAX_VALUE).set("measure", measure));
-      tables.add(new Table(pointer, translator.getMeasure(), getStrata.apply(translator)));
+      NullTimeCheck nullTimes =
+          NullTimeCheck.create(
+              measure,
+              translator.getExpressions(),
+              x -> getStrata.apply(translator.withMeasure(x)));
+      tables.add(
+          new Table(pointer, translator.getMeasure(), getStrata.apply(translator), nullTimes));
     });
     AttritionCheck attrition =
         AttritionCheck.create(query, x -> getStrata.apply(createTranslator(x)));

@@ -29,7 +29,19 @@ record PatternRegressionMeasure(
   private static final double MAX_POISSON_DISPERSION = 10;
 
   /** The standard errors by which grouped times may move a Cox estimate in one sample. */
-  private static final double MAX_GROUPING_ERROR = 0.35;
+  private static final double MAX_GROUPING_ERROR = 0.05;
+
+  /** Their systematic error on generated records, relative to the coefficient. */
+  private static final double MAX_GROUPING_BIAS = 0.02;
+
+  /** The standard errors by which another model's estimate may differ from the exact one. */
+  private static final double TOLERANCE = 1e-3;
+
+  /** The same where numbers are rounded, or a large cohort exhausts the fixed point's bits. */
+  private static final double ROUNDED_TOLERANCE = 0.05;
+
+  private static final double MAX_UNROUNDED_MAGNITUDE = 100;
+  private static final long MAX_UNROUNDED_UNIT_COUNT = 100_000;
 
   /** The most that a Cox model's error allows for grouped times, relative to the coefficient. */
   private static final double MAX_BINNING_BIAS = 0.25;
@@ -59,7 +71,7 @@ record PatternRegressionMeasure(
               .formatted(
                   Measure.translateEvent(definition, expressions),
                   time,
-                  isCox ? "<" : "<=",
+                  isCox ? "<" : "BETWEEN 0 AND",
                   bins.edges().getLast().toPlainString());
     }
     var terms = new ArrayList<>(Term.createCovariates(definition, expressions));
@@ -168,20 +180,22 @@ record PatternRegressionMeasure(
       double maxDispersion =
           maxWidening * maxWidening * (bins == null ? 1 : MAX_POISSON_DISPERSION);
       Fits.checkEstimates(cell, expected, covariance, maxDispersion, 0, getTolerance(columns));
+      if (cell.readNumber("count") <= MAX_UNROUNDED_UNIT_COUNT
+          && terms.stream().allMatch(term -> term.magnitude() <= MAX_UNROUNDED_MAGNITUDE)) {
+        Fits.checkCoefficients(cell, expected, covariance, TOLERANCE);
+      }
       return;
     }
-    // What a standard error has beyond the sampling error must cover the distance from the truth.
     for (int index = 0; index < expected.getDimension(); index++) {
       double error = Math.sqrt(cell.noise().unitLimit() * covariance.getEntry(index, index));
       double coefficient = expected.getEntry(index);
       CellCheck releasedError = cell.getField("standard_errors").getElement(index);
       releasedError.expectRange(
           0.9 * error, maxWidening * Math.hypot(2 * error, MAX_BINNING_BIAS * coefficient));
-      double allowance =
-          Math.sqrt(Math.max(0, Math.pow(releasedError.node().asDouble(0), 2) - error * error));
       cell.getField("coefficients")
           .getElement(index)
-          .expectEstimate(coefficient, MAX_GROUPING_ERROR * error + 1.96 * allowance);
+          .expectEstimate(
+              coefficient, MAX_GROUPING_ERROR * error + MAX_GROUPING_BIAS * Math.abs(coefficient));
     }
   }
 
@@ -214,8 +228,8 @@ record PatternRegressionMeasure(
       patternCount *= DesignColumn.listLevels(keyIndex, columns).size();
     }
     return patternCount > (bins == null ? 512 : 1_024) || terms.stream().anyMatch(Term::numeric)
-        ? 0.05
-        : 1e-3;
+        ? ROUNDED_TOLERANCE
+        : TOLERANCE;
   }
 
   private long countSupport(Strata strata) {

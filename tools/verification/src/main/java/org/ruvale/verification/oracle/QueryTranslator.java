@@ -38,6 +38,10 @@ final class QueryTranslator {
     return new QueryTranslator(query, expressions, newMeasure);
   }
 
+  ExpressionTranslator getExpressions() {
+    return expressions;
+  }
+
   Measure getMeasure() {
     return measure;
   }
