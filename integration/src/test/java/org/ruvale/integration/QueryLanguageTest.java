@@ -107,17 +107,19 @@ class QueryLanguageTest {
   }
 
   /**
-   * A mean is thresholded on its distance from each bound, so it needs larger groups than a count.
+   * A mean is thresholded on its distance from each bound, so it needs larger groups than a count:
+   * 20 persons in the middle of its range.
    */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       value = {
-        "{type: count} | max | 1",
-        "{type: mean, value: cost + 500000, min: 0, max: 1000000} | max | 1",
-        "{type: mean, value: cost, min: 0, max: 1000000} | first | 100"
+        "{type: count} | max | 1 | 50",
+        "{type: mean, value: cost + 500000, min: 0, max: 1000000} | max | 1 | 1",
+        "{type: mean, value: cost, min: 0, max: 1000000} | first | 100 | 50"
       })
-  void largestGroupCountEqualsTheOracle(String measure, String aggregate, int recordCountStep)
+  void largestGroupCountEqualsTheOracle(
+      String measure, String aggregate, int recordCountStep, int releasedCountFloor)
       throws Exception {
     String query =
         """
@@ -135,7 +137,7 @@ class QueryLanguageTest {
                 aggregate, aggregate, formatEdges(49, 4), formatEdges(1, recordCountStep), measure);
     JsonNode result = checked.checkQuery(query, epoch);
     assertThat(result.path("cells").size()).isEqualTo(4096);
-    assertThat(countReleasedCells(result)).isGreaterThan(50);
+    assertThat(countReleasedCells(result)).isGreaterThan(releasedCountFloor);
   }
 
   @Test

@@ -277,14 +277,15 @@ class OracleTest {
   void nullStandardDeviationNeedsATrueReason(String max, String reason, boolean isExpected)
       throws IOException {
     addNumberedPersons();
-    String query = "{%s, measure: {type: mean, value: bmi, min: 10, max: %s}, epsilon: 1e15}";
+    String query =
+        "{%s, measure: {type: mean, value: bmi, min: 10, max: %s}, epsilon: 1e15}"
+            .formatted(BMI_VARIABLE, max);
     String cell =
-        "'count': 500, 'standard_deviation': null, 'note': 'standard_deviation is null: %s'";
+        "'count': 500, 'standard_deviation': null, 'note': 'standard_deviation is null: %s'"
+            .formatted(reason);
 
     assertThat(
-            listMismatches(
-                    query.formatted(BMI_VARIABLE, max), formatResult(2, cell.formatted(reason)))
-                .stream()
+            listMismatches(query, formatResult(2, cell)).stream()
                 .noneMatch(x -> x.contains("standard_deviation")))
         .isEqualTo(isExpected);
   }
