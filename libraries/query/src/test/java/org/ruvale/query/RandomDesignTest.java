@@ -271,6 +271,72 @@ class RandomDesignTest {
         .allMatch(Coverage::isNominal);
   }
 
+  /** One man in 250 has the highest cost, and no woman. */
+  @Test
+  void linearFitCoversBesideAFewExtremeOutcomes() {
+    List<PlaintextRecord> records =
+        createRecords(
+            new SplittableRandom(1),
+            x -> {
+              long sex = x.nextLong(2);
+              boolean isExtreme = sex == 1 && x.nextInt(250) == 0;
+              return Map.of("sex", sex, "cost", isExtreme ? 1_000_000L : x.nextLong(4000, 6000));
+            });
+    double expected =
+        computeMean(records.stream().filter(x -> x.values().get("sex") == 1))
+            - computeMean(records.stream().filter(x -> x.values().get("sex") == 0));
+
+    assertThat(
+            simulateCohorts(
+                compileMeasure(
+                    "{type: linear_regression, outcome: {value: cost, min: 0, max: 8000},"
+                        + " covariates: {male: male}}",
+                    1),
+                records,
+                new int[] {5_000, 20_000},
+                "/confidence_intervals/1",
+                expected))
+        .allMatch(x -> x.releasedCount() > RUN_COUNT * 9 / 10)
+        .allMatch(Coverage::isNominal);
+  }
+
+  /** The extreme costs have an average outcome, so they determine the slope without bounds. */
+  @ExpectedToFail(
+      value = "The noise hides a few values of a covariate far above max",
+      withExceptions = AssertionError.class)
+  @Test
+  void linearFitCoversBesideAFewExtremeCovariateValues() {
+    List<PlaintextRecord> records =
+        createRecords(
+            new SplittableRandom(1),
+            x -> {
+              long cost = x.nextLong(8000);
+              long pressure = 100 + cost / 100 + x.nextLong(10);
+              return Map.of(
+                  "cost", x.nextInt(1000) == 0 ? 1_000_000L : cost, "systolic_bp", pressure);
+            });
+    double meanCost = computeMean(records.stream());
+    double sumOfProducts = 0;
+    double sumOfSquares = 0;
+    for (PlaintextRecord record : records) {
+      double deviation = record.values().get("cost") - meanCost;
+      sumOfProducts += deviation * record.values().get("systolic_bp");
+      sumOfSquares += deviation * deviation;
+    }
+
+    assertThat(
+            simulateCohorts(
+                compileMeasure(
+                    "{type: linear_regression, outcome: {value: pressure, min: 80, max: 200},"
+                        + " covariates: {cost: {value: cost, min: 0, max: 8000}}}",
+                    1),
+                records,
+                new int[] {20_000},
+                "/confidence_intervals/1",
+                sumOfProducts / sumOfSquares))
+        .allMatch(Coverage::isNominal);
+  }
+
   private static List<PlaintextRecord> createRecords(
       SplittableRandom random, Function<SplittableRandom, Map<String, Long>> createValues) {
     return Stream.generate(

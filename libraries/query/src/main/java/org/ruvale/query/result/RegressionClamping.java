@@ -73,6 +73,11 @@ final class RegressionClamping {
   private final double[] biases;
 
   private final double[] hiddenVariances;
+
+  /** For each coefficient, the allowance for a linear outcome's {@link ExcessBound#outlierSum}. */
+  private final double[] outlierBiases;
+
+  private String outlierCause = "";
   private String cause = "";
   private double largestShift;
 
@@ -81,6 +86,7 @@ final class RegressionClamping {
     this.cell = cell;
     biases = new double[cell.get("coefficients").size()];
     hiddenVariances = new double[biases.length];
+    outlierBiases = new double[biases.length];
     firstColumn = biases.length - fit.columns.size();
   }
 
@@ -175,6 +181,10 @@ final class RegressionClamping {
       largestShift = residualSum;
       cause = bound.describeCause("values of '" + name + "'");
     }
+    double outlierSum = ownColumn < fit.columns.size() ? 0 : bound.outlierSum();
+    if (outlierSum > 0) {
+      outlierCause = bound.describeCause("values of '" + name + "'");
+    }
     double influenceSum = 0;
     double maxRelativeInfluence = 0;
     for (int index = 0; index < fit.columns.size(); index++) {
@@ -183,6 +193,7 @@ final class RegressionClamping {
           column.getInfluence()
               + (index == ownColumn ? column.inverseInformation * bound.excess().cap() : 0);
       addAllowance(firstColumn + index, influence * residualSum, bound);
+      outlierBiases[firstColumn + index] += influence * outlierSum;
       influenceSum += influence * column.meanMagnitude;
       if (influence > 0) {
         maxRelativeInfluence =
@@ -193,6 +204,7 @@ final class RegressionClamping {
       // The intercept moves with the other coefficients, but by no more standard errors than they.
       double influence = Math.min(influenceSum, maxRelativeInfluence * getStandardError(0));
       addAllowance(0, (1 / fit.totalWeight + influence) * residualSum, bound);
+      outlierBiases[0] += (1 / fit.totalWeight + influence) * outlierSum;
     }
   }
 
@@ -215,6 +227,7 @@ final class RegressionClamping {
   /** The intercept comes last, as it is withheld with any other coefficient. */
   private void writeIntervals() {
     boolean withholdsAny = false;
+    boolean isDominatedByOutliers = false;
     for (int index = biases.length - 1; index >= 0; index--) {
       if (cell.get("coefficients").get(index).isNull()) {
         continue;
@@ -222,6 +235,8 @@ final class RegressionClamping {
       double value = cell.get("coefficients").get(index).asDouble();
       double error = NORMAL_QUANTILE * getStandardError(index);
       double halfWidth = Math.sqrt(error * error + hiddenVariances[index]) + biases[index];
+      isDominatedByOutliers |= outlierBiases[index] > halfWidth;
+      halfWidth += outlierBiases[index];
       boolean isBiased =
           index < firstColumn
               ? withholdsAny
@@ -244,6 +259,12 @@ final class RegressionClamping {
           "warning", cell.has("warning") ? reason + "; " + cell.get("warning").asString() : reason);
     } else if (!cause.isEmpty()) {
       Estimates.appendNote(cell, "confidence_intervals are widened, as there are " + cause);
+    } else if (isDominatedByOutliers) {
+      Estimates.appendNote(
+          cell,
+          "most of confidence_intervals allows for a few undetectable "
+              + outlierCause
+              + ", or winsorize");
     }
   }
 
