@@ -2,7 +2,7 @@
 
 **Found by.** The independent test of the clients.
 
-**Symptom.** 300 patients named `Unknown Unknown` with the birth date 1980-01-01 all had the age 45, without a note.
+**Symptom.** 300 patients named `Unknown Unknown` with the birth date 1980-01-01 all had the age 45, without a note. On 1 January, distinct names did not help.
 
 **Cause.** The counts took names and dates as linkage normalizes them: a placeholder name drops both, and 1 January is a bare year.
 
