@@ -10,4 +10,4 @@
 
 **Test.** `DebitVerifierTest`.
 
-**Cost.** Each query that still reaches that worker loses 10 s. The worker stays ready.
+**Cost.** Each query that still reaches that worker loses 10 s, until it [reports the disk](bug-hung-worker-stalls-standby-site.md).

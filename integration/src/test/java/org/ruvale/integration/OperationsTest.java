@@ -1,17 +1,21 @@
 package org.ruvale.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.integration.CommandResult.runSuccessfully;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.io.RandomAccessFile;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -20,6 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.HttpsClients;
 import org.ruvale.client.Profile;
+import org.ruvale.client.QueryOptions;
 import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.NodeState;
@@ -219,6 +224,52 @@ class OperationsTest {
               authority.issueCertificate(request, CertificateAuthority.DEFAULT_VALIDITY)));
       node.kill();
       cluster.startNodes("linker-3");
+    }
+  }
+
+  @Test
+  void nodeOfEveryRoleReportsADiskThatHangs() throws Exception {
+    List<NodeProcess> nodes =
+        Stream.of("control-1", "gateway-1", "shuffler-1", "linker-1", "aggregator-a-1", "south-1")
+            .map(cluster.local::getNode)
+            .toList();
+    // A write to a named pipe blocks until the pipe has a reader.
+    Path pipe = cluster.directory.resolve("pipe");
+    CommandResult.runProgram(new ProcessBuilder("mkfifo", pipe.toString()));
+    for (NodeProcess node : nodes) {
+      Path link =
+          Files.createSymbolicLink(cluster.directory.resolve("link"), pipe.toAbsolutePath());
+      Files.move(link, getProbeFile(node), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    try {
+      waitForState(nodes, "disk_stalled");
+      assertThatThrownBy(() ->
+              researcher.runQuery(
+                  QUERY.replace("epsilon: 1", "epsilon: 0.125"),
+                  QueryOptions.DEFAULT.withTimeout(Duration.ofSeconds(3)),
+                  _ -> {}))
+          .hasMessageContaining("aggregator_unavailable");
+    } finally {
+      for (NodeProcess node : nodes) {
+        Files.delete(getProbeFile(node));
+      }
+      try (var _ = new RandomAccessFile(pipe.toFile(), "rw")) {
+        waitForState(nodes, "ready");
+      }
+    }
+  }
+
+  private static Path getProbeFile(NodeProcess node) {
+    return node.getDirectory().getDataDirectory().resolve("probe");
+  }
+
+  private static void waitForState(List<NodeProcess> nodes, String state) throws Exception {
+    for (NodeProcess node : nodes) {
+      TestCluster.waitUntil(
+          node.getDescriptor().name() + " is " + state,
+          TIMEOUT,
+          () -> NodeState.fetch(node).state().equals(state));
     }
   }
 

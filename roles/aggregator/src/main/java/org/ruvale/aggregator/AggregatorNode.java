@@ -143,7 +143,7 @@ public final class AggregatorNode implements RoleServer {
     // Gateways ask ten times a second, so the warm-up also starts during a network's first load.
     boolean loaded = follower.getLoadedEpoch() >= 0 && standby.hasCaughtUp();
     control.findState().ifPresent(warmUp::startIfNeeded);
-    return loaded && warmUp.checkReadiness();
+    return loaded && !context.getDiskProbe().isStalled() && warmUp.checkReadiness();
   }
 
   @Override

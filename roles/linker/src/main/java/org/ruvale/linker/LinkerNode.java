@@ -13,7 +13,6 @@ import org.ruvale.linker.shard.ShardStore;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.mix.TransportCipher;
-import org.ruvale.protocol.node.DiskProbe;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.node.RoleServer;
 import org.ruvale.protocol.rpc.AccessPolicy;
@@ -58,7 +57,6 @@ public final class LinkerNode implements RoleServer {
   @Override
   public void start() throws IOException {
     store.loadShards();
-    var _ = DiskProbe.startProbe(context);
     LinkWorker worker =
         new LinkWorker(
             context.getSettings(Settings.DEFAULT).workerCount(),

@@ -15,7 +15,6 @@ import java.util.Optional;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.Restores;
-import org.ruvale.protocol.node.DiskProbe;
 import org.ruvale.protocol.node.Loops;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.node.RoleServer;
@@ -93,7 +92,7 @@ public final class ShufflerNode implements RoleServer {
     LedgerTasks.registerHandlers(files);
     SegmentTasks.registerHandlers(files);
     fileReconciler = new FileReconciler(context, new CiphertextTasks(files, sites));
-    leaseManager = new LeaseManager(context, DiskProbe.startProbe(node));
+    leaseManager = new LeaseManager(context, node.getDiskProbe());
     pool.registerHandler(ShufflerTaskServiceGrpc.getGetReportMethod(), this::createReport);
   }
 

@@ -29,10 +29,12 @@ public final class DiskProbe {
     this.ticker = ticker;
   }
 
-  /** Probes the data directory from now on. While it hangs, peers treat the node as down. */
-  public static DiskProbe startProbe(NodeContext context) {
-    DiskProbe probe = new DiskProbe(context.ticker());
-    context.addHealthCheck("disk_stalled", probe::isStalled);
+  /**
+   * Probes the data directory until the returned thread is interrupted. While it hangs, peers treat
+   * the node as down.
+   */
+  Thread startProbes(NodeContext context) {
+    context.addHealthCheck("disk_stalled", this::isStalled);
     Write write =
         () ->
             Files.write(
@@ -40,11 +42,10 @@ public final class DiskProbe {
                 new byte[1],
                 StandardOpenOption.CREATE,
                 StandardOpenOption.DSYNC);
-    Thread.ofPlatform()
+    return Thread.ofPlatform()
         .name("disk-probe")
         .daemon()
-        .start(Loops.exitOnFailure(() -> probe.repeatProbes(write)));
-    return probe;
+        .start(Loops.exitOnFailure(() -> repeatProbes(write)));
   }
 
   public synchronized boolean isStalled() {

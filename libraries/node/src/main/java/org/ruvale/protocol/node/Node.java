@@ -27,6 +27,7 @@ public final class Node implements AutoCloseable {
   private final FileChannel lockFile;
   private final RoleServer role;
   private final MonitoringServer monitoring;
+  private final Thread diskProbeThread;
   private final ScheduledExecutorService reloader =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("network-reload").daemon().factory());
@@ -53,6 +54,7 @@ public final class Node implements AutoCloseable {
             new AccessPolicy().allow(NodeServiceGrpc.getGetStatusMethod(), Role.values()));
     role.start();
     context.rpcServer().start();
+    diskProbeThread = context.getDiskProbe().startProbes(context);
     monitoring = new MonitoringServer(context, role);
     var _ =
         reloader.scheduleWithFixedDelay(
@@ -118,6 +120,7 @@ public final class Node implements AutoCloseable {
   @Override
   public void close() throws IOException {
     reloader.shutdownNow();
+    diskProbeThread.interrupt();
     monitoring.close();
     context.rpcServer().close();
     role.close();

@@ -40,6 +40,7 @@ public final class NodeContext {
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
   private final NodeHealth health = new NodeHealth(metrics);
+  private final DiskProbe diskProbe = new DiskProbe(Ticker.systemTicker());
 
   NodeContext(Path configFile) {
     this.configFile = configFile.toAbsolutePath();
@@ -62,6 +63,10 @@ public final class NodeContext {
     }
     rpcServer = new RpcServer(getListenAddress(self.rpcPort()), tls);
     channels = new RpcChannels(tls);
+  }
+
+  public DiskProbe getDiskProbe() {
+    return diskProbe;
   }
 
   public NodeDescriptor self() {

@@ -10,6 +10,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.node.DiskProbe;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.rpc.AccessPolicy;
 import org.ruvale.protocol.rpc.Caller;
@@ -31,7 +32,7 @@ public final class StandbyServices {
     context
         .rpcServer()
         .register(
-            new StoreService(store),
+            new StoreService(store, context.getDiskProbe()),
             new AccessPolicy().allow(StandbyStoreServiceGrpc.getStoreRowsMethod(), Role.SITE));
     context
         .rpcServer()
@@ -44,14 +45,19 @@ public final class StandbyServices {
   private static final class StoreService
       extends StandbyStoreServiceGrpc.StandbyStoreServiceImplBase {
     private final StandbyStore store;
+    private final DiskProbe disk;
 
-    StoreService(StandbyStore store) {
+    StoreService(StandbyStore store, DiskProbe disk) {
       this.store = store;
+      this.disk = disk;
     }
 
     @Override
     public void storeRows(
         StandbyStoreRequest request, StreamObserver<StandbyStoreResponse> response) {
+      if (disk.isStalled()) {
+        throw Status.UNAVAILABLE.withDescription("The worker's disk hangs").asRuntimeException();
+      }
       boolean durable = awaitRows(Caller.get().organization(), request);
       response.onNext(StandbyStoreResponse.newBuilder().setDurable(durable).build());
       response.onCompleted();
