@@ -46,6 +46,16 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(counts, {cell["group"]["band"]: cell["count"] for cell in cells})
         self.assertEqual(set(counts), {"=älter", "NA"})
 
+    def test_refuses_weights_whose_labels_would_be_dropped(self):
+        def estimate_rate(weights):
+            standardize = {"by": {"old": "age > 50"}, "weights": weights}
+            measure = {"type": "rate", "event": "age > 70", "standardize": standardize}
+            return self.client.estimate_query({**QUERY, "measure": measure})
+
+        with self.assertRaisesRegex(ruvale.RuvaleError, "weights has an index"):
+            estimate_rate(pd.Series({True: 10, False: 1}))
+        self.assertEqual(estimate_rate(pd.Series([1, 10])), estimate_rate([1, 10]))
+
     def test_reads_a_query_file(self):
         frame = self.client.run_query(EXAMPLES / "readmission.yaml").frame.dropna(subset="rate")
 

@@ -163,7 +163,22 @@ format_query <- function(query) {
   if (is.character(query)) {
     return(paste(query, collapse = "\n"))
   }
+  check_weights(query)
   as.character(jsonlite::toJSON(query, auto_unbox = TRUE, digits = NA))
+}
+
+# JSON drops a vector's names, and the gateway assigns the weights by position.
+check_weights <- function(fields) {
+  weights <- fields[["weights"]]
+  if (is.numeric(weights) && !is.null(names(weights))) {
+    stop(errorCondition(
+      "weights has names, but is read by position; sort it like the strata and use unname()",
+      class = "ruvale_error"
+    ))
+  }
+  for (field in Filter(is.list, fields)) {
+    check_weights(field)
+  }
 }
 
 # jsonlite's own simplification would turn the label "NA" into a missing value.

@@ -28,6 +28,16 @@ stopifnot(
     get_error_classes(run_query(client, modifyList(query, list(epsilon = 1000))))
 )
 
+standardized <- modifyList(query, list(measure = list(
+  type = "rate", event = "age > 70",
+  standardize = list(by = list(old = "age > 50"), weights = c(true = 10, false = 1))
+)))
+stopifnot(
+  grepl("weights has names", tryCatch(estimate_query(client, standardized), error = toString))
+)
+standardized$measure$standardize$weights <- c(1, 10)
+stopifnot(estimate_query(client, standardized)$status == "valid")
+
 query$group_by <- NULL
 query$measure <- list(
   type = "quantiles", value = "age", bins = c(0, 40, 60, 75, 91), probabilities = c(0.25, 0.5)

@@ -216,8 +216,21 @@ def _format_query(query: Query) -> str:
     if isinstance(query, str) and not re.fullmatch(r".*\.(ya?ml|json)", query):
         return query
     if isinstance(query, Mapping):
+        _check_weights(query)
         return json.dumps(query, ensure_ascii=False, default=_convert_value)
     return Path(query).read_text(encoding="utf-8-sig")
+
+
+def _check_weights(fields: Mapping[str, Any]) -> None:
+    """Refuse labelled weights: JSON drops the labels, and the gateway assigns them by position."""
+    weights = fields.get("weights")
+    if isinstance(weights, pd.Series) and not weights.index.equals(pd.RangeIndex(len(weights))):
+        raise RuvaleError(
+            "weights has an index, but is read by position; sort it like the strata, as a list"
+        )
+    for value in fields.values():
+        if isinstance(value, Mapping):
+            _check_weights(value)
 
 
 def _convert_value(value: object) -> object:

@@ -1,10 +1,10 @@
 package org.ruvale.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.integration.CommandResult.runSuccessfully;
 
 import com.google.protobuf.ByteString;
+import io.grpc.Channel;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.RandomAccessFile;
@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -24,7 +25,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.HttpsClients;
 import org.ruvale.client.Profile;
-import org.ruvale.client.QueryOptions;
 import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.NodeState;
@@ -43,6 +43,8 @@ import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.protocol.wire.SiteColumnRequest;
 import org.ruvale.protocol.wire.SiteServiceGrpc;
 import org.ruvale.protocol.wire.SiteShareRequest;
+import org.ruvale.protocol.wire.StandbyStoreRequest;
+import org.ruvale.protocol.wire.StandbyStoreServiceGrpc;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.QueryCompiler;
 import tools.jackson.databind.JsonNode;
@@ -244,12 +246,15 @@ class OperationsTest {
 
     try {
       waitForState(nodes, "disk_stalled");
-      assertThatThrownBy(() ->
-              researcher.runQuery(
-                  QUERY.replace("epsilon: 1", "epsilon: 0.125"),
-                  QueryOptions.DEFAULT.withTimeout(Duration.ofSeconds(3)),
-                  _ -> {}))
-          .hasMessageContaining("aggregator_unavailable");
+      assertThat(
+              callNode(
+                  "south-2",
+                  "aggregator-a-1",
+                  channel ->
+                      StandbyStoreServiceGrpc.newBlockingStub(channel)
+                          .withDeadlineAfter(TIMEOUT)
+                          .storeRows(StandbyStoreRequest.getDefaultInstance())))
+          .isEqualTo(Status.Code.UNAVAILABLE);
     } finally {
       for (NodeProcess node : nodes) {
         Files.delete(getProbeFile(node));
@@ -308,18 +313,25 @@ class OperationsTest {
 
   /** Sends {@code request} to a replica of the site "south", with a worker's certificate. */
   private static Status.Code pullShares(SiteShareRequest.Builder request) {
-    NodeDirectory worker = cluster.local.getNode("aggregator-a-1").getDirectory();
+    return callNode(
+        "aggregator-a-1",
+        "south-1",
+        channel ->
+            SiteServiceGrpc.newBlockingStub(channel)
+                .withDeadlineAfter(TIMEOUT)
+                .pullColumnShares(request.build())
+                .forEachRemaining(_ -> {}));
+  }
+
+  private static Status.Code callNode(String caller, String server, Consumer<Channel> call) {
+    NodeDirectory directory = cluster.local.getNode(caller).getDirectory();
     var identity =
         new TlsIdentity(
-            worker.getCertificateFile(),
-            worker.path().resolve(NodeDirectory.PRIVATE_KEY_FILE),
+            directory.getCertificateFile(),
+            directory.path().resolve(NodeDirectory.PRIVATE_KEY_FILE),
             cluster.local::getNetwork);
     try (RpcChannels channels = new RpcChannels(identity)) {
-      SiteServiceGrpc.newBlockingStub(
-              channels.getChannel(cluster.local.getNetwork().getNode("south-1")))
-          .withDeadlineAfter(TIMEOUT)
-          .pullColumnShares(request.build())
-          .forEachRemaining(_ -> {});
+      call.accept(channels.getChannel(cluster.local.getNetwork().getNode(server)));
       return Status.Code.OK;
     } catch (StatusRuntimeException e) {
       return e.getStatus().getCode();

@@ -85,7 +85,7 @@ class ResearcherClientsTest {
     assertThat(
             runProgram(
                 "python3", "-B", "-m", "unittest", "discover", "-s", CLIENTS + "/python/tests"))
-        .contains("Ran 6 tests")
+        .contains("Ran 7 tests")
         .endsWith("OK\n");
   }
 
