@@ -14,7 +14,7 @@ model 0.35 plus the product's own allowance. Several workloads had been replaced
 | `CoverageTest.estimatesOfThePopulationItselfEqualR` | 0.01% of the width again, which seven fits failed before. Binned measures had 30%: Cox and survival have 0.4% (3% at the end of follow-up), and quantiles 15%. |
 | the oracle, logistic and Poisson | 0.001 standard errors again. 0.05 remains for a number beyond 100, which may be rounded, and for over 100,000 units. |
 | the oracle, Cox | 0.05 standard errors plus 2% of the coefficient from Efron's estimate, whatever the result's own standard error is |
-| ten covariates on 50,000 persons | Every coefficient must be released in every run again. The plain bounds are a second case, compared with R's fit to the unclamped values. |
+| ten covariates on 50,000 persons | Every coefficient must be released in all 200 runs again. A longer run may lose one in each 1,000, as one Cox coefficient did: the noise is unbounded. The plain bounds are a second case, compared with R's fit to the unclamped values. |
 | correlated covariates | The bounds 80 to 200 are back, both winsorized and plain, with the same limits. |
 | survival to day 1,095 | It is back as a second case: each estimate covers, or is null with a reason. |
 | `visits` with plain bounds | `AggregatorTest` and `GatewayApiTest` run it too, and expect a null coefficient that names the bound; on 3,000 dummy persons, an interval that is five times as wide will do. |

@@ -28,11 +28,6 @@ final class NullTimeSelection {
   /** So is one of fewer standard errors. */
   private static final double MIN_BIAS_ERRORS = 0.5;
 
-  private static final String REASON =
-      "the estimate is null, because time is null far more often %s the event, and leaving those"
-          + " persons out biases it; give them an end of follow-up with COALESCE, or exclude them"
-          + " in cohort";
-
   private NullTimeSelection() {}
 
   /** Adjusts a {@code cell} that is not suppressed. */
@@ -73,7 +68,12 @@ final class NullTimeSelection {
     double oddsRatio = nullNonEvents * events / (nullEvents * (count - events));
     if (isMaterial
         && (oddsRatio > MAX_CENSORED_ODDS_RATIO || oddsRatio < 1 / MAX_EVENT_ODDS_RATIO)) {
-      withholdEstimate(entry.measure(), REASON.formatted(oddsRatio > 1 ? "without" : "with"), cell);
+      String reason =
+          "the estimate is null, because time is null far more often "
+              + (oddsRatio > 1 ? "without" : "with")
+              + " the event, and leaving those persons out biases it; give them an end of follow-up"
+              + " with COALESCE, or exclude them in cohort";
+      withholdEstimate(entry.measure(), reason, cell);
     }
   }
 
