@@ -16,6 +16,14 @@ public final class QueryStates {
     return query.getState() == CONTROL_QUERY_RESERVED || query.getState() == CONTROL_QUERY_DEBITED;
   }
 
+  /**
+   * Returns when {@code query} got its position in the history. No earlier entry was submitted
+   * later.
+   */
+  public static long getHistoryTimeMillis(ControlQuery query) {
+    return Math.max(query.getSubmittedAtMillis(), query.getRecoveredAtMillis());
+  }
+
   public static boolean isDebited(ControlQuery query) {
     return query.getState() == CONTROL_QUERY_DEBITED
         || query.getState() == CONTROL_QUERY_RELEASED

@@ -77,7 +77,8 @@ record ProjectCopies(Transaction transaction, ControlLogEntry entry, long logInd
     if (entry.getFormatVersion() >= FIRST_FORMAT_VERSION) {
       project.getTokensBuilderList().forEach(token -> token.setRevoked(true));
       new Projects(transaction).putProject(project);
-      updateCopy(name);
+      // A skipped node can send an earlier grant in the next restore.
+      putCopy(getCopy(name).toBuilder().setExhaustedAtMillis(entry.getTimeMillis()));
     }
   }
 

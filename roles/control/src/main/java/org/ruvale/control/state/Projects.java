@@ -181,11 +181,18 @@ record Projects(Transaction transaction) {
           Duration.ofMillis(entry.getPeriodMillis()).toDays(),
           cap);
     }
+    // One recovered entry can raise a budget twice.
+    String key = "grant/" + Transaction.formatAscending(logIndex);
+    Budget sum =
+        transaction
+            .findMessage(key, ControlProject.parser())
+            .map(earlier -> Budget.fromMessage(earlier.getTotal()).add(grant))
+            .orElse(grant);
     transaction.putMessage(
-        "grant/" + Transaction.formatAscending(logIndex),
+        key,
         ControlProject.newBuilder()
             .setName(project)
-            .setTotal(grant.toMessage())
+            .setTotal(sum.toMessage())
             .setCreatedAtMillis(entry.getTimeMillis())
             .build());
   }

@@ -159,6 +159,7 @@ record Restore(Transaction transaction) {
                   .clearTicket()
                   .setState(CONTROL_QUERY_ENDED)
                   .setAdmissionIndex(logIndex)
+                  .setRecoveredAtMillis(entry.getTimeMillis())
                   .setFinishedAtMillis(entry.getTimeMillis())
                   .setRefusal(
                       ErrorCode.QUERY_ABANDONED.createError(

@@ -89,6 +89,7 @@ public record Visibility(Principal caller) {
         : ControlQuery.newBuilder()
             .setAdmissionIndex(query.getAdmissionIndex())
             .setSubmittedAtMillis(query.getSubmittedAtMillis())
+            .setRecoveredAtMillis(query.getRecoveredAtMillis())
             .build();
   }
 

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.protocol.control.Credentials;
 import org.ruvale.protocol.control.EpochNumber;
+import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.control.Restores;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.wire.ControlAddToken;
@@ -30,6 +32,7 @@ import org.ruvale.protocol.wire.ControlBudget;
 import org.ruvale.protocol.wire.ControlCancelQuery;
 import org.ruvale.protocol.wire.ControlCredential;
 import org.ruvale.protocol.wire.ControlEpochPin;
+import org.ruvale.protocol.wire.ControlListQueries;
 import org.ruvale.protocol.wire.ControlPinEpoch;
 import org.ruvale.protocol.wire.ControlPosition;
 import org.ruvale.protocol.wire.ControlProject;
@@ -37,6 +40,7 @@ import org.ruvale.protocol.wire.ControlProjectCopy;
 import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.protocol.wire.ControlRequest;
 import org.ruvale.protocol.wire.ControlResetReport;
+import org.ruvale.protocol.wire.ControlResponse;
 import org.ruvale.protocol.wire.ControlRestore;
 import org.ruvale.protocol.wire.ControlRestore.Phase;
 import org.ruvale.protocol.wire.ControlRestoreReport;
@@ -416,6 +420,44 @@ class RestoreStateTest {
     driver.executeRequest("worker", createLostRaise());
 
     assertThat(getProject().getSpent()).isEqualTo(getProject().getTotal());
+  }
+
+  @Test
+  void secondRestoreDoesNotReopenABudgetThatTheFirstExhausted() {
+    ControlRequest.Builder lostRaise = createLostRaise();
+    driver.timeMillis++;
+    advancePhase(Phase.COLLECTING, false);
+    finishRestore(true);
+
+    advancePhase(Phase.COLLECTING, false);
+    driver.executeRequest(lostRaise);
+    finishRestore(false);
+
+    assertThat(getProject().getSpent()).isEqualTo(getProject().getTotal());
+  }
+
+  @Test
+  void historyTimesNeverRiseTowardsOlderEntriesAfterARestore() {
+    driver.timeMillis += 10;
+    advancePhase(Phase.COLLECTING, false);
+    for (int ageMillis : new int[] {1, 5}) {
+      ControlQuery lost =
+          createLostQuery("query-" + ageMillis).toBuilder()
+              .setSubmittedAtMillis(driver.timeMillis - ageMillis)
+              .build();
+      driver.executeRequest(
+          createRequest().setRecoverQuery(LedgerJournalEntry.newBuilder().setQuery(lost)));
+    }
+
+    ControlResponse history =
+        driver.executeRequest(
+            createRequest()
+                .setListQueries(ControlListQueries.newBuilder().setProject("study").setLimit(10)));
+
+    assertThat(history.getQueriesList())
+        .hasSize(2)
+        .isSortedAccordingTo(
+            Comparator.comparingLong(QueryStates::getHistoryTimeMillis).reversed());
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.ruvale.protocol.control.AuditEntries;
 import org.ruvale.protocol.control.ProjectClient;
+import org.ruvale.protocol.control.QueryStates;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.error.RefusedException;
 import org.ruvale.protocol.node.QueryParameters;
@@ -67,7 +68,8 @@ public record AuditApi(AuditLog auditLog, ProjectClient projects, InstantSource 
     for (ControlProject project : projects.listProjects()) {
       List<ControlQuery> page =
           projects.listQueries(project.getName(), 0, PAGE_SIZE).getQueriesList();
-      while (page.stream().anyMatch(query -> query.getSubmittedAtMillis() >= sinceMillis)) {
+      while (page.stream()
+          .anyMatch(query -> QueryStates.getHistoryTimeMillis(query) >= sinceMillis)) {
         for (ControlQuery query : page) {
           if (!query.getId().isEmpty() && query.getSubmittedAtMillis() >= sinceMillis) {
             lines.write(describeQuery(query) + "\n");
