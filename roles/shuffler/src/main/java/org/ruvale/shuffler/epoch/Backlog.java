@@ -189,12 +189,26 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
   }
 
   MixPolicy createPolicy() throws IOException {
-    return new MixPolicy(
-        mapSites(site -> getHead(site).getRowCount() - getHead(site).getReplacingRowCount()),
-        LinkageRegisters.parseState(getState()).getRecentRowCountsList(),
-        isFirstEpoch()
-            ? MixPolicy.WINDOW_INTERVAL_COUNT
-            : Math.max(1, countIntervalsSince(getState().latestEpoch().getCutAtMillis())));
+    long[] recordCounts =
+        mapSites(site -> getHead(site).getRowCount() - getHead(site).getReplacingRowCount());
+    List<Double> recentRowCounts = LinkageRegisters.parseState(getState()).getRecentRowCountsList();
+    return isFirstEpoch()
+        ? new MixPolicy(recordCounts, recentRowCounts, MixPolicy.WINDOW_INTERVAL_COUNT)
+        : new MixPolicy(
+            recordCounts,
+            mapSites(this::countPublishedRecords),
+            recentRowCounts,
+            Math.max(1, countIntervalsSince(getState().latestEpoch().getCutAtMillis())));
+  }
+
+  /** Returns the published rows that have added a record; too few if deferred rows replace some. */
+  private long countPublishedRecords(String site) {
+    ControlWatermark published = getPublished(site);
+    long deferredCount =
+        published.getDeferredList().stream()
+            .mapToLong(rows -> rows.getEndRow() - rows.getFirstRow())
+            .sum();
+    return Math.max(0, published.getRowCount() - published.getReplacingRowCount() - deferredCount);
   }
 
   /** Returns the policy's state after {@code range}. It ignores first loads and lone sites. */

@@ -35,18 +35,25 @@ public final class MixPolicy {
    * Creates the policy of the next epoch.
    *
    * @param recordCounts the records that each site has committed, deferred ones too
-   * @param recentRowCounts from {@link #addMix}; without any, all records count as one window's
+   * @param publishedRowCounts the rows in the latest epoch; for the first, {@code recordCounts}
+   * @param recentRowCounts from {@link #addMix}. Without any, all records are one window's volume,
+   *     and the published rows give its shares, which a deferred batch thus does not dilute
    * @param intervalCount the intervals since the latest epoch, at least 1
    */
-  public MixPolicy(long[] recordCounts, List<Double> recentRowCounts, long intervalCount) {
+  public MixPolicy(long[] recordCounts, long[] publishedRowCounts, List<Double> recentRowCounts, long intervalCount) {
     double[] totals = Arrays.stream(recordCounts).asDoubleStream().toArray();
     double[] recent = Arrays.copyOf(Doubles.toArray(recentRowCounts), totals.length);
     this.intervalCount = intervalCount;
     hasRecentRows = Arrays.stream(recent).sum() > 0;
     totalShares = computeShares(totals);
-    recentShares = hasRecentRows ? computeShares(recent) : totalShares;
+    recentShares = computeShares(hasRecentRows ? recent : Arrays.stream(publishedRowCounts).asDoubleStream().toArray());
     rowsPerInterval = Arrays.stream(hasRecentRows ? recent : totals).sum() / WINDOW_INTERVAL_COUNT;
     mixWeight = Math.min(1, (double) intervalCount / WINDOW_INTERVAL_COUNT);
+  }
+
+  /** Creates the policy of a first epoch, or of a network whose records are all published. */
+  MixPolicy(long[] recordCounts, List<Double> recentRowCounts, long intervalCount) {
+    this(recordCounts, recordCounts, recentRowCounts, intervalCount);
   }
 
   /** Returns whether to acknowledge a batch after the site's waiting rows, or else to defer it. */

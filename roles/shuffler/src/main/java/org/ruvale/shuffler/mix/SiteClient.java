@@ -102,8 +102,9 @@ public final class SiteClient implements EncodingSource {
   public SiteCollisionCounts countCollisions(int siteIndex, SiteCollisionRequest request)
       throws SiteUnavailableException, InterruptedException {
     String site = network.get().sites().get(siteIndex);
-    if (!isAvailable(site)) {
-      throw new SiteUnavailableException(site, "it is down, or has just failed a call");
+    // A site that refuses pulls under an old key version still counts its collisions.
+    if (!isLive(site)) {
+      throw new SiteUnavailableException(site, "it is down");
     }
     return callSite(siteIndex, stub -> stub.countCollisions(request));
   }

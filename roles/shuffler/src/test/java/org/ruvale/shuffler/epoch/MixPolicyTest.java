@@ -120,6 +120,16 @@ class MixPolicyTest {
   }
 
   @Test
+  void deferredFirstLoadDoesNotDiluteTheOtherSitesShares() {
+    MixPolicy policy =
+        new MixPolicy(parseNumbers("3100 3100 4500"), parseNumbers("3000 3000 0"), List.of(), 1);
+    long[] usual = {100, 100, 0};
+    assertThat(policy.listSingledOutSites(usual, usual, _ -> true)).isEmpty();
+    long[] uneven = {150, 100, 0};
+    assertThat(policy.listSingledOutSites(uneven, uneven, _ -> true)).containsExactly(0);
+  }
+
+  @Test
   void defersABacklogEvenInSeveralBatchesButNoSmallBatch() {
     MixPolicy policy =
         new MixPolicy(parseNumbers("9000000 1000000"), List.of(2_520_000.0, 280_000.0), 1);

@@ -43,6 +43,9 @@ final class MixSimulation {
   private final long[] recentlyCommitted;
   private final long[] acknowledged;
 
+  /** Each site's rows in the first epoch, which the policy uses until the second. */
+  private final long[] published;
+
   /** Each site's deferred batches. Their {@code committed_at_millis} is the day of the commit. */
   private final List<List<ControlBatch>> deferred = new ArrayList<>();
 
@@ -79,6 +82,7 @@ final class MixSimulation {
         Arrays.stream(shares)
             .mapToLong(share -> Math.round(share * scenario.dailyRowCount() * INITIAL_DAY_COUNT))
             .toArray();
+    published = committed.clone();
     recentlyCommitted = new long[sites.size()];
     acknowledged = new long[sites.size()];
     sites.forEach(_ -> deferred.add(new ArrayList<>()));
@@ -94,6 +98,7 @@ final class MixSimulation {
   Outcome simulateLateFirstLoad(int lateSite) {
     long rowCount = committed[lateSite];
     committed[lateSite] = 0;
+    published[lateSite] = 0;
     return simulateYear(lateSite, 0, () -> rowCount);
   }
 
@@ -201,6 +206,6 @@ final class MixSimulation {
   }
 
   private MixPolicy createPolicy() {
-    return new MixPolicy(committed, recentRowCounts, intervalCount);
+    return new MixPolicy(committed, published, recentRowCounts, intervalCount);
   }
 }
