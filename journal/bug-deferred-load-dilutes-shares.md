@@ -5,8 +5,10 @@
 **Cause.** Until an epoch has measured the sites' recent volumes, the usual shares were those of all committed records. Those include deferred
 rows, which no mix has, so every other site seemed to exceed its share.
 
-**Fix.** Until then the usual shares are those of the published records. Deferred rows still raise their own site's limit, as they do later.
+**Fix.** Until then the usual shares are those of the published records. Deferred rows raise their own site's share only as far as the mix has
+rows of it. The published shares alone failed `PrivacyEvaluationTest.lateFirstLoadIsNotAttributedWithoutConsent`: the late site's daily files
+postponed the second epoch until its whole load counted as a usual volume.
 
 **Test.** `MixPolicyTest.deferredFirstLoadDoesNotDiluteTheOtherSitesShares`.
 
-**Cost.** A late site's own daily batches start at 3/4 of its share, as they do when it joins after the second epoch.
+**Cost.** None.

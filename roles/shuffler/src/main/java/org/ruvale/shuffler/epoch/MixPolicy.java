@@ -24,6 +24,7 @@ public final class MixPolicy {
 
   private final double[] totalShares;
   private final double[] recentShares;
+  private final double[] publishedShares;
   private final boolean hasRecentRows;
   private final double rowsPerInterval;
   private final long intervalCount;
@@ -36,17 +37,21 @@ public final class MixPolicy {
    *
    * @param recordCounts the records that each site has committed, deferred ones too
    * @param publishedRowCounts the rows in the latest epoch; for the first, {@code recordCounts}
-   * @param recentRowCounts from {@link #addMix}. Without any, all records are one window's volume,
-   *     and the published rows give its shares, which a deferred batch thus does not dilute
+   * @param recentRowCounts from {@link #addMix}. Without any, all records count as one window's
    * @param intervalCount the intervals since the latest epoch, at least 1
    */
-  public MixPolicy(long[] recordCounts, long[] publishedRowCounts, List<Double> recentRowCounts, long intervalCount) {
+  public MixPolicy(
+      long[] recordCounts,
+      long[] publishedRowCounts,
+      List<Double> recentRowCounts,
+      long intervalCount) {
     double[] totals = Arrays.stream(recordCounts).asDoubleStream().toArray();
     double[] recent = Arrays.copyOf(Doubles.toArray(recentRowCounts), totals.length);
     this.intervalCount = intervalCount;
     hasRecentRows = Arrays.stream(recent).sum() > 0;
     totalShares = computeShares(totals);
-    recentShares = computeShares(hasRecentRows ? recent : Arrays.stream(publishedRowCounts).asDoubleStream().toArray());
+    recentShares = hasRecentRows ? computeShares(recent) : totalShares;
+    publishedShares = computeShares(Arrays.stream(publishedRowCounts).asDoubleStream().toArray());
     rowsPerInterval = Arrays.stream(hasRecentRows ? recent : totals).sum() / WINDOW_INTERVAL_COUNT;
     mixWeight = Math.min(1, (double) intervalCount / WINDOW_INTERVAL_COUNT);
   }
@@ -128,9 +133,13 @@ public final class MixPolicy {
 
   /** Allows for daily variation, but not for a backlog, which would postpone everybody's epoch. */
   private double getMaxUsualRows(int site, long elapsedIntervalCount) {
+    double usualIntervalCount = 1.2 * elapsedIntervalCount + 2.5;
+    // Without recent rows, a whole window is all of the site's records, as in a late first load.
     return Math.max(recentShares[site], totalShares[site])
         * rowsPerInterval
-        * (1.2 * elapsedIntervalCount + 2.5);
+        * (hasRecentRows
+            ? usualIntervalCount
+            : Math.min(usualIntervalCount, WINDOW_INTERVAL_COUNT / 2.0));
   }
 
   /** The missing share of dead sites goes to the others, so that a failure postpones nothing. */
@@ -155,7 +164,22 @@ public final class MixPolicy {
   private double[] computeWindowShares(double[] mix) {
     double[] mixShares = computeShares(mix);
     double weight = Arrays.stream(mix).sum() > 0 ? mixWeight : 0;
-    return mapSites(site -> (1 - weight) * recentShares[site] + weight * mixShares[site]);
+    double[] shares = hasRecentRows ? recentShares : estimateRecentShares(mixShares);
+    return mapSites(site -> (1 - weight) * shares[site] + weight * mixShares[site]);
+  }
+
+  /**
+   * Returns the shares of the published rows. Unpublished ones raise their site's, at the others'
+   * expense, only as far as the mix has rows of it.
+   */
+  private double[] estimateRecentShares(double[] mixShares) {
+    double[] rises =
+        mapSites(site ->
+            Math.max(0, Math.min(totalShares[site], mixShares[site]) - publishedShares[site]));
+    double[] falls = mapSites(site -> Math.max(0, publishedShares[site] - totalShares[site]));
+    double fallSum = Arrays.stream(falls).sum();
+    double fraction = fallSum == 0 ? 0 : Arrays.stream(rises).sum() / fallSum;
+    return mapSites(site -> publishedShares[site] + rises[site] - fraction * falls[site]);
   }
 
   private double[] mapSites(IntToDoubleFunction getValue) {

@@ -127,6 +127,17 @@ class MixPolicyTest {
     assertThat(policy.listSingledOutSites(usual, usual, _ -> true)).isEmpty();
     long[] uneven = {150, 100, 0};
     assertThat(policy.listSingledOutSites(uneven, uneven, _ -> true)).containsExactly(0);
+    long[] withLateSite = {100, 100, 145};
+    assertThat(policy.listSingledOutSites(withLateSite, withLateSite, _ -> true)).isEmpty();
+    assertThat(policy.addMix(usual, usual).get(2)).isZero();
+  }
+
+  @Test
+  void defersALateFirstLoadHoweverLateTheSecondEpochIs() {
+    MixPolicy policy =
+        new MixPolicy(parseNumbers("98000 5000"), parseNumbers("98000 0"), List.of(), 40);
+    assertThat(policy.isUsualBatch(1, 5000, 0)).isFalse();
+    assertThat(policy.isUsualBatch(0, 24_000, 0)).isTrue();
   }
 
   @Test
