@@ -9,8 +9,8 @@
 **Fix.** The counts use the date as typed. Without a usable name, a person is a `patient_id`, or else each row with a placeholder name.
 1 January is a default only if it also has five times the persons of that day in both adjacent years.
 
-Rows with neither a name nor a `patient_id` are not counted, and neither are the patient numbers of one name: in both cases one frequent
-patient would look the same as many unknown ones, and lose a true age.
+Rows with neither a name nor a `patient_id` are not counted, as one frequent patient would look the same as many unknown ones, and lose
+a true age. A later test showed the same bug for a site's own default name; the rows of a shared identity now count by `patient_id`.
 
 **Test.** `DefaultBirthDatesTest`.
 

@@ -68,7 +68,8 @@ class LostSegmentTest {
           ingestFile(SITE, writeRecords("lost", 66_000, 66_030)).path("batch_id").asString();
       Set<Path> lostFiles =
           Set.copyOf(Sets.difference(listSegments(replicas.getFirst()), earlierFiles));
-      ingestFile(SITE, writeRecords("last", 66_030, 66_040));
+      Path lastFile = writeRecords("last", 66_030, 66_040);
+      ingestFile(SITE, lastFile, "--idempotency-key", "last");
       JsonNode before = runQuery(QueryOptions.DEFAULT);
       assertThat(before.at("/cells/0/count").asInt()).isEqualTo(66_060);
       Path table = writeRecords("table", 65_990, 66_015);
@@ -101,6 +102,10 @@ class LostSegmentTest {
               ingestFile(SITE, table, "--replace-lost-batch", lostId).path("replayed").asBoolean())
           .isTrue();
       assertThat(runIngest(SITE, firstFile).errorOutput()).contains("idempotency_key_required");
+      assertThat(runIngest(SITE, lastFile, "--idempotency-key", "last").errorOutput())
+          .contains("was discarded");
+      assertThatThrownBy(() -> cluster.createSiteClient(SITE).fetchBatch(lostId))
+          .hasMessageContaining("was discarded");
 
       // An empty replica needs no discarded segment, and the standby shares are the new ones.
       replicas.getLast().kill();

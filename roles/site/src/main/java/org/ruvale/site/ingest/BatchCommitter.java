@@ -187,6 +187,9 @@ public final class BatchCommitter {
       String batchId = secrets.computeBatchId("key " + idempotencyKey);
       Optional<Upload> earlier = findUpload(batchId);
       earlier.ifPresent(upload -> requireSameUpload(batchId, upload.digest(), uploadDigest));
+      if (earlier.isPresent() && isDiscarded(earlier.get())) {
+        throw new RefusedException(IDEMPOTENCY_KEY_REUSED, describeDiscarded(batchId));
+      }
       return new UploadId(batchId, earlier.isPresent());
     }
     String identity = "upload " + HexFormat.of().formatHex(uploadDigest.toByteArray());
@@ -204,6 +207,24 @@ public final class BatchCommitter {
     return isReadDifferently
         ? new UploadId(secrets.computeBatchId(identity + " after " + earlier.batchId()), false)
         : new UploadId(earlier.batchId(), true);
+  }
+
+  /** Refuses if a replacement of the site's records has discarded the upload {@code batchId}. */
+  void checkNotDiscarded(String batchId) {
+    if (log.getDiscardedRowCount() > 0
+        && findUpload(batchId).filter(this::isDiscarded).isPresent()) {
+      throw new RefusedException(ErrorCode.NOT_FOUND, describeDiscarded(batchId));
+    }
+  }
+
+  private boolean isDiscarded(Upload upload) {
+    return log.getDiscardedRowCount() > 0 && upload.endRow() <= log.getDiscardedRowCount();
+  }
+
+  private static String describeDiscarded(String batchId) {
+    return ("Batch %s was discarded when the site replaced its records. To apply its file again,"
+            + " send it with a new Idempotency-Key")
+        .formatted(batchId);
   }
 
   /** Returns the ids of the batches in a range of rows whose files changed a record of a file. */
@@ -373,8 +394,13 @@ public final class BatchCommitter {
   }
 
   private ChangeSet findChanges(ParsedBatch batch, long endRow) {
-    EpochSchedule schedule = new EpochSchedule(network.get(), control.getState());
-    return findChanges(batch, endRow, schedule.getStatus(site).getDeferredSequencesList());
+    return findChanges(batch, endRow, listDeferredSequences());
+  }
+
+  private List<Long> listDeferredSequences() {
+    return new EpochSchedule(network.get(), control.getState())
+        .getStatus(site)
+        .getDeferredSequencesList();
   }
 
   private ChangeSet findChanges(ParsedBatch batch, long endRow, List<Long> deferredSequences) {
@@ -383,7 +409,7 @@ public final class BatchCommitter {
         batch,
         new StoredVersions(
             batch,
-            birthDates.findDefaultDates(batch, endRow),
+            birthDates.findDefaultDates(batch, endRow, deferredSequences),
             log,
             index,
             endRow,
@@ -486,7 +512,9 @@ public final class BatchCommitter {
           recordLimit.checkRows(batch.rows(), head.getRowCount());
           if (!changes
               .getDefaultBirthDates()
-              .hasSameEffect(birthDates.findDefaultDates(batch, head.getRowCount()))) {
+              .hasSameEffect(
+                  birthDates.findDefaultDates(
+                      batch, head.getRowCount(), listDeferredSequences()))) {
             return Optional.empty();
           }
         }

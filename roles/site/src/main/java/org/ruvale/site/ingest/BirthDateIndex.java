@@ -49,38 +49,49 @@ final class BirthDateIndex {
     this.threadCount = threadCount;
   }
 
-  /** Evaluates {@code batch} as the batch after the first {@code endRow} rows of the log. */
-  DefaultBirthDates findDefaultDates(ParsedBatch batch, long endRow) {
+  /**
+   * Evaluates {@code batch} as the batch after the first {@code endRow} rows of the log.
+   *
+   * @param deferredSequences the batches whose ages are left to a file after their publication,
+   *     since {@code batch} would otherwise wait for them
+   */
+  DefaultBirthDates findDefaultDates(ParsedBatch batch, long endRow, List<Long> deferredSequences) {
     SortedRows fileRows = batch.rows();
     // Corrections could delay a file of withdrawals, so they are left to the next file.
     boolean hasOnlyWithdrawals =
         IntStream.range(0, fileRows.getRowCount())
             .allMatch(row -> fileRows.getRow(row).isWithdrawal());
     List<StoredGroup> groups = hasOnlyWithdrawals ? List.of() : listStoredGroups(fileRows, endRow);
-    var counts = new BirthDateCounts();
-    for (StoredGroup group : groups) {
-      group.streamLiveRows().forEach(row -> counts.addEntry(group.rows().getEntry(row)));
-    }
-    for (BirthDateRows rows : batch.birthDates()) {
-      IntStream.range(0, rows.getRowCount()).forEach(row -> counts.addEntry(rows.getEntry(row)));
-    }
-    IntSet dates = new IntOpenHashSet();
-    counts
-        .findDefaultDates()
-        .forEach(date ->
-            dates.add(date.getYear() * 10_000 + date.getMonthValue() * 100 + date.getDayOfMonth()));
     Set<Long> previousKeys =
         endRow == 0 ? Set.of() : log.getBatchOfRow(endRow - 1).segment().getSharedIdentities();
     var identities =
         new SharedIdentityChange(
             previousKeys, hasOnlyWithdrawals ? previousKeys : findSharedIdentities(groups, batch));
 
+    var counts = new BirthDateCounts();
+    for (StoredGroup group : groups) {
+      group
+          .streamLiveRows()
+          .forEach(row -> counts.addEntry(group.rows().getEntry(row, identities.keys())));
+    }
+    for (BirthDateRows rows : batch.birthDates()) {
+      IntStream.range(0, rows.getRowCount())
+          .forEach(row -> counts.addEntry(rows.getEntry(row, identities.keys())));
+    }
+    IntSet dates = new IntOpenHashSet();
+    counts
+        .findDefaultDates()
+        .forEach(date ->
+            dates.add(date.getYear() * 10_000 + date.getMonthValue() * 100 + date.getDayOfMonth()));
+
     List<AgeCorrection> corrections = new ArrayList<>();
     for (StoredGroup group : groups) {
+      boolean isDeferred =
+          deferredSequences.contains(group.indexed().reference().batch().entry().getSequence());
       var outdatedRows = new BitSet();
       var copiedRows = new BitSet();
       for (int row = 0; row < group.rows().getRowCount(); row++) {
-        if (group.rows().hasOutdatedAge(row, dates) && group.isLive().test(row)) {
+        if (!isDeferred && group.rows().hasOutdatedAge(row, dates) && group.isLive().test(row)) {
           outdatedRows.set(row);
         }
         if (identities.changesRow(group.rows(), row) && group.isLive().test(row)) {

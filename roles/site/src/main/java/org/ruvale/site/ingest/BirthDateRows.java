@@ -5,6 +5,7 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.ruvale.encoding.BirthDateCounts;
@@ -99,7 +100,12 @@ final class BirthDateRows {
     return new SharedIdentityCounts.Entry(identityKeys[row], identityDetails[row]);
   }
 
-  BirthDateCounts.Entry getEntry(int row) {
+  /** The persons of one of the {@code sharedIdentities} differ only in their patient numbers. */
+  BirthDateCounts.Entry getEntry(int row, Set<Long> sharedIdentities) {
+    if (!sharedIdentities.isEmpty() && sharedIdentities.contains(identityKeys[row])) {
+      long patientKey = identityDetails[row] >>> Integer.SIZE;
+      return new BirthDateCounts.Entry(dates[row], patientKey << Integer.SIZE | patientKey);
+    }
     return new BirthDateCounts.Entry(dates[row], nameKeys[row]);
   }
 

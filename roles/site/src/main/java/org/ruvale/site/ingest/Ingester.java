@@ -119,6 +119,7 @@ public final class Ingester {
    * acknowledgement.
    */
   public BatchReceipt getReceipt(String batchId, Duration timeout) {
+    committer.checkNotDiscarded(batchId);
     Outcome outcome = committer.findOutcome(batchId, false).orElseThrow(Ingester::createNotFound);
     return awaitOutcome(outcome, timeout, isDeferred(outcome, control.getState()));
   }

@@ -130,6 +130,7 @@ class DefaultBirthDatesTest {
   @CsvSource({
     "'P%d,Unknown,Unknown,1980-01-01'",
     "'P%d,John,Doe,1955-05-05'",
+    "'P%d,Rosa,Tiber,1955-05-05'",
     "'P%d,,,1955-05-05'",
     "',Unknown,Unknown,1955-05-05'"
   })
@@ -161,6 +162,18 @@ class DefaultBirthDatesTest {
                     "\n",
                     "record_id,patient_id,given_name,family_name,birth_date,start_date\n",
                     "")));
+  }
+
+  @Test
+  void correctsTheAgesOfADeferredBatchOnlyAfterItsPublication() throws Exception {
+    ingestPersons(PERSONS.subList(DEFAULT_COUNT - 8, PERSON_COUNT));
+    site.deferredSequences = List.of(0L);
+    ingestPersons(PERSONS.subList(1, DEFAULT_COUNT - 8));
+    assertThat(site.log.getRowCount()).isEqualTo(PERSON_COUNT - 1);
+
+    site.deferredSequences = List.of();
+    ingestPersons(PERSONS.subList(0, 1));
+    assertThat(readLiveAges(site).values()).filteredOn(age -> age == NULL).hasSize(DEFAULT_COUNT);
   }
 
   @Test

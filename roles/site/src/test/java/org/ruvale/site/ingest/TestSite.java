@@ -43,6 +43,7 @@ public final class TestSite {
   final BatchLog log;
   final RecordIndex index;
   boolean recordsLiveRowDigests = true;
+  List<Long> deferredSequences = List.of();
   private final SiteSecrets secrets;
   private final FileStore store;
   private final UploadReader reader;
@@ -101,11 +102,11 @@ public final class TestSite {
               upload.batch(),
               new StoredVersions(
                   upload.batch(),
-                  birthDates.findDefaultDates(upload.batch(), log.getRowCount()),
+                  birthDates.findDefaultDates(upload.batch(), log.getRowCount(), deferredSequences),
                   log,
                   index,
                   log.getRowCount(),
-                  List.of(),
+                  deferredSequences,
                   3));
       if (changes.getRowCount() == 0) {
         return changes.summarizeBatch();
