@@ -33,10 +33,10 @@ public final class EncodingLayout {
   /** That of the population for which the passes' collision limits were selected. */
   private static final double ROWS_PER_PERSON = 42.0 / 18;
 
-  /** The most records that linkage joins to one person, which is the most that a query counts. */
-  public static final int MAX_PERSON_RECORDS = (1 << 20) - 1;
+  /** The most records that linkage joins to one person. Sorting them takes a worker up to 1 GB. */
+  public static final int MAX_PERSON_RECORDS = 1 << 17;
 
-  /** The most records of one patient at one site, so that those of 31 sites fit one person. */
+  /** The most records of one patient at one site, so that those of 4 sites fit one person. */
   public static final int MAX_SITE_PATIENT_RECORDS = 32_768;
 
   private EncodingLayout() {}

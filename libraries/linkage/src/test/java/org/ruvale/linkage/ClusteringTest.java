@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ClusteringTest {
   private static final int IDENTICAL =
@@ -53,6 +54,22 @@ class ClusteringTest {
     assertThat(Arrays.stream(clustering.getLabels()).filter(label -> label == 0))
         .hasSize(Clustering.MAX_CLUSTER_RECORDS);
     assertThat(statistics.getImplausibleClusterShare()).isEqualTo(0.5);
+  }
+
+  @ExpectedToFail(
+      value = "A worker cannot sort that many records of one person",
+      withExceptions = AssertionError.class)
+  @Test
+  void joinsAPatientWhoIsAtTheRecordLimitOfFiveSites() {
+    int recordCount = 5 * EncodingLayout.MAX_SITE_PATIENT_RECORDS;
+    MatchGraph graph =
+        createGraph(
+            recordCount,
+            IntStream.range(1, recordCount)
+                .mapToObj(record -> new int[] {record - 1, record, IDENTICAL})
+                .toArray(int[][]::new));
+    int[] labels = Clustering.clusterGraph(graph, LARGE_MODEL).getLabels();
+    assertThat(Arrays.stream(labels).distinct().count()).isOne();
   }
 
   private static MatchGraph createGraph(int recordCount, int[][] edges) {
