@@ -21,3 +21,5 @@ There `min` and `max` remain the researcher's assumption. A sum is allowed for u
 
 **Cost.** No epsilon, and the same means are released. At epsilon 1 a side of the interval grows by about 30 (D - (max - min)) / n, if that is positive. That is nothing for blood pressure in 80 to 200. For costs with `max: 50000` it is 1,350 at
 20,000 persons, and 27 at a million. For a change of HbA1c in -3 to 3 it is 0.05 at 5,000 persons. A winsorized value has no allowance.
+
+**Completion.** The independent test of this fix found that one branch with a date, as in `COALESCE(cost, 1000 * days)`, removed the allowance. Only the part from dates is now left out.

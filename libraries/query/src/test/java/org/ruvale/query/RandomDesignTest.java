@@ -233,6 +233,8 @@ class RandomDesignTest {
         "{aggregate: first, value: cost} | v BETWEEN 3 AND 5000 | 4900",
         "{aggregate: sum, value: cost} | TRUE | 999900",
         "{aggregate: max, value: CASE WHEN end_date > index.start_date THEN 2 * cost END} | TRUE | 1999900",
+        "{aggregate: index, value: \"COALESCE(cost, 1000 * (end_date - start_date))\"} | TRUE | 999900",
+        "{aggregate: max, value: cost + (end_date - start_date)} | TRUE | 999900",
         "{aggregate: count} | TRUE | 0",
         "{aggregate: index, value: end_date - start_date} | TRUE | 0",
         "{aggregate: sum, value: end_date - index.start_date} | TRUE | 0"

@@ -261,6 +261,21 @@ class StudyDifferencesTest {
         .isEmpty();
   }
 
+  /** With an event of many terms, no truth table shows that a life table's counts add up. */
+  @Test
+  void curvesThatShareTheirCountsHaveAResult() {
+    String event =
+        IntStream.rangeClosed(1, 8)
+            .mapToObj("%1$d * id + age < %1$d * 2000"::formatted)
+            .collect(Collectors.joining(" AND "));
+    String curve = "{type: survival, event: " + event + ", time: age, bins: [0, 20, 40]}";
+
+    JsonNode measures = releaseExactly("measures: {a: " + curve + ", b: " + curve + "}");
+
+    assertThat(measures.at("/a/0/intervals/0/events").asInt(0)).as("%s", measures).isPositive();
+    assertThat(measures.get("b")).isEqualTo(measures.get("a"));
+  }
+
   @Test
   void closeCountsOfDifferentPersonsAreShown() {
     JsonNode measures =

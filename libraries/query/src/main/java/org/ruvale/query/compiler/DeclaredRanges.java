@@ -18,43 +18,61 @@ import org.ruvale.query.plan.Plan.Aggregate;
  */
 record DeclaredRanges(Variables variables) {
   /**
-   * Returns nothing if {@code value} is computed from a date. A sum has the range of one addend.
+   * Returns nothing if {@code value} is computed from dates alone; such a part of it counts as 0. A
+   * sum has the range of one addend.
    */
   Optional<Interval> findRange(Expression value) {
-    if (dependsOnDate(value)) {
+    Set<Expression> dateParts = findDependents(value, true);
+    dateParts.removeAll(findDependents(value, false));
+    if (dateParts.contains(value)) {
       return Optional.empty();
     }
-    return Optional.of(Expressions.replace(value, this::clampSum).getRange());
+    return Optional.of(
+        Expressions.replace(
+                value,
+                node ->
+                    dateParts.contains(node)
+                        ? Optional.of(Expressions.FALSE)
+                        : isCondition(node) ? Optional.of(node) : clampReduction(node))
+            .getRange());
   }
 
-  private Optional<Expression> clampSum(Expression node) {
+  private Optional<Expression> clampReduction(Expression node) {
     return variables
         .findReduction(node)
-        .filter(x -> x.aggregate() == Aggregate.SUM || x.aggregate() == Aggregate.COUNT)
-        .map(x -> Expressions.clamp(node, x.value().getRange().union(new Interval(0, 0))));
+        .flatMap(reduction ->
+            findRange(reduction.value())
+                .map(range ->
+                    reduction.aggregate() == Aggregate.SUM
+                            || reduction.aggregate() == Aggregate.COUNT
+                        ? range.union(new Interval(0, 0))
+                        : range))
+        .map(range -> Expressions.clamp(node, range));
   }
 
-  /** A date in a condition does not affect the range. */
-  private boolean dependsOnDate(Expression root) {
+  /**
+   * Returns the nodes that are computed from a date, or else a number column, outside conditions.
+   */
+  private Set<Expression> findDependents(Expression root, boolean isDate) {
     Set<Expression> dependents = new HashSet<>();
     for (Expression node : Expression.listNodes(List.of(root))) {
       boolean isDependent =
           node.getOperator() == Operator.INPUT
-              ? isDateInput(node)
+              ? variables
+                  .findReduction(node)
+                  .map(Reduction::value)
+                  .map(value -> findDependents(value, isDate).contains(value))
+                  .orElseGet(() -> isDateColumn(node.getInput()) == isDate)
               : node.getOperands().stream().anyMatch(dependents::contains);
-      if (isDependent && !Interval.BOOLEAN.contains(node.getRange())) {
+      if (isDependent && !isCondition(node)) {
         dependents.add(node);
       }
     }
-    return dependents.contains(root);
+    return dependents;
   }
 
-  private boolean isDateInput(Expression node) {
-    return variables
-        .findReduction(node)
-        .map(Reduction::value)
-        .map(this::dependsOnDate)
-        .orElseGet(() -> isDateColumn(node.getInput()));
+  private static boolean isCondition(Expression node) {
+    return Interval.BOOLEAN.contains(node.getRange());
   }
 
   private boolean isDateColumn(Input input) {

@@ -77,7 +77,11 @@ final class Excesses {
     long high =
         declaredRanges
             .findRange(value)
-            .map(range -> sign > 0 ? range.max() - bound : bound - range.min())
+            // The part from dates can shift the range, so the excess is limited to its width.
+            .map(range ->
+                Math.min(
+                    range.max() - range.min(),
+                    sign > 0 ? range.max() - bound : bound - range.min()))
             .orElse(0L);
     while (low < high) {
       long middle = low + (high - low) / 2;

@@ -111,7 +111,9 @@ final class CountSeparation {
           && available.keySet().containsAll(sets)
           && !flags.get(flaggedSets.indexOf(sets.getLast()))) {
         List<Count> addends = sets.stream().map(available::get).toList();
-        if (!passesNoisyThreshold(combination, addends)) {
+        // A measure's own thresholds cover the sums of its counts.
+        if (addends.stream().map(Count::measureName).distinct().count() > 1
+            && !passesNoisyThreshold(combination, addends)) {
           return Optional.of(
               addends.stream()
                   .map(Count::measureName)
@@ -143,6 +145,10 @@ final class CountSeparation {
               coefficients.merge(new NoisyRow(count.measureName, row, scale), sign, Integer::sum));
     }
     coefficients.values().removeIf(coefficient -> coefficient == 0);
+    if (coefficients.isEmpty()) {
+      // All rows cancel, so the combination is 0 for every unit.
+      return true;
+    }
     ImmutableSortedMultiset<Double> scales =
         ImmutableSortedMultiset.copyOf(
             coefficients.entrySet().stream()
