@@ -6,7 +6,7 @@
 
 **Cause.** Only workers and gateways kept a second copy of these commands.
 
-**Fix.** `project revoke` and `project exhaust` also store the project in the administrator's profile, and `restore finish` repeats what the restored control lacks. A stored project counts only if its time of creation is equal, so a copy from another network changes nothing. Lost grants and pins fail closed, and are not stored. `project show` now uses an administrator's certificate before a token, which `--exhaust-budgets` revokes.
+**Fix.** `project revoke` and `project exhaust` also store the project in the administrator's profile, and `restore finish` sends those copies to control, which merges them like a journal's. The first version repeated the commands instead, and its independent test showed two gaps: a project that was created after the backup, and a grant that was repeated before `restore finish`. Lost grants and pins fail closed, and are not stored. `project show` now uses an administrator's certificate before a token, which `--exhaust-budgets` revokes.
 
 **Tests.** `RestoredRestrictionsTest.restoreRepeatsCommandsThatWereGivenWhileOnlyControlRan`. `RestoreTest` deletes the profile's copies, so that it still tests the journals.
 

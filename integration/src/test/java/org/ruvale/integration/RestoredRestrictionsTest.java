@@ -49,7 +49,7 @@ class RestoredRestrictionsTest {
 
   @Test
   void restoreRepeatsCommandsThatWereGivenWhileOnlyControlRan() throws Exception {
-    for (String project : List.of("revoked", "exhausted", "raised")) {
+    for (String project : List.of("revoked", "exhausted", "raised", "raised-again")) {
       cluster.admin.createProject(project, BigDecimal.TEN, new BigDecimal("1e-6"));
     }
     cluster.admin.getProjects().createToken("revoked", "ada");
@@ -58,6 +58,7 @@ class RestoredRestrictionsTest {
     cluster.local.stop(List.of(member));
     copyDirectory(getRaftDirectory(member), backup);
     cluster.startNodes("control-1");
+    cluster.admin.createProject("later", BigDecimal.TEN, new BigDecimal("1e-6"));
     runCommand("project exhaust raised");
     runCommand("project raise raised --epsilon 12");
     GatewayClient.create(cluster.local.getProfile(), "raised").runQuery(QUERY);
@@ -70,12 +71,15 @@ class RestoredRestrictionsTest {
 
     runCommand("project revoke revoked --member ada");
     runCommand("project exhaust exhausted");
+    runCommand("project exhaust later");
+    runCommand("project exhaust raised-again");
     cluster.local.stop(members);
     for (NodeProcess node : members) {
       copyDirectory(backup, getRaftDirectory(node));
     }
     cluster.local.start(members, TIMEOUT, _ -> {});
     runCommand("restore begin");
+    runCommand("project raise raised-again --epsilon 12");
     runSuccessfully(
         Stream.concat(
                 Stream.of("restore", "reset"),
@@ -104,6 +108,8 @@ class RestoredRestrictionsTest {
         .map(token -> token.path("member").asString() + " " + token.path("revoked"))
         .containsExactly("admin false", "ada true");
     assertThat(fetchRemainingEpsilon("exhausted")).isZero();
+    assertThat(fetchRemainingEpsilon("later")).isZero();
+    assertThat(fetchRemainingEpsilon("raised-again")).isEqualTo(2);
     assertThat(fetchRemainingEpsilon("raised")).isEqualTo(1);
     assertThat(fetchRemainingEpsilon("revoked")).isEqualTo(10);
   }

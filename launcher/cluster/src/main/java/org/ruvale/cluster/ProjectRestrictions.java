@@ -9,8 +9,12 @@ import java.util.List;
 import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.control.ProjectClient;
 import org.ruvale.protocol.file.AtomicFiles;
+import org.ruvale.protocol.wire.ControlBudget;
 import org.ruvale.protocol.wire.ControlProject;
+import org.ruvale.protocol.wire.ControlProjectCopy;
+import org.ruvale.protocol.wire.ControlRequest;
 import org.ruvale.protocol.wire.ControlToken;
+import org.ruvale.protocol.wire.LedgerJournalEntry;
 
 /**
  * Revocations and exhaustions, with a copy in the administrator's profile. Workers and gateways
@@ -29,37 +33,40 @@ public record ProjectRestrictions(Path directory, ProjectClient projects) {
     return storeProject(projects.exhaustBudget(project));
   }
 
-  /** Repeats those that a restored control lacks. It must have recovered its grants. */
+  /** Sends them to a control that collects reports and has recovered its projects. */
   void repeatLostRestrictions() throws IOException {
     if (Files.notExists(directory)) {
       return;
     }
-    List<ControlProject> restoredProjects = projects.listProjects();
+    List<String> names = projects.listProjects().stream().map(ControlProject::getName).toList();
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory, "*" + FILE_SUFFIX)) {
       for (Path file : files) {
         ControlProject stored = readProject(file);
-        restoredProjects.stream()
-            .filter(restored ->
-                restored.getName().equals(stored.getName())
-                    && restored.getCreatedAtMillis() == stored.getCreatedAtMillis())
-            .forEach(restored -> repeatRestrictions(stored, restored));
+        if (names.contains(stored.getName())) {
+          var entry = LedgerJournalEntry.newBuilder().setProject(describeRestrictions(stored));
+          projects.control().executeRequest(ControlRequest.newBuilder().setRecoverQuery(entry));
+        }
       }
     }
   }
 
-  private void repeatRestrictions(ControlProject stored, ControlProject restored) {
-    for (ControlToken token : restored.getTokensList()) {
-      if (!token.getRevoked()
-          && stored.getTokensList().contains(token.toBuilder().setRevoked(true).build())) {
-        projects.revokeTokens(restored.getName(), token.getId());
-      }
-    }
-    // A larger total is a later grant, and a history with that grant has the exhaustion too.
-    if (stored.getSpent().equals(stored.getTotal())
-        && !Budget.fromMessage(restored.getTotal()).exceeds(Budget.fromMessage(stored.getTotal()))
-        && !restored.getSpent().equals(restored.getTotal())) {
-      projects.exhaustBudget(restored.getName());
-    }
+  /** Control merges the copy like a journal's. It grants nothing that it does not also spend. */
+  private static ControlProjectCopy describeRestrictions(ControlProject project) {
+    ControlBudget exhausted =
+        project.getSpent().equals(project.getTotal())
+            ? project.getTotal()
+            : Budget.ZERO.toMessage();
+    return ControlProjectCopy.newBuilder()
+        .setName(project.getName())
+        .setTotal(exhausted)
+        .setExhaustedTotal(exhausted)
+        .setForfeited(Budget.ZERO.toMessage())
+        .addAllRevokedTokens(
+            project.getTokensList().stream()
+                .filter(ControlToken::getRevoked)
+                .map(token -> token.toBuilder().clearMember().build())
+                .toList())
+        .build();
   }
 
   private ControlProject storeProject(ControlProject project) throws IOException {

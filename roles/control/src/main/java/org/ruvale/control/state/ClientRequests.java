@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.wire.ControlQuery;
 
 /**
@@ -25,8 +26,11 @@ record ClientRequests(Transaction transaction, long logIndex) {
       return new QueryTable(transaction).getQuery(queryId.get().getValue());
     }
     ControlQuery query = change.get();
-    transaction.putRecentMessage(
-        "client-request-slot/", logIndex, key, StringValue.of(query.getId()));
+    // That refusal describes one gateway, and the client sends its next copy to another.
+    if (!ErrorCode.UNAVAILABLE.matchesError(query.getRefusal())) {
+      transaction.putRecentMessage(
+          "client-request-slot/", logIndex, key, StringValue.of(query.getId()));
+    }
     return query;
   }
 }

@@ -9,6 +9,7 @@ import org.ruvale.protocol.control.Restores;
 import org.ruvale.protocol.security.Principal;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ControlRequest;
+import org.ruvale.protocol.wire.LedgerJournalEntry;
 
 /** What each role may ask of control. {@link Visibility} filters the answers. */
 public final class Permissions {
@@ -71,10 +72,17 @@ public final class Permissions {
       case GET_LAST_INDEX -> role == Role.AGGREGATOR || role == Role.GATEWAY;
       case RECOVER_QUERY ->
           role == Role.GATEWAY
-              || (role == Role.AGGREGATOR && request.getRecoverQuery().getResult().isEmpty());
+              || (role == Role.AGGREGATOR && request.getRecoverQuery().getResult().isEmpty())
+              || (role == Role.ADMIN && isRestriction(request.getRecoverQuery()));
       case REPORT_RESTORE, REPORT_RESET -> role != Role.ADMIN;
       case EXPIRE, OPERATION_NOT_SET -> false;
     };
+  }
+
+  /** A recovered grant ignores the period's cap, so an administrator may send only a spent one. */
+  private static boolean isRestriction(LedgerJournalEntry entry) {
+    return entry.hasProject()
+        && entry.getProject().getTotal().equals(entry.getProject().getExhaustedTotal());
   }
 
   static boolean mayReadRegister(Principal caller, String key) {

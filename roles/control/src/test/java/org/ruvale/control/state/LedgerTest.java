@@ -153,6 +153,17 @@ class LedgerTest {
   }
 
   @Test
+  void copyOfARequestIsAdmittedAfterTheRefusalOfAGatewayThatLacksASite() {
+    var admission =
+        createAdmission("plan", 0, "0.25").setRequestDigest(ByteString.copyFromUtf8("key"));
+    var outdated = admission.clone();
+    outdated.getQueryBuilder().clearSites();
+    assertRefused(ErrorCode.UNAVAILABLE, () -> admitQuery(outdated));
+
+    assertThat(admitQuery(admission).getState()).isEqualTo(CONTROL_QUERY_RESERVED);
+  }
+
+  @Test
   void deltaIsLimitedIndependently() {
     for (int plan = 0; plan < 1000; plan++) {
       admitQuery("plan-" + plan, 0, "1e-6");
