@@ -152,6 +152,19 @@ class EpochScheduleTest {
     assertThat(waitForEpoch("clinic", ingestBatch("clinic", 75))).isEqualTo(epoch + 2);
     assertThat(2500 - fetchUndisclosedCount(epoch + 2)).isBetween(1, 22);
 
+    // They are no cover for another site's corrections.
+    JsonNode corrections =
+        commitRows(
+            "hospital",
+            IntStream.range(0, 20)
+                .mapToObj(id -> "r" + id + ",false,,,,inpatient,2025-03-01\n")
+                .collect(Collectors.joining()));
+    cluster
+        .createSiteClient("hospital")
+        .waitUntilAcknowledged(corrections, Instant.now().plus(TIMEOUT));
+    Thread.sleep(INTERVAL.multipliedBy(2));
+    assertThat(readLatestEpoch().getNumber()).isEqualTo(epoch + 2);
+
     assertThat(cluster.runCommand("site policy --site clinic --mix-delay 0").exitStatus()).isZero();
     assertThat(fetchUndisclosedCount(waitForEpoch("clinic", ingestBatch("clinic", 1)))).isZero();
     assertThat(cluster.runCommand("site policy --site clinic --network-mix-delay").exitStatus())

@@ -172,12 +172,8 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
     long[] changed = records.views().getLast();
     long[] disclosed =
         policy.fitWithdrawals(required.getLast(), changed, records.withdrawnCounts());
-    List<long[]> mixes =
-        List.of(
-            records.views().getFirst(),
-            IntStream.range(0, changed.length)
-                .mapToLong(site -> changed[site] + disclosed[site])
-                .toArray());
+    // Withdrawals have no encoding, so they are no cover for the required records.
+    List<long[]> mixes = records.views();
     SortedSet<String> singledOutSites = new TreeSet<>();
     for (int view = 0; view < mixes.size(); view++) {
       policy
