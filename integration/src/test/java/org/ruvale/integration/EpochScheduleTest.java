@@ -172,6 +172,23 @@ class EpochScheduleTest {
   }
 
   @Test
+  void withdrawalOvertakesABatchThatMayStillBeDeferred() throws Exception {
+    killNodes("shuffler-1", "shuffler-2");
+    try {
+      String withdrawal = createWithdrawals(100, 1);
+      commitRows("hospital", createRows(100) + withdrawal);
+      commitBatch("clinic", 75);
+      JsonNode repeated = commitRows("hospital", withdrawal);
+      assertThat(repeated.findPath("withdrawn").asInt()).isEqualTo(1);
+      assertThat(commitRows("hospital", withdrawal).get("batch_id"))
+          .isNotNull()
+          .isEqualTo(repeated.get("batch_id"));
+    } finally {
+      cluster.startNodes("shuffler-1", "shuffler-2");
+    }
+  }
+
+  @Test
   void acknowledgedBatchIsPublishedWithoutItsSiteAndItsShuffler() throws Exception {
     long epoch = researcher.fetchLatestEpoch();
     JsonNode batch = ingestBatch("hospital", 100);

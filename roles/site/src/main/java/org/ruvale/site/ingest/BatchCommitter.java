@@ -9,6 +9,7 @@ import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -394,7 +395,18 @@ public final class BatchCommitter {
   }
 
   private ChangeSet findChanges(ParsedBatch batch, long endRow) {
-    return findChanges(batch, endRow, listDeferredSequences());
+    List<Long> sequences = new ArrayList<>(listDeferredSequences());
+    EpochSchedule schedule = new EpochSchedule(network.get(), control.getState());
+    if (schedule.network().getEpochInterval().isPositive()) {
+      // These may still be deferred. A batch of withdrawals alone may be this file's own.
+      for (var stored : log.listBatches(schedule.getPublished(site).getRowCount(), endRow)) {
+        ControlBatch entry = stored.entry();
+        if (!entry.getHasOnlyWithdrawals() && !schedule.isAcknowledged(site, entry.getSequence())) {
+          sequences.add(entry.getSequence());
+        }
+      }
+    }
+    return findChanges(batch, endRow, sequences);
   }
 
   private List<Long> listDeferredSequences() {
