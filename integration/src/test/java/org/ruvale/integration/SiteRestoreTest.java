@@ -1,5 +1,6 @@
 package org.ruvale.integration;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.integration.CommandResult.runProgram;
@@ -282,6 +283,33 @@ class SiteRestoreTest {
       directory.createBatchOrder();
       Files.createFile(directory.getSegmentDirectory().resolve("a".repeat(64)));
       cluster.startNodes(unusedName);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The site and control then have the disks of a new network",
+      withExceptions = AssertionError.class)
+  void emptyReplicasConfirmNoWithdrawalOnAControlFromBeforeTheirFirstStart() throws Exception {
+    var options =
+        TestCluster.createOptions()
+            .setSites(List.of(SITE))
+            .setNodeCount(Role.AGGREGATOR, 1)
+            .setNodeCount(Role.GATEWAY, 1)
+            .setNodeCount(Role.CONTROL, 3);
+    try (TestCluster cluster = TestCluster.start("site-restore-early", options)) {
+      ingestText(cluster.createSiteClient(SITE), "record_id\nr1\n");
+      cluster.local.stop(cluster.local.getNodes());
+      List<NodeProcess> nodes = new ArrayList<>(cluster.local.getNodes(Role.CONTROL));
+      nodes.addAll(listReplicas(cluster, SITE));
+      for (NodeProcess node : nodes) {
+        deleteDirectory(getDataDirectory(node));
+      }
+      cluster.local.start(nodes, TIMEOUT, _ -> {});
+
+      HttpResponse<String> response =
+          sendRequest(cluster.local.getProfile(), "POST", "/v1/batches", "record_id,deleted\nr1,true\n");
+      assertThat(response.body()).doesNotContain("\"published\"");
     }
   }
 

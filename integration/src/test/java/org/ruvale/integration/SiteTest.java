@@ -1,5 +1,11 @@
 package org.ruvale.integration;
 
+import org.ruvale.protocol.config.Role;
+import org.ruvale.site.ingest.UnchangedUploads;
+import org.ruvale.protocol.wire.SiteUnchangedUploads;
+import org.ruvale.protocol.wire.ControlRegister;
+import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.rpc.RpcChannels;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -179,6 +185,39 @@ class SiteTest extends SiteFixture {
                 .asString())
         .isEqualTo("idempotency_key_reused");
     assertThat(countBatches()).isEqualTo(batchCount + 1);
+  }
+
+  @Test
+  void sameBytesStoreTheirCorrectionsOnceTheyAreReadDifferently() throws Exception {
+    String csv = "record_id,bmi\nreread,25\n";
+    String firstId = parseBody(postBatch(0, csv)).get("batch_id").asString();
+    postBatch(0, "record_id,bmi\nreread,26\n");
+    // An earlier release has read the file as the stored value 26, and so found it unchanged.
+    var network = cluster.local.getNetwork();
+    try (var channels = new RpcChannels(loadIdentity(getReplica(0).getDirectory()));
+        var control =
+            new ControlClient(
+                () -> network.getNodes(Role.CONTROL).stream().map(node -> node.name()).toList(),
+                name -> channels.getChannel(network.getNode(name)),
+                null)) {
+      ControlRegister register = control.readRegister(UnchangedUploads.getRegisterKey(SITE));
+      var uploads = SiteUnchangedUploads.parseFrom(register.getValue()).toBuilder();
+      uploads
+          .setUpdatedAtMillis(uploads.getUpdatedAtMillis() + 1)
+          .addUploadsBuilder()
+          .setBatchId("misread")
+          .setUploadDigest(control.findBatch(SITE, firstId).orElseThrow().getMetadata())
+          .setEndRow(control.readState().getHead(SITE).getRowCount());
+      control.writeRegister(register.getKey(), register.getVersion(), uploads.build().toByteString());
+    }
+
+    JsonNode correction = parseBody(postBatch(0, csv));
+    assertThat(correction.get("replayed").asBoolean()).isFalse();
+    assertThat(correction.get("corrected").asInt()).isOne();
+    JsonNode retry = parseBody(postBatch(1, csv));
+    assertThat(retry.get("replayed").asBoolean()).isTrue();
+    assertThat(retry.get("batch_id")).isEqualTo(correction.get("batch_id"));
+    cluster.admin.waitUntilPublished(TIMEOUT);
   }
 
   @Test

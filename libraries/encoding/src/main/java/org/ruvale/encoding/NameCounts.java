@@ -36,7 +36,17 @@ public final class NameCounts {
   /** The keys of the {@link SiteTrait}s. */
   private final LongSet traits;
 
+  private final boolean hasSharedIdentities;
+  private final NameCounts withoutSharedIdentities;
+
   private NameCounts(Long2IntOpenHashMap counts, int personCount, long horizon, LongSet traits) {
+    this(counts, personCount, horizon, traits, true);
+  }
+
+  private NameCounts(Long2IntOpenHashMap counts, int personCount, long horizon, LongSet traits, boolean hasSharedIdentities) {
+    this.hasSharedIdentities = hasSharedIdentities;
+    withoutSharedIdentities =
+        hasSharedIdentities ? new NameCounts(counts, personCount, horizon, traits, false) : this;
     this.traits = traits;
     this.horizon = horizon;
     this.counts = counts;
@@ -92,7 +102,13 @@ public final class NameCounts {
   }
 
   boolean hasTrait(SiteTrait trait, long value) {
-    return traits.contains(trait.toKey(value));
+    return (hasSharedIdentities || trait != SiteTrait.SHARED_IDENTITY)
+        && traits.contains(trait.toKey(value));
+  }
+
+  /** Returns the counts for a batch that lists its shared identities, which the sample's may contradict. */
+  public NameCounts withoutSharedIdentities() {
+    return withoutSharedIdentities;
   }
 
   /** Returns the sampled people with a value, or 0 if there is only one. */

@@ -26,6 +26,9 @@ public final class SharedIdentityCounts {
   /** About this many rows decide whether the site numbers each visit. */
   private static final int SAMPLED_ROW_COUNT = 50_000;
 
+  /** Namesakes and second registrations give fewer identities several patient numbers. */
+  private static final double MIN_RENUMBERED_SHARE = 0.05;
+
   private static final long SEX_MASK = 3;
   private static final long BIRTH_YEAR_FLAG = 4;
   private static final long ADDRESS_MASK = 0xFFFF_FFF8L;
@@ -96,13 +99,17 @@ public final class SharedIdentityCounts {
       }
     }
     LongSet sharedKeys = new LongOpenHashSet();
+    int sampledCount = 0;
     int repeatedCount = 0;
     int renumberedCount = 0;
     for (Long2ObjectMap.Entry<LongArrayList> group : groups.long2ObjectEntrySet()) {
       LongArrayList rows = group.getValue();
+      // Without a year of birth, an identity's rows are often those of namesakes.
+      boolean isSampled = group.getLongKey() % stride == 0 && (rows.getLong(0) & BIRTH_YEAR_FLAG) != 0;
+      sampledCount += isSampled ? 1 : 0;
       if (rows.size() > 1) {
         int patientIdCount = countDistinct(rows, row -> row >>> Integer.SIZE);
-        if (group.getLongKey() % stride == 0) {
+        if (isSampled) {
           repeatedCount++;
           renumberedCount += patientIdCount == rows.size() ? 1 : 0;
         }
@@ -111,7 +118,10 @@ public final class SharedIdentityCounts {
         }
       }
     }
-    return renumberedCount > 10 + 0.8 * repeatedCount ? LongSet.of() : sharedKeys;
+    boolean numbersEachVisit =
+        renumberedCount > 10 + 0.8 * repeatedCount
+            && renumberedCount >= MIN_RENUMBERED_SHARE * sampledCount;
+    return numbersEachVisit ? LongSet.of() : sharedKeys;
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.ruvale.site.linkage;
 
+import org.ruvale.encoding.NameCounts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -77,6 +78,12 @@ public final class Identities {
         cells.get(6),
         cells.get(7),
         cells.subList(STANDARD_IDENTIFIERS.size(), cells.size()));
+  }
+
+  /** Returns what the encoder gets of {@code counts} for the rows of {@code batch}. */
+  public static NameCounts selectNameCounts(NameCounts counts, StoredBatch batch) {
+    // Both the digest and the list of shared identities are absent before release 0.3.0.
+    return batch.entry().hasLiveRowDigest() ? counts.withoutSharedIdentities() : counts;
   }
 
   /** Returns what the encoder gets of a row of {@code batch}. */

@@ -1,5 +1,16 @@
 package org.ruvale.site.ingest;
 
+import org.ruvale.encoding.DataQualityFlag;
+import org.ruvale.encoding.NameTable;
+import org.ruvale.encoding.EncodingSettings;
+import org.ruvale.encoding.Encoder;
+import org.ruvale.encoding.NameCounts;
+import org.ruvale.site.log.StoredBatch;
+import org.ruvale.protocol.security.SecretKeys;
+import com.google.common.hash.Hashing;
+import java.util.List;
+import java.util.stream.Stream;
+import java.util.SplittableRandom;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -63,6 +74,73 @@ class SharedIdentitiesTest {
     ingestRows(0, 30, _ -> "p0,Vera,Lind,1975-05-19,,,");
 
     assertThat(readEncodedFamilyNames().values()).hasSize(40).containsOnly("Lind");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"''", "1960-03-04"})
+  void namesakesInARegistryDoNotHideADefaultIdentity(String birthDate) throws Exception {
+    ingestRows(0, 5000, row -> "p" + row + "," + createNames(row) + ",1950-03-04,,,");
+    ingestRows(5000, 5120, row -> "p" + row + "," + createNames(10_000 + row / 2) + "," + birthDate + ",,,");
+    ingestRows(6000, 6150, row -> "p" + row + ",Notfall,Aufnahme,1970-07-09,,,");
+    assertThat(readEncodedFamilyNames().values()).filteredOn(String::isEmpty).hasSize(150);
+  }
+
+  @Test
+  void siteThatNumbersEachVisitHasNoSharedIdentity() throws Exception {
+    ingestRows(0, 1000, row -> "p" + row + "," + createNames(row) + ",1950-03-04,,,");
+    ingestRows(1000, 1100, row -> "p" + row + "," + createNames(row - 1000) + ",1950-03-04,,,");
+    ingestRows(2000, 2040, row -> "p" + row + ",Vera,Lind,1975-05-19,,,");
+    assertThat(readEncodedFamilyNames().values()).doesNotContain("");
+  }
+
+  @Test
+  void renumberedPatientIsEncodedDespiteTheSampleOfItsEarlierRows() throws Exception {
+    ingestRows(0, 40, row -> "p" + row + ",Vera,Lind,1975-05-19,,,");
+    NameCounts.Builder sample = NameCounts.builder(40);
+    Identities.readIdentities(site.readRowGroups().getFirst()).forEach(sample::add);
+    NameCounts counts = sample.build();
+    ingestRows(0, 40, _ -> "p77,Vera,Lind,1975-05-19,,,");
+    Identity identity = Identities.readIdentities(site.readRowGroups().getLast()).getFirst();
+    StoredBatch batch = site.log.getBatchOfRow(40);
+    var earlierReleaseBatch =
+        new StoredBatch(batch.entry().toBuilder().clearLiveRowDigest().build(), batch.segment());
+
+    assertThat(isPlaceholder(identity, Identities.selectNameCounts(counts, batch))).isFalse();
+    assertThat(isPlaceholder(identity, Identities.selectNameCounts(counts, earlierReleaseBatch))).isTrue();
+  }
+
+  private static boolean isPlaceholder(Identity identity, NameCounts counts) {
+    var encoder =
+        new Encoder(
+            SecretKeys.createKey(Hashing.sha256().hashInt(1)),
+            "site",
+            new EncodingSettings(100_000, List.of(), NameTable.getBuiltIn()),
+            counts);
+    return DataQualityFlag.PLACEHOLDER_IDENTITY.isSet(
+        encoder.encode(identity, new byte[encoder.getEncodingBytes()], 0));
+  }
+
+  @ExpectedToFail(value = "The copies are in the file's batch", withExceptions = AssertionError.class)
+  @Test
+  void copiesOfEarlierRowsDoNotMakeASmallFileLargeEnoughToBeDeferred() throws Exception {
+    ingestRows(0, 2500, row -> "p" + (100 + row % 20) + ",Notfall,Aufnahme,1970-07-09,,,");
+    ingestRows(2500, 2520, row -> "p" + row + ",Notfall,Aufnahme,1970-07-09,,,");
+    assertThat(site.log.getBatchOfRow(2500).entry().getRowCount()).isLessThanOrEqualTo(2000);
+  }
+
+  private static String createNames(int seed) {
+    var random = new SplittableRandom(seed);
+    return Stream.generate(
+            () -> random.ints(9, 'a', 'y').mapToObj(Character::toString).collect(joining()))
+        .limit(2)
+        .collect(joining(","));
+  }
+
+  @ExpectedToFail(value = "These are also the rows of 32 patients", withExceptions = AssertionError.class)
+  @Test
+  void keepsAPatientWith32NumbersAndNoAddress() throws Exception {
+    ingestRows(0, 32, row -> "p" + row + ",Vera,Lind,1975-05-19,female,,");
+    assertThat(readEncodedFamilyNames().values()).containsOnly("Lind");
   }
 
   @Test
