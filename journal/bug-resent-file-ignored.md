@@ -10,6 +10,6 @@ had corrections.
 **Fix.** It is a retry only if it changes nothing against the rows after its earlier batch. Otherwise it is a new batch,
 whose id derives from that one's. If a later batch changed one of its records, it still needs a key.
 
-**Test.** Its test used a newly found default birth date, which the site now corrects by itself. Only another release reads the same bytes differently.
+**Test.** `SiteTest.sameBytesStoreTheirCorrectionsOnceTheyAreReadDifferently`, which records the upload as an earlier release would have.
 
 **Cost.** A retry without a key is compared with the stored rows.

@@ -1,6 +1,5 @@
 package org.ruvale.integration;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.integration.CommandResult.runProgram;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.client.HttpsClients;
 import org.ruvale.client.IngestOptions;
 import org.ruvale.client.Profile;
@@ -308,7 +308,8 @@ class SiteRestoreTest {
       cluster.local.start(nodes, TIMEOUT, _ -> {});
 
       HttpResponse<String> response =
-          sendRequest(cluster.local.getProfile(), "POST", "/v1/batches", "record_id,deleted\nr1,true\n");
+          sendRequest(
+              cluster.local.getProfile(), "POST", "/v1/batches", "record_id,deleted\nr1,true\n");
       assertThat(response.body()).doesNotContain("\"published\"");
     }
   }

@@ -1,11 +1,5 @@
 package org.ruvale.integration;
 
-import org.ruvale.protocol.config.Role;
-import org.ruvale.site.ingest.UnchangedUploads;
-import org.ruvale.protocol.wire.SiteUnchangedUploads;
-import org.ruvale.protocol.wire.ControlRegister;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.rpc.RpcChannels;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -49,7 +43,15 @@ import org.junit.jupiter.api.TestMethodOrder;
 import org.ruvale.client.SiteClient;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.NodeState;
+import org.ruvale.cluster.provision.NodeDirectory;
+import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.control.ControlClient;
+import org.ruvale.protocol.rpc.RpcChannels;
+import org.ruvale.protocol.security.TlsIdentity;
+import org.ruvale.protocol.wire.ControlRegister;
+import org.ruvale.protocol.wire.SiteUnchangedUploads;
 import org.ruvale.site.SiteDirectory;
+import org.ruvale.site.ingest.UnchangedUploads;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -194,7 +196,13 @@ class SiteTest extends SiteFixture {
     postBatch(0, "record_id,bmi\nreread,26\n");
     // An earlier release has read the file as the stored value 26, and so found it unchanged.
     var network = cluster.local.getNetwork();
-    try (var channels = new RpcChannels(loadIdentity(getReplica(0).getDirectory()));
+    NodeDirectory directory = getReplica(0).getDirectory();
+    var identity =
+        new TlsIdentity(
+            directory.getCertificateFile(),
+            directory.path().resolve(NodeDirectory.PRIVATE_KEY_FILE),
+            () -> network);
+    try (var channels = new RpcChannels(identity);
         var control =
             new ControlClient(
                 () -> network.getNodes(Role.CONTROL).stream().map(node -> node.name()).toList(),
@@ -208,7 +216,8 @@ class SiteTest extends SiteFixture {
           .setBatchId("misread")
           .setUploadDigest(control.findBatch(SITE, firstId).orElseThrow().getMetadata())
           .setEndRow(control.readState().getHead(SITE).getRowCount());
-      control.writeRegister(register.getKey(), register.getVersion(), uploads.build().toByteString());
+      control.writeRegister(
+          register.getKey(), register.getVersion(), uploads.build().toByteString());
     }
 
     JsonNode correction = parseBody(postBatch(0, csv));

@@ -43,7 +43,12 @@ public final class NameCounts {
     this(counts, personCount, horizon, traits, true);
   }
 
-  private NameCounts(Long2IntOpenHashMap counts, int personCount, long horizon, LongSet traits, boolean hasSharedIdentities) {
+  private NameCounts(
+      Long2IntOpenHashMap counts,
+      int personCount,
+      long horizon,
+      LongSet traits,
+      boolean hasSharedIdentities) {
     this.hasSharedIdentities = hasSharedIdentities;
     withoutSharedIdentities =
         hasSharedIdentities ? new NameCounts(counts, personCount, horizon, traits, false) : this;
@@ -106,7 +111,10 @@ public final class NameCounts {
         && traits.contains(trait.toKey(value));
   }
 
-  /** Returns the counts for a batch that lists its shared identities, which the sample's may contradict. */
+  /**
+   * Returns the counts for a batch that lists its shared identities, which the sample's may
+   * contradict.
+   */
   public NameCounts withoutSharedIdentities() {
     return withoutSharedIdentities;
   }

@@ -105,7 +105,8 @@ public final class SharedIdentityCounts {
     for (Long2ObjectMap.Entry<LongArrayList> group : groups.long2ObjectEntrySet()) {
       LongArrayList rows = group.getValue();
       // Without a year of birth, an identity's rows are often those of namesakes.
-      boolean isSampled = group.getLongKey() % stride == 0 && (rows.getLong(0) & BIRTH_YEAR_FLAG) != 0;
+      boolean isSampled =
+          group.getLongKey() % stride == 0 && (rows.getLong(0) & BIRTH_YEAR_FLAG) != 0;
       sampledCount += isSampled ? 1 : 0;
       if (rows.size() > 1) {
         int patientIdCount = countDistinct(rows, row -> row >>> Integer.SIZE);

@@ -158,7 +158,8 @@ public final class EncodingSource {
       LinkageKeys.Keys versionKeys,
       EncodingSettings settings,
       SiteEncodingRequest request) {
-    NameCounts nameCounts = Identities.selectNameCounts(getNameCounts(rowGroup.batch().getEndRow()), rowGroup.batch());
+    NameCounts nameCounts =
+        Identities.selectNameCounts(getNameCounts(rowGroup.batch().getEndRow()), rowGroup.batch());
     Worker worker = idleWorkers.poll();
     if (worker != null && worker.nameCounts().equals(nameCounts)) {
       return worker;

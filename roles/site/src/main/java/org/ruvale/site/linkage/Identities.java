@@ -1,6 +1,5 @@
 package org.ruvale.site.linkage;
 
-import org.ruvale.encoding.NameCounts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -8,6 +7,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ruvale.encoding.Identity;
+import org.ruvale.encoding.NameCounts;
 import org.ruvale.encoding.SharedIdentityCounts;
 import org.ruvale.site.input.Header;
 import org.ruvale.site.log.StoredBatch;

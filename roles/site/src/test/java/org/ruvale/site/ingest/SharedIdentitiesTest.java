@@ -1,33 +1,33 @@
 package org.ruvale.site.ingest;
 
-import org.ruvale.encoding.DataQualityFlag;
-import org.ruvale.encoding.NameTable;
-import org.ruvale.encoding.EncodingSettings;
-import org.ruvale.encoding.Encoder;
-import org.ruvale.encoding.NameCounts;
-import org.ruvale.site.log.StoredBatch;
-import org.ruvale.protocol.security.SecretKeys;
-import com.google.common.hash.Hashing;
-import java.util.List;
-import java.util.stream.Stream;
-import java.util.SplittableRandom;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hashing;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.ruvale.encoding.DataQualityFlag;
+import org.ruvale.encoding.Encoder;
+import org.ruvale.encoding.EncodingSettings;
 import org.ruvale.encoding.Identity;
+import org.ruvale.encoding.NameCounts;
+import org.ruvale.encoding.NameTable;
+import org.ruvale.protocol.security.SecretKeys;
 import org.ruvale.site.linkage.Identities;
+import org.ruvale.site.log.StoredBatch;
 import org.ruvale.site.segment.BatchSummary;
 
 /** The name that a site enters for unidentified patients reaches no encoder. */
@@ -80,7 +80,10 @@ class SharedIdentitiesTest {
   @CsvSource({"''", "1960-03-04"})
   void namesakesInARegistryDoNotHideADefaultIdentity(String birthDate) throws Exception {
     ingestRows(0, 5000, row -> "p" + row + "," + createNames(row) + ",1950-03-04,,,");
-    ingestRows(5000, 5120, row -> "p" + row + "," + createNames(10_000 + row / 2) + "," + birthDate + ",,,");
+    ingestRows(
+        5000,
+        5120,
+        row -> "p" + row + "," + createNames(10_000 + row / 2) + "," + birthDate + ",,,");
     ingestRows(6000, 6150, row -> "p" + row + ",Notfall,Aufnahme,1970-07-09,,,");
     assertThat(readEncodedFamilyNames().values()).filteredOn(String::isEmpty).hasSize(150);
   }
@@ -106,7 +109,8 @@ class SharedIdentitiesTest {
         new StoredBatch(batch.entry().toBuilder().clearLiveRowDigest().build(), batch.segment());
 
     assertThat(isPlaceholder(identity, Identities.selectNameCounts(counts, batch))).isFalse();
-    assertThat(isPlaceholder(identity, Identities.selectNameCounts(counts, earlierReleaseBatch))).isTrue();
+    assertThat(isPlaceholder(identity, Identities.selectNameCounts(counts, earlierReleaseBatch)))
+        .isTrue();
   }
 
   private static boolean isPlaceholder(Identity identity, NameCounts counts) {
@@ -120,7 +124,9 @@ class SharedIdentitiesTest {
         encoder.encode(identity, new byte[encoder.getEncodingBytes()], 0));
   }
 
-  @ExpectedToFail(value = "The copies are in the file's batch", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "The copies are in the file's batch",
+      withExceptions = AssertionError.class)
   @Test
   void copiesOfEarlierRowsDoNotMakeASmallFileLargeEnoughToBeDeferred() throws Exception {
     ingestRows(0, 2500, row -> "p" + (100 + row % 20) + ",Notfall,Aufnahme,1970-07-09,,,");
@@ -136,7 +142,9 @@ class SharedIdentitiesTest {
         .collect(joining(","));
   }
 
-  @ExpectedToFail(value = "These are also the rows of 32 patients", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "These are also the rows of 32 patients",
+      withExceptions = AssertionError.class)
   @Test
   void keepsAPatientWith32NumbersAndNoAddress() throws Exception {
     ingestRows(0, 32, row -> "p" + row + ",Vera,Lind,1975-05-19,female,,");
