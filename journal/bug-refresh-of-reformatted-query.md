@@ -6,7 +6,7 @@
 
 **Cause.** The profile kept the pending epoch under the digest of the query's exact text.
 
-**Fix.** The file also has the query id. A refresh asks for the id of its query at each pending epoch, and reuses the epoch whose id is equal.
+**Fix.** The file also has the query id. A refresh asks for the id of its query at each pending epoch, and reuses the epoch whose id is equal. Any delivery of that id ends the pending refresh.
 
 **Tests.** `GatewayClientTest.refreshOfAReformattedQueryFindsItsDebitAndOtherQueriesDoNot`.
 

@@ -33,8 +33,8 @@ public record EpochRefresher(Profile profile, String project, GatewayClient clie
       return client.runQuery(query, options, reportProgress);
     }
     if (!options.dryRun()) {
-      storePendingRefresh(
-          query, epoch, previewQuery(query, options, epoch).path("query_id").asString());
+      String queryId = previewQuery(query, options, epoch).path("query_id").asString();
+      Profile.replaceFile(getPendingFile(query), epoch + " " + queryId);
     }
     try {
       return client.runQuery(query, options.withEpoch(epoch), reportProgress);
@@ -47,13 +47,19 @@ public record EpochRefresher(Profile profile, String project, GatewayClient clie
     }
   }
 
-  /** Records that the user has received the result of {@code query} at {@code epoch}. */
-  public void confirmDelivery(String query, long epoch) throws IOException {
-    if (readPendingRefresh(getPendingFile(query))
-        .filter(pending -> pending.epoch() == epoch)
-        .isPresent()) {
-      Files.deleteIfExists(getPendingFile(query));
+  /** Records that the user has received {@code result} of {@code query}, in any formatting. */
+  public void confirmDelivery(String query, JsonNode result) throws IOException {
+    for (PendingRefresh pending : listPendingRefreshes()) {
+      if (pending.epoch() == result.path("epoch").asLong() && isSameQuery(pending, query, result)) {
+        Files.deleteIfExists(pending.file());
+      }
     }
+  }
+
+  /** {@code document} is a result or a dry run of {@code query} at the pending epoch. */
+  private boolean isSameQuery(PendingRefresh pending, String query, JsonNode document) {
+    return pending.file().equals(getPendingFile(query))
+        || pending.queryId().equals(document.path("query_id").asString());
   }
 
   /**
@@ -68,9 +74,7 @@ public record EpochRefresher(Profile profile, String project, GatewayClient clie
         previews.put(pending.epoch(), previewQuery(query, options, pending.epoch()));
       }
       JsonNode preview = previews.get(pending.epoch());
-      if (preview.path("free").asBoolean(false)
-          && (pending.file().equals(getPendingFile(query))
-              || pending.queryId().equals(preview.path("query_id").asString()))) {
+      if (preview.path("free").asBoolean(false) && isSameQuery(pending, query, preview)) {
         return pending.epoch();
       }
     }
@@ -89,20 +93,6 @@ public record EpochRefresher(Profile profile, String project, GatewayClient clie
     return client
         .runQuery(query, new QueryOptions(epoch, true, options.timeout()), _ -> {})
         .parseBody();
-  }
-
-  /**
-   * Replaces the file of another formatting of the query, which {@link #confirmDelivery} would
-   * miss.
-   */
-  private void storePendingRefresh(String query, long epoch, String queryId) throws IOException {
-    Path file = getPendingFile(query);
-    Profile.replaceFile(file, epoch + " " + queryId);
-    for (PendingRefresh pending : listPendingRefreshes()) {
-      if (pending.queryId().equals(queryId) && !pending.file().equals(file)) {
-        Files.deleteIfExists(pending.file());
-      }
-    }
   }
 
   private List<PendingRefresh> listPendingRefreshes() throws IOException {

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
 
 class GatewayClientTest {
   private final List<String> requests = new CopyOnWriteArrayList<>();
@@ -96,7 +98,7 @@ class GatewayClientTest {
     assertThat(refreshQuery(refresher)).isEqualTo(5);
     assertThat(refreshQuery(refresher)).isEqualTo(5);
     assertThat(debitedEpochs).containsExactly(5);
-    refresher.confirmDelivery("{}", 5);
+    refresher.confirmDelivery("{}", createResult(5));
     assertThat(refreshQuery(refresher)).isEqualTo(6);
   }
 
@@ -111,7 +113,7 @@ class GatewayClientTest {
     assertThat(refreshQuery(refresher, "{}\n")).isEqualTo(5);
     assertThat(debitedEpochs).containsExactly(5);
     assertThat(refreshQuery(refresher, "{\"other\":1}")).isEqualTo(6);
-    refresher.confirmDelivery("{}\n", 5);
+    refresher.confirmDelivery(" {} ", createResult(5));
     assertThat(refreshQuery(refresher)).isEqualTo(6);
   }
 
@@ -161,6 +163,13 @@ class GatewayClientTest {
         .parseBody()
         .get("epoch")
         .asInt();
+  }
+
+  private static JsonNode createResult(int epoch) {
+    return JsonNodeFactory.instance
+        .objectNode()
+        .put("epoch", epoch)
+        .put("query_id", "{}".hashCode() + "-" + epoch);
   }
 
   private EpochRefresher createRefresher() throws IOException {

@@ -113,7 +113,7 @@ final class QueryCommand implements Callable<Integer> {
       System.out.println(ResultText.formatResult(document, fetchCanonicalQuery(client, document)));
     }
     if (!dryRun && !System.out.checkError()) {
-      refresher.confirmDelivery(query, document.path("epoch").asLong());
+      refresher.confirmDelivery(query, document);
     }
     printWarnings(document);
     response

@@ -127,7 +127,7 @@ public final class ControlNode implements RoleServer {
           .setEpochRetentionMillis(TimeUnit.SECONDS.toMillis(settings.epochRetentionSeconds()))
           .setMaxRetainedEpochs(settings.maxRetainedEpochs());
     }
-    if (request.hasAdvanceRestore()) {
+    if (request.hasAdvanceRestore() || request.hasExpire()) {
       context.network().nodes().stream()
           .map(NodeDescriptor::name)
           .forEach(entry::addDescribedNodes);

@@ -164,7 +164,9 @@ public final class ControlState implements AutoCloseable {
 
   /** Returns whether the {@code expire} command in {@code entry} would change the state. */
   public synchronized boolean hasExpiredEntries(ControlLogEntry entry) {
-    return new Ledger(beginTransaction()).expireEntries(entry);
+    return new Ledger(beginTransaction()).expireEntries(entry)
+        || new Restore(beginTransaction())
+            .dropRemovedReplicas(entry, view.position().getIndex() + 1);
   }
 
   @Override

@@ -103,6 +103,7 @@ record Operations(Transaction transaction) {
       }
       case EXPIRE -> {
         ledger.expireEntries(entry);
+        restore.dropRemovedReplicas(entry, logIndex);
         yield response;
       }
       default -> throw new IllegalStateException("Unknown command " + request.getOperationCase());

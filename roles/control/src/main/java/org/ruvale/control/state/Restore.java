@@ -201,7 +201,7 @@ record Restore(Transaction transaction) {
     if (!missing.isEmpty()) {
       throw new ControlException(
           ErrorCode.SITE_UNAVAILABLE,
-          "Control was restored without a replica of %s, so it may lack a denial, and epoch %d batches that were published. List the other sites under `sites`, or wait until they are reset and an epoch has all their batches"
+          "Control was restored without a replica of %s, so it may lack a denial, and epoch %d batches that were published. List the other sites under `sites`, or wait until the skipped replicas are reset or removed, and an epoch has all their batches"
               .formatted(String.join(", ", missing), epoch.getNumber()),
           missing);
     }
@@ -265,6 +265,22 @@ record Restore(Transaction transaction) {
                   ErrorCode.RESERVATION_EXPIRED.createError("Control was restored from a backup"));
       new Ledger(transaction).refundQuery(refund.build(), timeMillis);
     }
+  }
+
+  /**
+   * Stops waiting for the skipped replicas that the description no longer has, and returns whether
+   * there were any. Entries of earlier releases name no nodes.
+   */
+  boolean dropRemovedReplicas(ControlLogEntry entry, long logIndex) {
+    List<String> removed =
+        getRestore().getSitesByMissingReplicaMap().keySet().stream()
+            .filter(replica ->
+                entry.getDescribedNodesCount() > 0
+                    && !entry.getDescribedNodesList().contains(replica))
+            .sorted()
+            .toList();
+    removed.forEach(replica -> recordLateReport(getRestore(), replica, logIndex));
+    return !removed.isEmpty();
   }
 
   private void recordLateReport(ControlRestore restore, String node, long logIndex) {

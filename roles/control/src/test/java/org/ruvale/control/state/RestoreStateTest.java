@@ -408,6 +408,28 @@ class RestoreStateTest {
   }
 
   @Test
+  void siteIsAdmittedOnceItsSkippedReplicaIsRemoved() {
+    driver.commitBatch("south", 0, "in-backup");
+    driver.publishNextEpoch();
+    advancePhase(Phase.COLLECTING, false);
+    var advance =
+        ControlAdvanceRestore.newBuilder()
+            .setPhase(Phase.PUBLISHING)
+            .addSkippedNodes("south-2")
+            .putSitesByMissingReplica("south-2", "south");
+    driver.executeRequest(createRequest().setAdvanceRestore(advance));
+    advancePhase(Phase.FINISHED, false);
+    driver.describedNodes = List.of("south-1", "south-2", "south-3");
+    driver.expireEntries();
+    assertThat(admitQuery(createQuery("a").addSites("south")).hasRefusal()).isTrue();
+
+    driver.describedNodes = List.of("south-1", "south-3");
+    driver.expireEntries();
+
+    assertThat(admitQuery(createQuery("a").addSites("south")).hasRefusal()).isFalse();
+  }
+
+  @Test
   void lateCopyDoesNotReopenABudgetThatTheRestoreExhausted() {
     advancePhase(Phase.COLLECTING, false);
     var advance =

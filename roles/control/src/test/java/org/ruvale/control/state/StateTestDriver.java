@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -34,6 +35,8 @@ final class StateTestDriver implements AutoCloseable {
   long logIndex;
   String periodEpsilonCap = "";
   int formatVersion = ControlState.FORMAT_VERSION;
+
+  List<String> describedNodes = List.of();
 
   StateTestDriver(Path directory) throws IOException {
     state = new ControlState(directory.resolve("working"), () -> {});
@@ -69,6 +72,7 @@ final class StateTestDriver implements AutoCloseable {
             .setEpochRetentionMillis(Duration.ofHours(1).toMillis())
             .setMaxRetainedEpochs(3)
             .setMaxPinDays(10)
+            .addAllDescribedNodes(describedNodes)
             .build();
     ControlResponse response =
         Permissions.isCommand(request)
