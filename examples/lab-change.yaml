@@ -10,6 +10,8 @@ variables:
     aggregate: last
     value: hba1c
     window: {anchor: start_date, from: 60, to: 365}
+# Excludes changes of over 3 points. Else the interval would allow for a few of 17 points.
+cohort: follow_up - baseline BETWEEN -3 AND 3
 group_by:
   metformin: metformin
 measure: {type: mean, value: follow_up - baseline, min: -3, max: 3}

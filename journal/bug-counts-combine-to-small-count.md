@@ -34,7 +34,8 @@ dependent sets at epsilon 10, 602 counts are shown instead of 624. A Table 1 of 
 In each case the derived count has the noise of its parts, and the budget bounds what it shows (`DifferencingTest`). `twoMeansDoNotGiveASmallCount` and
 `digitsOfAnEstimateDoNotGiveASmallMissingCount` are expected to fail.
 
-Two counts of one measure are not combined with a third, so an incidence's events minus those of a curve's intervals have no threshold either.
+Two counts of one measure are not combined with a third. The independent test of this fix got 3 from an incidence's events minus those of a curve's two intervals, so a life table's
+events up to each edge are now a set of their own (`eventsOfSeveralIntervalsAreComparedWithOtherCounts`). A rate whose events equal them only in the data is therefore null after the curve.
 
 **Completion.** The independent test of this fix ran two curves that share their counts. A sum of one life table's counts then had no noise terms left, and the paid query failed.
 Such sums could also withhold both curves by a chance equality. Sums of one measure's counts are now left to its own thresholds (`curvesThatShareTheirCountsHaveAResult`).

@@ -23,3 +23,4 @@ There `min` and `max` remain the researcher's assumption. A sum is allowed for u
 20,000 persons, and 27 at a million. For a change of HbA1c in -3 to 3 it is 0.05 at 5,000 persons. A winsorized value has no allowance.
 
 **Completion.** The independent test of this fix found that one branch with a date, as in `COALESCE(cost, 1000 * days)`, removed the allowance. Only the part from dates is now left out.
+It also found the interval of `lab-change.yaml` 7 times as wide. That example now bounds the change in its cohort, which the `note` advises.

@@ -106,9 +106,9 @@ class StudyDifferencesTest {
       withheldCount += result.toString().contains("the difference from a count of") ? 1 : 0;
     }
     assertThat(withheldCount).as("studies that withhold a count").isBetween(20, 90);
-    if (!sharesGenerator) {
-      assertThat(shownCount).isGreaterThan(600);
-    }
+    // The studies of a shared generator have shown 565 to 661 counts, depending on the plans'
+    // draws.
+    assertThat(shownCount).isGreaterThan(sharesGenerator ? 500 : 600);
   }
 
   @ParameterizedTest
@@ -274,6 +274,25 @@ class StudyDifferencesTest {
 
     assertThat(measures.at("/a/0/intervals/0/events").asInt(0)).as("%s", measures).isPositive();
     assertThat(measures.get("b")).isEqualTo(measures.get("a"));
+  }
+
+  /** Three persons of age 40 have the event; the curve's last bin excludes them. */
+  @ParameterizedTest
+  @ValueSource(strings = {"[0, 20, 40]", "[0, 10, 20, 30, 40]", "[0, 20, 40, 60]"})
+  void eventsOfSeveralIntervalsAreComparedWithOtherCounts(String bins) {
+    String curve = "a: {type: survival, event: id < 2000, time: age, bins: " + bins + "}";
+    String rate = "b: {type: rate, event: id < 2000 AND (age < 40 OR age = 40 AND id < %d)}";
+    String study = "measures: {%s, %s}";
+
+    JsonNode rateLast = releaseExactly(study.formatted(curve, rate.formatted(240)));
+    JsonNode curveLast = releaseExactly(study.formatted(rate.formatted(240), curve));
+
+    assertThat(rateLast.at("/a/0/intervals/1/events").isNumber()).isTrue();
+    assertThat(rateLast.at("/b/0/events").isNull()).isTrue();
+    assertThat(curveLast.at("/b/0/events").asInt(0)).isEqualTo(1003);
+    assertThat(curveLast.at("/a/0/intervals/1/events").isNull()).isTrue();
+    assertThat(releaseExactly(study.formatted(curve, rate.formatted(2000))).findValues("warning"))
+        .isEmpty();
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * Enumerates the truth values that conditions can have together. A <i>term</i> is an expression
@@ -91,6 +92,11 @@ public final class TruthTables {
           depth++) {
         breakpoints = mapBreakpoints(term, breakpoints);
         term = findVariableOperand(term).orElseThrow();
+      }
+      if (findVariableOperand(term).isPresent()) {
+        // Its breakpoints are unknown, so it gets more values than any table evaluates.
+        LongStream.rangeClosed(0, MAX_EVALUATION_COUNT).forEach(x -> termValues.put(node, x));
+        continue;
       }
       Interval range = term.getRange();
       for (long breakpoint : breakpoints) {

@@ -18,6 +18,9 @@ public record CountedSet(Expression members, BitSet rows, String pointer) {
   /** The {@code pointer} of the non-events. No field has it: they follow from two other counts. */
   public static final String NON_EVENTS_POINTER = "/non_events";
 
+  /** Ends the {@code pointer} of the events of all intervals up to one; no field has their sum. */
+  public static final String CUMULATIVE_EVENTS_SUFFIX = "/cumulative_events";
+
   /** Returns those of {@code groupRows} that add up to the size of the complement. */
   public BitSet getComplementRows(BitSet groupRows) {
     var complement = (BitSet) groupRows.clone();

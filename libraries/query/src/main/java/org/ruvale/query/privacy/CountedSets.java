@@ -66,6 +66,7 @@ final class CountedSets {
   private void addLifeTableSets(Measure.Survival survival) {
     int slot = 0;
     int row = 0;
+    var eventRows = new BitSet();
     for (int index = 0; index < survival.widths().size(); index++) {
       int size = survival.widths().get(index).size();
       int endRow = row + 2 * size + 1;
@@ -78,6 +79,13 @@ final class CountedSets {
       addSet(and(exits, survival.event()), selectRows(row, row + size), prefix + "/events");
       addSet(
           and(exits, not(survival.event())), selectRows(row + size, endRow), prefix + "/censored");
+      eventRows.set(row, row + size);
+      if (index > 0) {
+        addSet(
+            and(less(survival.slot().level(), constant(slot)), survival.event()),
+            (BitSet) eventRows.clone(),
+            prefix + CountedSet.CUMULATIVE_EVENTS_SUFFIX);
+      }
       row = endRow;
     }
   }

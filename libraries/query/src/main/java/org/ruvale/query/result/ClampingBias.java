@@ -19,6 +19,10 @@ final class ClampingBias {
   /** A mean is often withheld once its excess is detected, so a release selects negative noise. */
   private static final double MARGIN_DEVIATIONS = 3;
 
+  private static final String OUTLIER_NOTE =
+      "most of confidence_interval allows for a few undetectable values outside min and max; to"
+          + " narrow it, bound the value in cohort, or winsorize it";
+
   private ClampingBias() {}
 
   /** {@code cell} has the estimates of the clamped values. */
@@ -68,12 +72,9 @@ final class ClampingBias {
         allowance = predicted + StrictMath.hypot(halfWidth, tailFactor * allowance) - halfWidth;
       }
       double outlierAllowance = bound.outlierSum() / count;
-      if (outlierAllowance > halfWidth + allowance) {
-        Estimates.appendNote(
-            cell,
-            "most of confidence_interval allows for a few undetectable "
-                + bound.describeCause("values")
-                + ", or winsorize");
+      if (outlierAllowance > halfWidth + allowance
+          && !cell.path("note").asString("").contains(OUTLIER_NOTE)) {
+        Estimates.appendNote(cell, OUTLIER_NOTE);
       }
       // No mean is outside the range of the values' type.
       double maxAllowance = distance + excess.maxExcess() - halfWidth;

@@ -8,12 +8,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.Study;
 import org.ruvale.query.privacy.CountCombination;
 import org.ruvale.query.privacy.CountedSet;
 import org.ruvale.query.privacy.Mechanism;
+import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -82,10 +84,18 @@ final class CountSeparation {
           case CountedSet.NON_EVENTS_POINTER ->
               cell.hasNonNull("events") && cell.hasNonNull("missing");
           case "/mean" -> cell.hasNonNull("mean") || cell.hasNonNull("clamped_mean");
+          case String pointer when pointer.endsWith(CountedSet.CUMULATIVE_EVENTS_SUFFIX) ->
+              showsEventsUpTo(pointer.replace(CountedSet.CUMULATIVE_EVENTS_SUFFIX, ""), cell);
           default -> cell.at(set.pointer()).isNumber();
         };
     return isShown
         && shownCounts.stream().noneMatch(count -> count.set.members().equals(set.members()));
+  }
+
+  private static boolean showsEventsUpTo(String intervalPointer, ObjectNode cell) {
+    int lastIndex = JsonPointer.compile(intervalPointer).last().getMatchingIndex();
+    return IntStream.rangeClosed(0, lastIndex)
+        .allMatch(index -> cell.path("intervals").path(index).hasNonNull("events"));
   }
 
   private Optional<Count> findConflict(Count count) {

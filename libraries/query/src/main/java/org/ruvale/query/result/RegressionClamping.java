@@ -264,7 +264,7 @@ final class RegressionClamping {
           cell,
           "most of confidence_intervals allows for a few undetectable "
               + outlierCause
-              + ", or winsorize");
+              + ", bound the value in cohort, or winsorize");
     }
   }
 

@@ -7,6 +7,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** {@code {type: survival}}: the true life table, and Kaplan-Meier on the exact times. */
@@ -49,10 +50,20 @@ record SurvivalMeasure(String time, String event, Bins bins) implements Measure 
   @Override
   public List<ImpliedCount> listImpliedCounts(String isComplete) {
     return IntStream.range(1, bins.getCount())
-        .mapToObj(bin ->
-            new ImpliedCount(
-                "%s AND %s < %d".formatted(isComplete, bins.formatIndex(time), bin),
-                (cell, _) -> cell.at("/intervals/" + bin + "/at_risk").isNumber()))
+        .boxed()
+        .flatMap(bin ->
+            Stream.of(
+                new ImpliedCount(
+                    "%s AND %s < %d".formatted(isComplete, bins.formatIndex(time), bin),
+                    (cell, _) -> cell.at("/intervals/" + bin + "/at_risk").isNumber()),
+                new ImpliedCount(
+                    "%s AND %s <= %d AND %s"
+                        .formatted(isComplete, bins.formatIndex(time), bin, event),
+                    (cell, _) ->
+                        cell.path("intervals")
+                            .valueStream()
+                            .limit(bin + 1)
+                            .allMatch(x -> x.hasNonNull("events")))))
         .toList();
   }
 
