@@ -8,6 +8,6 @@
 
 **Fix.** The sample's shared identities apply only to batches of earlier releases, which have no list.
 
-**Test.** `SharedIdentitiesTest`.
+**Test.** `SharedIdentitiesTest`. Its `keepsAPatientWith32NumbersAndNoAddress` is expected to fail: such rows look exactly like unidentified patients under a default name.
 
 **Cost.** None.

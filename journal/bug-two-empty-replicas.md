@@ -17,6 +17,6 @@ that contradicts control is neither overwritten nor skipped.
 A backup of control from before that first start has no register. No replica creates the file while a restore awaits it, but before
 `restore begin` nothing at the site or in control differs from a new site. The nodes that know better are stopped by then.
 
-**Test.** `SiteRestoreTest.twoEmptyReplicasConfirmNoWriteUntilTheirBackupIsRestored`. The remaining case is expected to fail.
+**Test.** `SiteRestoreTest.twoEmptyReplicasConfirmNoWriteUntilTheirBackupIsRestored`. The remaining case, `emptyReplicasConfirmNoWithdrawalOnAControlFromBeforeTheirFirstStart`, is expected to fail.
 
 **Cost.** One call to the peer for a site's first batch. A site without batches that loses all disks needs the manual step.
