@@ -8,7 +8,7 @@
 
 **Fix.** If the cohort does not prove that `time` has a value, two more statistics count the persons without one, by their event. They add to no other statistic, so they cost no epsilon.
 `NullTimeSelection` withholds the estimate if the odds of a null time are over 3 times as high without the event, beyond chance and with a material effect. The opposite
-case needs a ratio of 50, since the released sums count an event after the last edge as a censoring. Null times below those limits get a warning, or a study's `missing`; the estimate is then that of the
+case needs a ratio of 50, for the reason in `bug-null-time-and-late-events.md`. Null times below those limits get a warning, or a study's `missing`; the estimate is then that of the
 complete cases, as in R. Withholding at any null time was rejected: it would break queries whose times are missing at random.
 
 **Test.** `ExcludedUnitsTest.timeThatOnlyTheDataLeavesNullIsReported`. It replaces a test that was expected to fail, but had no null time: an empty `end_date` is `start_date`.

@@ -222,6 +222,57 @@ class ExcludedUnitsTest {
     }
   }
 
+  /** Follow-up lasts ten years, so most events are after {@code lastEdge}. */
+  @ParameterizedTest
+  @CsvSource({"0.5, 0.1, 1, 1095, true", "0.2, 0.2, 1.4, 90, false", "0.2, 0.2, 1, 1095, false"})
+  void nullTimesAreComparedWithEventsAtAnyTime(
+      double survivorNullShare,
+      double deathNullShare,
+      double weibullShape,
+      int lastEdge,
+      boolean expectsSelection) {
+    var random = new SplittableRandom(1);
+    var records = new ArrayList<PlaintextRecord>();
+    for (int index = 0; index < 20_000; index++) {
+      long eventDay = (long) (2400 * Math.pow(random.nextExponential(), 1 / weibullShape));
+      boolean died = eventDay < 3650;
+      var values =
+          new HashMap<>(Map.of("age", random.nextLong(40, 90), "record_type", died ? 4L : 0L));
+      values.putAll(Map.of("start_date", 19_000L, "end_date", 19_000L));
+      if (random.nextDouble() >= (died ? deathNullShare : survivorNullShare)) {
+        values.put("cost", Math.min(eventDay, 3650));
+      }
+      records.add(new PlaintextRecord(values, Map.of("diagnoses", List.of())));
+    }
+    var measures = new ArrayList<>(TIMED_MEASURES);
+    measures.add(
+        "type: cox_regression, bins: [0, 365], covariates: {x: {value: age, min: 0, max: 90}}");
+    for (String measure : measures) {
+      for (boolean isStudy : List.of(false, true)) {
+        String text =
+            "{%s, time: cost, event: died}".formatted(measure.replace("365", "" + lastEdge));
+        CompiledQuery query =
+            TestQueries.compileMeasure(
+                isStudy ? "{m: %s, n: {type: count}}".formatted(text) : text, 20);
+        var population = new TestPopulation(query.plan(), records);
+        long[] output =
+            PlaintextRelease.releaseCohort(
+                query.plan(), population.sumTotals(_ -> 1), population.listUnits(_ -> 1), random);
+        JsonNode cell =
+            PlanSimulator.buildResult(query, output).at(isStudy ? "/measures/m/0" : "/cells/0");
+
+        assertThat(
+                Stream.of("/rate", "/intervals/0/survival", "/coefficients/0")
+                    .noneMatch(pointer -> cell.at(pointer).isNumber()))
+            .as("%s is withheld", cell)
+            .isEqualTo(expectsSelection);
+        assertThat(cell.path("warning").asString("").contains("far more often without the event"))
+            .as("%s names the selection", cell)
+            .isEqualTo(expectsSelection);
+      }
+    }
+  }
+
   /** 1,000 events precede the follow-up; the others are 1,000 in 10,000 person years. */
   @ParameterizedTest
   @ValueSource(strings = {"type: incidence", "type: poisson_regression, covariates: {d1: d1}"})

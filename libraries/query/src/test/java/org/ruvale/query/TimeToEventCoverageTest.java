@@ -20,6 +20,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.query.SurvivalDesign.Person;
 import org.ruvale.query.simulation.PlaintextRecord;
 import tools.jackson.databind.JsonNode;
@@ -365,6 +366,103 @@ class TimeToEventCoverageTest {
             "Cox", query, createPopulation(query, persons::get), List.of(expected), 50_000, 20);
 
     assertThat(outcomes).allMatch(x -> x.releasedCount == 20).allMatch(Outcome::isNominal);
+  }
+
+  /**
+   * Both levels have one hazard, with a peak near {@code peakDay}. The exposed are censored from
+   * {@code firstCensoredDay} to {@code lastCensoredDay}, and the others on day 1,825.
+   */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "table | [0, 1825] | 1460 | 1380 | 1380",
+        "table | [0, 365, 730, 1095, 1460, 1825] | 1460 | 1380 | 1380",
+        "table | [0, 1825] | 1400 | 1200 | 1500",
+        "table | [0, 1825] | 1200 | 1300 | 1300",
+        "newton | [0, 1825] | 1400 | 1200 | 1500",
+        "newton | [0, 365, 730, 1095, 1460, 1825] | 1400 | 1200 | 1500",
+        "newton | [0, 1825] | 1460 | 1380 | 1380"
+      })
+  void coxFitCoversIfOneLevelIsCensoredNearAHazardPeak(
+      String kind,
+      String bins,
+      int peakDay,
+      int firstCensoredDay,
+      int lastCensoredDay,
+      @TempDir Path directory)
+      throws Exception {
+    CompiledQuery query =
+        compileMeasure(
+            "{%s, time: days, event: died, bins: %s}".formatted(MEASURE_FIELDS.get(kind), bins), 1);
+    var random = new SplittableRandom(1);
+    var persons = new ArrayList<Person>();
+    var lines = new ArrayList<>(List.of(CSV_HEADER));
+    for (int index = 0; index < TestPopulation.SIZE; index++) {
+      boolean d1 = index % 2 == 1;
+      double eventDay =
+          random.nextDouble() < 0.3
+              ? random.nextGaussian(peakDay, 20)
+              : 6000 * random.nextExponential();
+      long lastDay = d1 ? random.nextLong(firstCensoredDay, lastCensoredDay + 1) : 1825;
+      persons.add(
+          new Person(
+              (long) Math.min(eventDay, (double) lastDay),
+              eventDay < lastDay,
+              d1,
+              random.nextBoolean(),
+              random.nextLong(40, 90)));
+      lines.add("0," + persons.getLast().formatCsv() + ",1825");
+    }
+    double expected = fitInR(lines, directory).at("/0/%s/values/0".formatted(kind)).asDouble();
+    TestPopulation population = createPopulation(query, persons::get);
+
+    for (int cohortSize : List.of(10_000, 100_000)) {
+      assertThat(simulateCohorts("Cox", query, population, List.of(expected), cohortSize, 20))
+          .allMatch(x -> x.releasedCount >= 18)
+          .allMatch(Outcome::isNominal);
+    }
+  }
+
+  /** 15% have the event in the first 3 days, and 60% of the exposed are censored within 14 days. */
+  @Test
+  @ExpectedToFail(
+      value = "the first interval has no preceding one that would show its peak",
+      withExceptions = AssertionError.class)
+  void coxFitCoversIfOneLevelIsCensoredAfterAnInitialPeak(@TempDir Path directory)
+      throws Exception {
+    CompiledQuery query =
+        compileMeasure(
+            "{%s, time: days, event: died, bins: [0, 1825]}".formatted(MEASURE_FIELDS.get("table")),
+            1);
+    var random = new SplittableRandom(1);
+    var persons = new ArrayList<Person>();
+    var lines = new ArrayList<>(List.of(CSV_HEADER));
+    for (int index = 0; index < TestPopulation.SIZE; index++) {
+      boolean d1 = index % 2 == 1;
+      double eventDay =
+          random.nextDouble() < 0.15 ? random.nextDouble(3) : 6000 * random.nextExponential();
+      long lastDay = d1 && random.nextDouble() < 0.6 ? random.nextLong(1, 15) : 1825;
+      persons.add(
+          new Person(
+              (long) Math.min(eventDay, (double) lastDay),
+              eventDay < lastDay,
+              d1,
+              random.nextBoolean(),
+              60 + index % 7));
+      lines.add("0," + persons.getLast().formatCsv() + ",1825");
+    }
+    double expected = fitInR(lines, directory).at("/0/table/values/0").asDouble();
+
+    assertThat(
+            simulateCohorts(
+                "Cox",
+                query,
+                createPopulation(query, persons::get),
+                List.of(expected),
+                100_000,
+                20))
+        .allMatch(Outcome::isNominal);
   }
 
   /** All events are early. Half of a rare level has one, so its dispersion exceeds the cohort's. */

@@ -43,6 +43,9 @@ record BaselineHazard(
   /** Within an interval, this change puts all events at one edge. */
   private static final double MAX_RELATIVE_HAZARD_CHANGE = 6;
 
+  /** The allowance for the covariance of {@link HazardPeaks} with a log size that falls by 1. */
+  private static final double PEAK_ERROR = 1;
+
   /** The least events of a period, as a share of the mean. */
   private static final double MIN_PERIOD_SHARE = 0.25;
 
@@ -70,6 +73,7 @@ record BaselineHazard(
     double[] logSizes = new double[events.length];
     double[] losses = new double[events.length];
     double[] entrants = new double[events.length];
+    double[] sizes = new double[events.length];
     for (int interval = 0; interval < events.length; interval++) {
       double later = (double) Arrays.stream(counts, 2 * interval + 2, counts.length).sum();
       // A unit that is censored in an interval of one step is at risk in all of it.
@@ -80,11 +84,19 @@ record BaselineHazard(
       double size = Math.max(Math.max(1, meanAtRisk), Math.max(minimum, events[interval] / 2));
       hazards[interval] = events[interval] / size;
       entrants[interval] = Math.max(minimum, later + counts[2 * interval] + events[interval]);
+      sizes[interval] = size;
       logSizes[interval] = StrictMath.log(size);
       losses[interval] =
           widths.get(interval) > FollowUp.COX_STEP_DIVISOR
               ? Math.clamp((counts[2 * interval] + events[interval]) / size, 0, 2)
               : 0;
+    }
+    double[] excessShares =
+        HazardPeaks.estimateExcessShares(widths, events, sizes, noiseDeviation * noiseDeviation);
+    double peakBias = 0;
+    for (int interval = 0; interval < events.length; interval++) {
+      double censoredLoss = Math.clamp(counts[2 * interval] / sizes[interval], 0, 2);
+      peakBias += PEAK_ERROR * excessShares[interval] * events[interval] * censoredLoss;
     }
     int periodCount =
         MIN_PERIOD_COUNT
@@ -99,7 +111,7 @@ record BaselineHazard(
             / Math.max(
                 Double.MIN_NORMAL, Math.max(periods.squares, totalSquares - periods.squares)),
         totalSquares / Arrays.stream(events).sum(),
-        estimateShapeBias(widths, hazards, events, losses),
+        estimateShapeBias(widths, hazards, events, losses) + peakBias,
         OrderingBias.estimateBias(widths, events, entrants, hazards));
   }
 

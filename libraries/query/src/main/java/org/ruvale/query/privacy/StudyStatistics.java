@@ -34,6 +34,9 @@ final class StudyStatistics {
 
   private static final int MAX_SMALL_COX_COEFFICIENTS = 6;
 
+  /** The part of a section's epsilon for {@link #appendEventCount}. */
+  private static final double EVENT_COUNT_SHARE = 0.05;
+
   /**
    * A section with its share of epsilon.
    *
@@ -88,7 +91,9 @@ final class StudyStatistics {
       Expression included = and(retained, entry.getIncludedCondition());
       Section section =
           appendExcludedCounts(
-              excess.appendRows(main, mainShare).restrictTo(included), entry, retained);
+              appendEventCount(excess.appendRows(main, mainShare), entry).restrictTo(included),
+              entry,
+              retained);
       components.add(
           new Component(
               study.usesNames() ? entry.name() + ": " : "",
@@ -118,6 +123,25 @@ final class StudyStatistics {
       components.add(Component.createPooled("", specifyTruncation(truncation), TRUNCATION_SHARE));
     }
     return components;
+  }
+
+  /**
+   * If the time can be null, appends a row for the units with the event at any time. The measure's
+   * own rows count an event outside its follow-up as a censoring, which a null time cannot be.
+   */
+  private static Section appendEventCount(Section section, Study.Entry entry) {
+    Study.NullTime nullTime = entry.nullTime();
+    if (nullTime == null) {
+      return section;
+    }
+    double totalWeight =
+        section.rows().stream().map(Row::vector).distinct().mapToDouble(x -> x.weight).sum();
+    var vector =
+        new StatisticVector(
+            "events at any time", 1, totalWeight * EVENT_COUNT_SHARE / (1 - EVENT_COUNT_SHARE));
+    var rows = new ArrayList<>(section.rows());
+    rows.add(new Row(vector, LinearForm.UNIT_COUNT.restrictTo(nullTime.event())));
+    return new Section(rows, section.thresholdedCounts(), section.flags());
   }
 
   /**

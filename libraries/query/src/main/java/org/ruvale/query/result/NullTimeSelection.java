@@ -16,11 +16,14 @@ final class NullTimeSelection {
   /** The odds ratio of a null time, without against with the event, from which it selects. */
   private static final double MAX_CENSORED_ODDS_RATIO = 3;
 
-  /** The inverse has a higher limit: an included unit with a late event counts as censored. */
+  /** The inverse has a higher limit: the units that exit before the first edge are not counted. */
   private static final double MAX_EVENT_ODDS_RATIO = 50;
 
   /** The standard deviations by which the excluded events must differ from the expected ones. */
   private static final double MIN_DEVIATIONS = 3;
+
+  /** The margin of the events at any time, in standard deviations of their noise. */
+  private static final double EVENT_MARGIN_DEVIATIONS = 2;
 
   /** A smaller change of the share of events, relative to itself, is immaterial. */
   private static final double MIN_RELATIVE_BIAS = 0.01;
@@ -45,13 +48,56 @@ final class NullTimeSelection {
           "warning",
           cell.has("warning") ? cell.get("warning").asString() + "; " + warning : warning);
     }
-    double nullNonEvents = coarsenCount(released.values()[firstRow] / unitWeight, released);
-    double nullEvents = coarsenCount(released.values()[firstRow + 1] / unitWeight, released);
-    double nullCount = nullNonEvents + nullEvents;
+    if (nullTime.event().isConstant()) {
+      return;
+    }
+    // Each direction takes the plausible count of events at any time that selects least. The events
+    // within the follow-up are a lower bound of it, with less noise.
+    double observedEvents = countEvents(entry.measure(), released);
+    double events = (double) released.values()[firstRow - 1];
+    double margin = EVENT_MARGIN_DEVIATIONS * Math.sqrt(released.getNoiseVariance(firstRow - 1));
+    boolean excludesCensored =
+        estimateOddsRatio(released, firstRow, Math.max(observedEvents, events - margin))
+            > MAX_CENSORED_ODDS_RATIO;
+    boolean excludesEvents =
+        estimateOddsRatio(released, firstRow, Math.max(observedEvents, events + margin))
+            < 1 / MAX_EVENT_ODDS_RATIO;
+    if (excludesCensored || excludesEvents) {
+      String reason =
+          "the estimate is null, because time is null far more often "
+              + (excludesCensored ? "without" : "with")
+              + " the event, and leaving those persons out biases it; give them an end of follow-up"
+              + " with COALESCE, or exclude them in cohort";
+      withholdEstimate(entry.measure(), reason, cell);
+    }
+  }
+
+  /**
+   * Returns the odds ratio of a null time, without against with the event, or 1 if the selection is
+   * immaterial or within chance.
+   *
+   * @param firstRow the statistic of the units with a null time and no event
+   * @param eventCount the included units with the event
+   */
+  private static double estimateOddsRatio(Released released, int firstRow, double eventCount) {
+    double unitWeight = (double) released.part().unitWeight();
     BitSet rows = released.part().groupRows().get(0, firstRow);
     double count = Math.max(1, released.countUnits(rows));
-    double events = Math.clamp(countEvents(entry.measure(), released), 1, count);
+    double events = Math.clamp(eventCount, 1, count);
     double eventShare = events / count;
+    double nullNonEvents = released.values()[firstRow] / unitWeight;
+    double nullEvents = released.values()[firstRow + 1] / unitWeight;
+    // No result may depend on a count below the minimum, so it gets the value that selects least.
+    int minimum = released.thresholds().getMinCellSize();
+    double eventOdds = events / (count - events);
+    if (Math.max(nullNonEvents, nullEvents) < minimum) {
+      return 1;
+    } else if (nullNonEvents < minimum) {
+      nullNonEvents = Math.min(minimum, nullEvents / eventOdds);
+    } else if (nullEvents < minimum) {
+      nullEvents = Math.min(minimum, nullNonEvents * eventOdds);
+    }
+    double nullCount = nullNonEvents + nullEvents;
     double deficit = Math.abs(nullCount * eventShare - nullEvents);
     double ratio = nullCount / count;
     double variance =
@@ -59,28 +105,12 @@ final class NullTimeSelection {
             + released.getCountVariance(1)
             + ratio * ratio * released.getCountVariance(rows.cardinality());
     boolean isMaterial =
-        !nullTime.event().isConstant()
-            && deficit > MIN_DEVIATIONS * Math.sqrt(variance)
+        deficit > MIN_DEVIATIONS * Math.sqrt(variance)
             && deficit / (1 + ratio)
                 > Math.max(
                     MIN_RELATIVE_BIAS * events,
                     MIN_BIAS_ERRORS * Math.sqrt(events * (1 - eventShare)));
-    double oddsRatio = nullNonEvents * events / (nullEvents * (count - events));
-    if (isMaterial
-        && (oddsRatio > MAX_CENSORED_ODDS_RATIO || oddsRatio < 1 / MAX_EVENT_ODDS_RATIO)) {
-      String reason =
-          "the estimate is null, because time is null far more often "
-              + (oddsRatio > 1 ? "without" : "with")
-              + " the event, and leaving those persons out biases it; give them an end of follow-up"
-              + " with COALESCE, or exclude them in cohort";
-      withholdEstimate(entry.measure(), reason, cell);
-    }
-  }
-
-  /** Gives all counts below the minimum cell size one value, so no result depends on them. */
-  private static double coarsenCount(double count, Released released) {
-    int minimum = released.thresholds().getMinCellSize();
-    return count < minimum ? minimum / 2.0 : count;
+    return isMaterial ? nullNonEvents * eventOdds / nullEvents : 1;
   }
 
   private static double countEvents(Measure measure, Released released) {

@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.hipparchus.linear.ArrayRealVector;
 import org.hipparchus.linear.RealVector;
 import org.ruvale.query.fit.BinningBias;
+import org.ruvale.query.fit.HazardPeaks;
 import org.ruvale.query.fit.OrderingBias;
 import org.ruvale.query.measure.FollowUp;
 import org.ruvale.query.result.GeneralizedLinearModel.Row;
@@ -32,6 +33,12 @@ final class PartialLikelihood {
 
   /** The same for the censorings' moment, which is 1.5 times as large if they are simultaneous. */
   private static final double RELATIVE_MOMENT_ERROR = 0.5;
+
+  /** The allowance, in interval widths, for the order of censorings and {@link HazardPeaks}. */
+  private static final double PEAK_SHIFT_ERROR = 0.9;
+
+  /** A censoring with a smaller moment is near an edge, and counts only in part for a peak. */
+  private static final double MIN_INNER_MOMENT = 0.04;
 
   /** A larger shift would give an early exit a negative exposure. */
   private static final double MAX_SHIFT = 0.2;
@@ -91,12 +98,17 @@ final class PartialLikelihood {
     return new GeneralizedLinearModel(profiled, false);
   }
 
-  /** Returns each coefficient's allowance for the unknown times within intervals and time steps. */
-  double[] estimateBias(Solution solution) {
+  /**
+   * Returns each coefficient's allowance for the unknown times within intervals and time steps.
+   *
+   * @param countVariance the noise variance of one statistic, in units
+   */
+  double[] estimateBias(Solution solution, double countVariance) {
     double[] coefficients = solution.coefficients();
     List<RiskSet> riskSets = listRiskSets(coefficients);
     double[] biases = new double[coefficients.length];
     double[] hazards = new double[intervalCount];
+    double[] exposures = new double[intervalCount];
     for (int interval = 0; interval < intervalCount; interval++) {
       RiskSet riskSet = riskSets.get(interval);
       RealVector gradient = new ArrayRealVector(coefficients.length);
@@ -110,8 +122,20 @@ final class PartialLikelihood {
       RealVector influence = solution.inverseInformation().operate(gradient);
       Arrays.setAll(biases, i -> biases[i] + riskSet.shift.error * Math.abs(influence.getEntry(i)));
       hazards[interval] = exposure > 0 ? riskSet.events / exposure : 0;
+      exposures[interval] = exposure;
     }
     double[] events = riskSets.stream().mapToDouble(RiskSet::events).toArray();
+    double[] excessShares =
+        HazardPeaks.estimateExcessShares(
+            followUp.widths(), events, exposures, 2 * countVariance * listRows(0).size());
+    for (int interval = 0; interval < intervalCount; interval++) {
+      double error = PEAK_SHIFT_ERROR * excessShares[interval];
+      RealVector influence =
+          solution
+              .inverseInformation()
+              .operate(computeCensoringGradient(interval, riskSets.get(interval), coefficients));
+      Arrays.setAll(biases, i -> biases[i] + error * Math.abs(influence.getEntry(i)));
+    }
     double tieBias =
         BinningBias.estimateTieBias(
             followUp.widths().stream().mapToDouble(x -> x).toArray(), hazards, events);
@@ -125,6 +149,24 @@ final class PartialLikelihood {
                 ordering.computeAllowance(
                     coefficients[i], solution.inverseInformation().getEntry(i, i))));
     return biases;
+  }
+
+  /** Returns the derivative of the score with respect to a shift of the interval's censorings. */
+  private RealVector computeCensoringGradient(
+      int interval, RiskSet riskSet, double[] coefficients) {
+    RealVector gradient = new ArrayRealVector(coefficients.length);
+    for (Row row : listRows(interval)) {
+      Cell cell = row.cell();
+      double count = cell.countUnits(0) - cell.countCompleted();
+      double weight =
+          Math.min(Math.abs(count), Math.abs(estimateCensoredMoment(cell)) / MIN_INNER_MOMENT);
+      double exposure = Math.copySign(weight, count) * cell.fullExposure();
+      gradient.combineToSelf(
+          1,
+          riskSet.hazard * computeRisk(row.design(), coefficients) * exposure,
+          new ArrayRealVector(row.design()).subtract(riskSet.mean));
+    }
+    return gradient;
   }
 
   /** Returns the units at risk at the start of each interval. */

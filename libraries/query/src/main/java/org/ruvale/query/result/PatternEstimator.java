@@ -128,7 +128,8 @@ final class PatternEstimator {
     }
     double[] coefficients = solution.get().coefficients();
     double[] biases =
-        cox.map(x -> x.estimateBias(solution.get())).orElse(new double[coefficients.length]);
+        cox.map(x -> x.estimateBias(solution.get(), released.getCountVariance(1)))
+            .orElse(new double[coefficients.length]);
     summarizeFit(modelAt.apply(coefficients), solution.get(), columns, biases)
         .writeFit(cell, ratioField);
   }

@@ -290,6 +290,31 @@ class OracleTest {
         .isEqualTo(isExpected);
   }
 
+  /** The time is null for a bmi from 30 to 39.9. */
+  @ParameterizedTest
+  @CsvSource({
+    "bmi >= 39, without, true",
+    "bmi >= 39, with, false",
+    "bmi BETWEEN 29 AND 40, with, true",
+    "bmi >= 35, without, false",
+    "bmi >= 35, with, false"
+  })
+  void estimateWithheldForNullTimesNeedsATrueReason(
+      String event, String direction, boolean isExpected) throws IOException {
+    addNumberedPersons();
+    String query =
+        ("{%s, measure: {type: survival, time: 'CASE WHEN bmi < 30 OR bmi >= 40 THEN bmi END',"
+                + " event: %s, bins: [0, 20]}, epsilon: 1e15}")
+            .formatted(BMI_VARIABLE, event);
+    String cell =
+        "'warning': 'because time is null far more often %s the event'".formatted(direction);
+
+    assertThat(
+            listMismatches(query, formatResult(2, cell)).stream()
+                .noneMatch(x -> x.contains("withholds its estimate")))
+        .isEqualTo(isExpected);
+  }
+
   /** Adds epoch 2, in which 500 persons have a last bmi from 10.0 to 59.9, each a different one. */
   private void addNumberedPersons() throws IOException {
     addBatch(
