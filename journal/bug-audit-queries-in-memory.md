@@ -8,6 +8,6 @@
 
 **Fix.** They go to a temporary file, which is sent once it is complete, so that a failure of control cannot truncate the answer.
 
-**Test.** `OperationsTest` reads the route. No test measures the memory.
+**Test.** `AuditMemoryTest` measures the live heap while the route lists 300 MB of queries.
 
 **Cost.** The answer's size in the temporary directory.

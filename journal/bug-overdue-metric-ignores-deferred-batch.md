@@ -9,3 +9,6 @@
 **Test.** `ControlStateTest.epochLacksOnlyUnpublishedRowsOfADeferredBatch`.
 
 **Cost.** `epoch_lag_seconds` now also grows while a batch is deferred.
+
+The script that first showed it no longer reaches a deferral: the rule for mixes now publishes its backfill. The independent test of histories
+confirmed that, and showed the metric rising with a larger backfill.

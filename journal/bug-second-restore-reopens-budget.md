@@ -6,7 +6,7 @@
 
 **Cause.** That option did not record when it had exhausted a project, so the grant did not count as an earlier one.
 
-**Fix.** It records the time, as `project exhaust` does. Two grants in one recovered entry now also both count towards the period's cap; that has no test.
+**Fix.** It records the time, as `project exhaust` does. Two grants in one recovered entry now also both count towards the period's cap (`RestoreStateTest.bothGrantsOfOneRecoveredCopyCountTowardsTheCap`).
 
 **Test.** `RestoreStateTest.secondRestoreDoesNotReopenABudgetThatTheFirstExhausted`.
 

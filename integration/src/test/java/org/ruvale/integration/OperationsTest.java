@@ -1,6 +1,8 @@
 package org.ruvale.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.integration.CommandResult.runSuccessfully;
 
 import com.google.protobuf.ByteString;
@@ -20,11 +22,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.HttpsClients;
 import org.ruvale.client.Profile;
+import org.ruvale.client.SiteClient;
 import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.NodeState;
@@ -97,9 +101,7 @@ class OperationsTest {
       assertThat(NodeMonitor.fetchMetrics(replica.getDescriptor()))
           .contains("ruvale_site_ledger_reads_total 0.0");
     }
-    CompiledQuery compiled =
-        new QueryCompiler(AdmittedPlans.getQuerySettings(cluster.local.getNetwork()))
-            .compile(QUERY);
+    CompiledQuery compiled = compileQuery();
     String column = compiled.plan().columns().getFirst().text();
     AdmissionTicket ticket =
         TestTickets.issueTicket(
@@ -153,6 +155,62 @@ class OperationsTest {
   }
 
   @Test
+  void replicaThatMissedTheEndOfADenialServesTheQuery(@TempDir Path directory) throws Exception {
+    SiteShareRequest.Builder request = runQueryOfProject("readmitted");
+    SiteClient site = cluster.createSiteClient("north");
+    site.updatePolicy(policy -> policy.putArray("denied_projects").add("readmitted"));
+
+    try (var replica =
+        new LaggingReplica(
+            cluster.local.getNode("north-1").getDirectory().getConfigFile(), directory)) {
+      assertThatThrownBy(() -> replica.authorizeRequest(request))
+          .hasMessageStartingWith("PERMISSION_DENIED");
+      site.updatePolicy(policy -> policy.putArray("denied_projects"));
+
+      assertThatNoException().isThrownBy(() -> replica.authorizeRequest(request));
+    }
+  }
+
+  @Test
+  void replicaWithAnotherDescriptionIsUnavailableAndDeclinesNothing(@TempDir Path directory)
+      throws Exception {
+    SiteShareRequest.Builder request = runQueryOfProject("adopted");
+    ObjectNode network = ConfigFiles.convertToTree(cluster.local.getNetwork()).asObject();
+    network.withObject("privacy").put("max_query_epsilon", 0.5);
+    Path networkFile = directory.resolve("network.yaml");
+    ConfigFiles.write(networkFile, network);
+
+    try (var replica = new LaggingReplica(writeConfig("north-1", networkFile), directory)) {
+      assertThatThrownBy(() -> replica.authorizeRequest(request))
+          .hasMessageStartingWith("UNAVAILABLE")
+          .hasMessageContaining("another plan");
+    }
+  }
+
+  /** Returns a request without a ticket for the shares of a new project's query. */
+  private static SiteShareRequest.Builder runQueryOfProject(String project) throws Exception {
+    JsonNode result = cluster.createProject(project).runQuery(QUERY).parseBody();
+    return createRequest(
+        project,
+        result.path("query_id").asString(),
+        compileQuery().plan().columns().getFirst().text());
+  }
+
+  private static CompiledQuery compileQuery() {
+    return new QueryCompiler(AdmittedPlans.getQuerySettings(cluster.local.getNetwork()))
+        .compile(QUERY);
+  }
+
+  /** Writes a copy of a node's configuration that names {@code networkFile}. */
+  private static Path writeConfig(String name, Path networkFile) throws Exception {
+    Path configFile = cluster.local.getNode(name).getDirectory().getConfigFile();
+    ObjectNode config = ConfigFiles.parseTree(Files.readString(configFile)).asObject();
+    Path editedFile = configFile.resolveSibling("edited.yaml");
+    ConfigFiles.write(editedFile, config.put("network", networkFile.toString()));
+    return editedFile;
+  }
+
+  @Test
   void policyWithARepeatedFieldIsRefused() throws Exception {
     Profile profile = cluster.local.getProfile();
     HttpRequest request =
@@ -182,10 +240,7 @@ class OperationsTest {
 
     // A description of release 0.1.0 has no checksum, so only control can show the error.
     ConfigFiles.write(networkFile, network.put("format_version", 1).without("order_checksum"));
-    Path configFile = node.getDirectory().getConfigFile();
-    ObjectNode config = ConfigFiles.parseTree(Files.readString(configFile)).asObject();
-    Path editedFile = configFile.resolveSibling("edited.yaml");
-    ConfigFiles.write(editedFile, config.put("network", networkFile.toString()));
+    Path editedFile = writeConfig(name, networkFile);
     node.kill();
     CommandResult result = CommandResult.runCommand("node", "--config", editedFile);
     cluster.startNodes(name);

@@ -459,6 +459,29 @@ class RestoreStateTest {
   }
 
   @Test
+  void bothGrantsOfOneRecoveredCopyCountTowardsTheCap() {
+    driver.periodEpsilonCap = "8";
+    driver.executeRequest(createRequest().setExhaustBudget("study"));
+    ControlRequest.Builder lostCopy = createLostRaise();
+    // The total rises from 3 to 5, and then to 7 for the forfeited budget.
+    lostCopy
+        .getRecoverQueryBuilder()
+        .getProjectBuilder()
+        .setTotal(createBudget("5", "0.5"))
+        .setForfeited(createBudget("7", "0.5"));
+    advancePhase(Phase.COLLECTING, false);
+    driver.executeRequest(lostCopy);
+    finishRestore(false);
+
+    assertThat(getProject().getTotal().getEpsilon()).isEqualTo("7");
+    var raise =
+        ControlSetBudget.newBuilder().setProject("study").setTotal(createBudget("9", "0.5"));
+    assertRefused(
+        ErrorCode.GRANT_CAP_EXCEEDED,
+        () -> driver.executeRequest(createRequest().setRaiseBudget(raise)));
+  }
+
+  @Test
   void historyTimesNeverRiseTowardsOlderEntriesAfterARestore() {
     driver.timeMillis += 10;
     advancePhase(Phase.COLLECTING, false);

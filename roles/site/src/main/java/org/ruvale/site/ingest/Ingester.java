@@ -2,14 +2,12 @@ package org.ruvale.site.ingest;
 
 import static org.ruvale.protocol.error.ErrorCode.NOT_FOUND;
 
-import com.google.common.collect.Comparators;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.config.NetworkConfig;
@@ -144,9 +142,7 @@ public final class Ingester {
                               : new EpochSchedule(network, newer)
                                   .isAcknowledged(entry.getSite(), entry.getSequence())),
                   timeout)
-              .orElseGet(() ->
-                  Comparators.max(
-                      current, control.getState(), Comparator.comparingLong(NetworkState::index)));
+              .orElseGet(control::getState);
       progress = describeProgress(outcome, entry, new EpochSchedule(network, state));
     }
     return new BatchReceipt(outcome.batchId(), progress, outcome.replayed(), outcome.summary());
