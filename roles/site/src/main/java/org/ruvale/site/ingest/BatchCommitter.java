@@ -56,6 +56,9 @@ import org.ruvale.storage.StoredFile;
 public final class BatchCommitter {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
 
+  /** An upload needs two. Concurrent uploads that undo each other's copies must still end. */
+  private static final int MAX_COPY_BATCH_COUNT = 8;
+
   private final String site;
   private final Supplier<NetworkConfig> network;
   private final SiteSecrets secrets;
@@ -122,8 +125,12 @@ public final class BatchCommitter {
       }
     }
     paddedIds.checkRows(batch.rows(), endRow);
+    ChangeSet changes = findChanges(batch, endRow);
     return new BatchReceipt(
-        null, BatchProgress.VALID, false, findChanges(batch, endRow).summarizeBatch());
+        null,
+        BatchProgress.VALID,
+        false,
+        hasSchedule() ? changes.summarizeAfterCopies() : changes.summarizeBatch());
   }
 
   /**
@@ -133,6 +140,7 @@ public final class BatchCommitter {
    */
   Outcome commitBatch(ParsedBatch batch, ByteString uploadDigest, @Nullable String idempotencyKey)
       throws IOException, InterruptedException {
+    int copyBatchCount = 0;
     while (true) {
       long endRow = catchUpWithLog();
       UploadId upload = identifyUpload(batch, uploadDigest, idempotencyKey);
@@ -144,6 +152,15 @@ public final class BatchCommitter {
       follower.checkBackupIsRecovered();
       paddedIds.checkRows(batch.rows(), endRow);
       ChangeSet changes = findChanges(batch, endRow);
+      if (hasSchedule() && copyBatchCount < MAX_COPY_BATCH_COUNT) {
+        Optional<CopyBatch> copies =
+            CopyBatch.findNextBatch(changes, uploadDigest, listWaitingSequences(endRow));
+        if (copies.isPresent()) {
+          copyBatchCount += commitCopies(batch, copies.get(), endRow) ? 1 : 0;
+          continue;
+        }
+      }
+      BatchSummary summary = CopyBatch.addNotes(changes.summarizeBatch(), log, uploadDigest, endRow);
       // The peer checks before it stores a copy, but two empty replicas accept any log.
       if (changes.getRowCount() == 0 || endRow == 0) {
         peerCheck.checkHistory();
@@ -153,33 +170,48 @@ public final class BatchCommitter {
           continue;
         }
         unchangedUploads.addUpload(batchId, uploadDigest, endRow, changes.countChanges());
-        return new Outcome(batchId, findLastEntry(endRow), false, changes.summarizeBatch());
+        return new Outcome(batchId, findLastEntry(endRow), false, summary);
       }
-      StoredFile file = storeSegment(changes);
+      ControlWatermark published = NetworkState.getWatermark(control.getState().latestEpoch(), site);
       Optional<ControlBatch> entry =
-          appendEntry(
-              ControlBatch.newBuilder()
-                  .setSite(site)
-                  .setIdempotencyKey(batchId)
-                  .setDigest(secrets.computeBatchDigest(file.digest()))
-                  .setRowCount(changes.getRowCount())
-                  .addAllRequiredSequences(
-                      changes.listRequiredSequences(
-                          NetworkState.getWatermark(control.getState().latestEpoch(), site)))
-                  .setHasOnlyWithdrawals(changes.hasOnlyWithdrawals())
-                  .addAllOvertakenSequences(changes.listOvertakenSequences())
-                  .setMetadata(uploadDigest),
-              batch,
-              changes,
-              endRow);
+          appendEntry(storeChanges(changes, batchId, uploadDigest, published), batch, changes, endRow);
       if (entry.isPresent()) {
         Failpoints.hit("site.batch-committed");
         requireSameUpload(batchId, entry.get().getMetadata(), uploadDigest);
         // A backup that starts after the response must have the batch's log entry.
         requireRows(entry.get().getFirstRow() + entry.get().getRowCount());
-        return new Outcome(batchId, entry.get(), false, changes.summarizeBatch());
+        return new Outcome(batchId, entry.get(), false, summary);
       }
     }
+  }
+
+  /** Returns false if a concurrent batch has made {@code copies} out of date. */
+  private boolean commitCopies(ParsedBatch batch, CopyBatch copies, long endRow)
+      throws IOException, InterruptedException {
+    String batchId =
+        secrets.computeBatchId(
+            "copies " + HexFormat.of().formatHex(copies.metadata().toByteArray()) + " at " + endRow);
+    // Recreating the segment needs every batch of an original, also one that is published by now.
+    ControlBatch.Builder entry =
+        storeChanges(
+            copies.changes(), batchId, copies.metadata(), ControlWatermark.getDefaultInstance());
+    return appendEntry(entry, batch, copies.changes(), endRow).isPresent();
+  }
+
+  /** Stores the segment of {@code changes}. Its entry requires no batch of {@code published}. */
+  private ControlBatch.Builder storeChanges(
+      ChangeSet changes, String batchId, ByteString metadata, ControlWatermark published)
+      throws IOException, InterruptedException {
+    StoredFile file = storeSegment(changes);
+    return ControlBatch.newBuilder()
+        .setSite(site)
+        .setIdempotencyKey(batchId)
+        .setDigest(secrets.computeBatchDigest(file.digest()))
+        .setRowCount(changes.getRowCount())
+        .addAllRequiredSequences(changes.listRequiredSequences(published))
+        .setHasOnlyWithdrawals(changes.hasOnlyWithdrawals())
+        .addAllOvertakenSequences(changes.listOvertakenSequences())
+        .setMetadata(metadata);
   }
 
   private UploadId identifyUpload(
@@ -265,10 +297,14 @@ public final class BatchCommitter {
             "This replica lacks batch %s, committed at %s, and this upload does not recreate it. If its file is lost too, see `ruvale ingest --replace-lost-batch`"
                 .formatted(
                     entry.getIdempotencyKey(), Instant.ofEpochMilli(entry.getCommittedAtMillis())));
-    if (!entry.getMetadata().equals(uploadDigest)) {
+    boolean isCopyBatch = CopyBatch.belongsToUpload(entry, uploadDigest);
+    if (!isCopyBatch && !entry.getMetadata().equals(uploadDigest)) {
       throw refusal;
     }
     ChangeSet changes = findChanges(batch, entry.getFirstRow(), entry.getOvertakenSequencesList());
+    if (isCopyBatch) {
+      changes = CopyBatch.recreateChanges(changes, uploadDigest, entry);
+    }
     try (FileOutput segment = store.getLocalStore().create(Segment.FORMAT)) {
       changes.writeSegment(segment, threadCount);
       segment.commit(digest -> {
@@ -277,6 +313,12 @@ public final class BatchCommitter {
         }
         return SiteDirectory.getSegmentName(entry.getDigest());
       });
+    }
+    if (isCopyBatch) {
+      throw new RefusedException(
+          UNAVAILABLE,
+          "This upload has recreated batch %s, which precedes its own. Send it again"
+              .formatted(entry.getIdempotencyKey()));
     }
     return new Outcome(entry.getIdempotencyKey(), entry, true, changes.summarizeBatch());
   }
@@ -362,7 +404,10 @@ public final class BatchCommitter {
     Optional<ControlBatch> entry = control.findBatch(site, batchId);
     if (entry.isPresent()) {
       requireRows(entry.get().getFirstRow() + entry.get().getRowCount());
-      BatchSummary summary = log.readSummary(log.getBatchOfRow(entry.get().getFirstRow()));
+      long firstRow = entry.get().getFirstRow();
+      BatchSummary summary =
+          CopyBatch.addNotes(
+              log.readSummary(log.getBatchOfRow(firstRow)), log, entry.get().getMetadata(), firstRow);
       return Optional.of(new Outcome(batchId, entry.get(), replayed, summary));
     }
     return unchangedUploads
@@ -395,9 +440,17 @@ public final class BatchCommitter {
   }
 
   private ChangeSet findChanges(ParsedBatch batch, long endRow) {
-    List<Long> sequences = new ArrayList<>(listDeferredSequences());
+    return findChanges(batch, endRow, listWaitingSequences(endRow));
+  }
+
+  private boolean hasSchedule() {
+    return network.get().getEpochInterval().isPositive();
+  }
+
+  private List<Long> listWaitingSequences(long endRow) {
     EpochSchedule schedule = new EpochSchedule(network.get(), control.getState());
-    if (schedule.network().getEpochInterval().isPositive()) {
+    List<Long> sequences = new ArrayList<>(schedule.getStatus(site).getDeferredSequencesList());
+    if (hasSchedule()) {
       // These may still be deferred. A batch of withdrawals alone may be this file's own.
       for (var stored : log.listBatches(schedule.getPublished(site).getRowCount(), endRow)) {
         ControlBatch entry = stored.entry();
@@ -406,13 +459,7 @@ public final class BatchCommitter {
         }
       }
     }
-    return findChanges(batch, endRow, sequences);
-  }
-
-  private List<Long> listDeferredSequences() {
-    return new EpochSchedule(network.get(), control.getState())
-        .getStatus(site)
-        .getDeferredSequencesList();
+    return sequences;
   }
 
   private ChangeSet findChanges(ParsedBatch batch, long endRow, List<Long> deferredSequences) {
@@ -421,7 +468,7 @@ public final class BatchCommitter {
         batch,
         new StoredVersions(
             batch,
-            birthDates.findDefaultDates(batch, endRow, deferredSequences),
+            birthDates.findDefaultDates(batch, endRow),
             log,
             index,
             endRow,
@@ -526,7 +573,7 @@ public final class BatchCommitter {
               .getDefaultBirthDates()
               .hasSameEffect(
                   birthDates.findDefaultDates(
-                      batch, head.getRowCount(), listDeferredSequences()))) {
+                      batch, head.getRowCount()))) {
             return Optional.empty();
           }
         }

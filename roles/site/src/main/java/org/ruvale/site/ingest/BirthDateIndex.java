@@ -1,5 +1,6 @@
 package org.ruvale.site.ingest;
 
+import org.ruvale.site.log.StoredBatch;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -49,13 +50,8 @@ final class BirthDateIndex {
     this.threadCount = threadCount;
   }
 
-  /**
-   * Evaluates {@code batch} as the batch after the first {@code endRow} rows of the log.
-   *
-   * @param deferredSequences the batches whose ages are left to a file after their publication,
-   *     since {@code batch} would otherwise wait for them
-   */
-  DefaultBirthDates findDefaultDates(ParsedBatch batch, long endRow, List<Long> deferredSequences) {
+  /** Evaluates {@code batch} as the batch after the first {@code endRow} rows of the log. */
+  DefaultBirthDates findDefaultDates(ParsedBatch batch, long endRow) {
     SortedRows fileRows = batch.rows();
     // Corrections could delay a file of withdrawals, so they are left to the next file.
     boolean hasOnlyWithdrawals =
@@ -86,15 +82,14 @@ final class BirthDateIndex {
 
     List<AgeCorrection> corrections = new ArrayList<>();
     for (StoredGroup group : groups) {
-      boolean isDeferred =
-          deferredSequences.contains(group.indexed().reference().batch().entry().getSequence());
+      StoredBatch storedBatch = group.indexed().reference().batch();
       var outdatedRows = new BitSet();
       var copiedRows = new BitSet();
       for (int row = 0; row < group.rows().getRowCount(); row++) {
-        if (!isDeferred && group.rows().hasOutdatedAge(row, dates) && group.isLive().test(row)) {
+        if (group.rows().hasOutdatedAge(row, dates) && group.isLive().test(row)) {
           outdatedRows.set(row);
         }
-        if (identities.changesRow(group.rows(), row) && group.isLive().test(row)) {
+        if (identities.changesRow(group.rows(), row, storedBatch) && group.isLive().test(row)) {
           copiedRows.set(row);
         }
       }

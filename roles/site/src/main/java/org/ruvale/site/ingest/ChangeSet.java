@@ -1,5 +1,9 @@
 package org.ruvale.site.ingest;
 
+import java.util.function.IntPredicate;
+import java.util.Set;
+import java.util.Collections;
+import java.util.Collection;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -36,17 +40,24 @@ final class ChangeSet {
   private final ParsedBatch batch;
   private final SortedRows rows;
   private final DefaultBirthDates defaultBirthDates;
-  private final List<Long> repeatedSequences;
   private final List<Long> overtakenSequences;
 
   /** The rows to store, by key. A negative value is the complement of a correction's index. */
   private final IntArrayList changedIndexes = new IntArrayList();
 
+  private final StoredVersions versions;
+
+  /** The file's rows that are stored again only for another age or shared identity. */
+  private final Int2ObjectMap<Version> outdatedVersions;
+
+  /** Whether this is the result of {@link #selectCopies}. */
+  private final boolean hasOnlyCopies;
+
   private final Multiset<Effect> effects = EnumMultiset.create(Effect.class);
   private final BatchStatistics errors = new BatchStatistics();
 
   /** The stored spelling of an id that the file has with or without a fraction of zeros. */
-  private final Int2ObjectMap<String> storedIds = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<String> storedIds;
 
   private enum Effect {
     ADDED,
@@ -63,7 +74,11 @@ final class ChangeSet {
    */
   ChangeSet(ParsedBatch batch, StoredVersions versions) {
     this.batch = batch;
+    this.versions = versions;
     rows = batch.rows();
+    storedIds = new Int2ObjectOpenHashMap<>();
+    outdatedVersions = new Int2ObjectOpenHashMap<>();
+    hasOnlyCopies = false;
     defaultBirthDates = versions.getDefaultBirthDates();
     List<AgeCorrection> corrections = defaultBirthDates.getCorrections();
     int correctionIndex = 0;
@@ -80,31 +95,51 @@ final class ChangeSet {
       }
       Effect effect = classifyRow(hasWithdrawals && rows.getRow(index).isWithdrawal(), version);
       effects.add(effect);
+      if (version == Version.OUTDATED_AGE || version == Version.OUTDATED_IDENTITY) {
+        outdatedVersions.put(index, version);
+      }
       if ((effect != Effect.UNCHANGED && effect != Effect.UNKNOWN_WITHDRAWAL)
-          || defaultBirthDates.hasChangedIdentity(index)) {
+          || version == Version.OUTDATED_IDENTITY) {
         changedIndexes.add(index);
       }
     }
     while (correctionIndex < corrections.size()) {
       changedIndexes.add(~correctionIndex++);
     }
-    // No epoch may have the copy of a row without the batch of its original.
-    repeatedSequences =
-        Stream.concat(
-                versions.listRepeatedSequences().stream(),
-                corrections.stream().map(AgeCorrection::sequence))
-            .distinct()
-            .sorted()
-            .toList();
     overtakenSequences = versions.listOvertakenSequences();
     errors.checkErrors();
+  }
+
+  private ChangeSet(ChangeSet changes, IntPredicate isSelected) {
+    batch = changes.batch;
+    versions = changes.versions;
+    rows = changes.rows;
+    storedIds = changes.storedIds;
+    outdatedVersions = changes.outdatedVersions;
+    hasOnlyCopies = true;
+    defaultBirthDates = changes.defaultBirthDates;
+    overtakenSequences = List.of();
+    changes.changedIndexes.intStream().filter(isSelected).forEach(changedIndexes::add);
+  }
+
+  /** Returns a batch of the rows that the site stores again, although the file changes none. */
+  ChangeSet selectCopies() {
+    return new ChangeSet(this, index -> index < 0 || outdatedVersions.containsKey(index));
+  }
+
+  /** Returns a batch of the copies that the file lacks, of rows in the batches {@code sequences}. */
+  ChangeSet selectCopies(Collection<Long> sequences) {
+    Set<Long> selectedSequences = Set.copyOf(sequences);
+    return new ChangeSet(
+        this, index -> index < 0 && selectedSequences.contains(getCorrection(index).sequence()));
   }
 
   private static Effect classifyRow(boolean isWithdrawal, Version version) {
     return switch (version) {
       case ABSENT -> isWithdrawal ? Effect.UNKNOWN_WITHDRAWAL : Effect.ADDED;
       case WITHDRAWN -> isWithdrawal ? Effect.UNCHANGED : Effect.ADDED;
-      case EQUAL -> Effect.UNCHANGED;
+      case EQUAL, OUTDATED_IDENTITY -> Effect.UNCHANGED;
+      case OUTDATED_AGE -> Effect.CORRECTED;
       case DIFFERENT -> isWithdrawal ? Effect.WITHDRAWN : Effect.CORRECTED;
     };
   }
@@ -141,7 +176,16 @@ final class ChangeSet {
 
   /** Returns the batches that store unchanged rows, and that {@code published} lacks. */
   List<Long> listRequiredSequences(ControlWatermark published) {
-    return repeatedSequences.stream()
+    boolean hasFileRows = changedIndexes.intStream().anyMatch(index -> index >= 0);
+    // No epoch may have the copy of a row without the batch of its original.
+    return Stream.concat(
+            versions.listRepeatedSequences().stream().filter(_ -> hasFileRows || !hasOnlyCopies),
+            changedIndexes
+                .intStream()
+                .filter(index -> index < 0)
+                .mapToObj(index -> getCorrection(index).sequence()))
+        .distinct()
+        .sorted()
         .filter(sequence -> !NetworkState.containsBatch(published, sequence))
         .toList();
   }
@@ -170,7 +214,7 @@ final class ChangeSet {
         effects.count(Effect.CORRECTED),
         effects.count(Effect.WITHDRAWN),
         effects.count(Effect.UNCHANGED),
-        rows.getReplacedCount(),
+        hasOnlyCopies ? 0 : rows.getReplacedCount(),
         effects.count(Effect.UNKNOWN_WITHDRAWAL));
   }
 
@@ -179,7 +223,39 @@ final class ChangeSet {
     return new BatchSummary(changes.countFileRows(), changes, summarizeQuality());
   }
 
+  /** Returns the file's summary if an earlier batch has the rows of {@link #selectCopies()}. */
+  BatchSummary summarizeAfterCopies() {
+    long count = Collections.frequency(outdatedVersions.values(), Version.OUTDATED_AGE);
+    RowChanges changes = countChanges();
+    return new BatchSummary(
+        changes.countFileRows(),
+        new RowChanges(
+            changes.added(),
+            changes.corrected() - count,
+            changes.withdrawn(),
+            changes.unchanged() + count,
+            changes.replacedInFile(),
+            changes.unknownWithdrawals()),
+        summarizeQuality());
+  }
+
   private QualitySummary summarizeQuality() {
+    if (hasOnlyCopies) {
+      long changedAgeCount =
+          changedIndexes
+              .intStream()
+              .filter(index ->
+                  index < 0
+                      ? getCorrection(index).changesAge()
+                      : outdatedVersions.get(index) == Version.OUTDATED_AGE)
+              .count();
+      return new QualitySummary(
+              0, Map.of(), Map.of(), List.of(), defaultBirthDates.listCorrectionNotes(changedAgeCount))
+          .withNotes(
+              List.of(
+                  "earlier records that the site stored again in a separate batch, which can be deferred: "
+                      + getRowCount()));
+    }
     RowChanges changes = countChanges();
     List<String> notes = new ArrayList<>(defaultBirthDates.getNotes());
     if (rows.getRowCount() == 0) {
@@ -247,7 +323,7 @@ final class ChangeSet {
     var correctionFlags = new CellBuffer();
     indexes.forEach((int index) -> {
       EncodedRow row = getRow(index);
-      correctionFlags.addValue(index < 0 ? 1 : RowGroup.NULL);
+      correctionFlags.addValue(index < 0 || hasOnlyCopies ? 1 : RowGroup.NULL);
       int offset = row.getContentOffset();
       if (storedIds.containsKey(index)) {
         buffers.getFirst().addText(storedIds.get(index));
@@ -271,10 +347,14 @@ final class ChangeSet {
   }
 
   private EncodedRow getRow(int index) {
-    return index < 0 ? defaultBirthDates.getCorrections().get(~index).row() : rows.getRow(index);
+    return index < 0 ? getCorrection(index).row() : rows.getRow(index);
+  }
+
+  private AgeCorrection getCorrection(int index) {
+    return defaultBirthDates.getCorrections().get(~index);
   }
 
   private boolean hasCorrections() {
-    return !defaultBirthDates.getCorrections().isEmpty();
+    return hasOnlyCopies || !defaultBirthDates.getCorrections().isEmpty();
   }
 }

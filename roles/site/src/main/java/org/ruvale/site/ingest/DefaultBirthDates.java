@@ -1,5 +1,8 @@
 package org.ruvale.site.ingest;
 
+import java.util.stream.Stream;
+import org.ruvale.site.segment.RowGroup;
+import org.ruvale.site.log.StoredBatch;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -12,7 +15,7 @@ import java.util.List;
  */
 final class DefaultBirthDates {
   private final BitSet rowIndexes = new BitSet();
-  private final BitSet changedIdentityIndexes = new BitSet();
+  private final List<BirthDateRows> fileRows;
   private final SharedIdentityChange identities;
   private final List<AgeCorrection> corrections;
   private final List<String> notes = new ArrayList<>();
@@ -22,13 +25,13 @@ final class DefaultBirthDates {
       IntSet dates,
       SharedIdentityChange identities,
       List<AgeCorrection> corrections) {
+    fileRows = batch.birthDates();
     this.identities = identities;
     this.corrections =
         corrections.stream().sorted(Comparator.comparingLong(AgeCorrection::key)).toList();
     int index = 0;
     for (BirthDateRows rows : batch.birthDates()) {
       for (int row = 0; row < rows.getRowCount(); row++) {
-        changedIdentityIndexes.set(index, identities.changesRow(rows, row));
         rowIndexes.set(index++, rows.hasDefaultDate(row, dates));
       }
     }
@@ -40,22 +43,29 @@ final class DefaultBirthDates {
                 ("rows without an age, because implausibly many persons have their birth date: %d,"
                         + " the first on line %d")
                     .formatted(rowIndexes.cardinality(), line)));
-    long changedAgeCount = corrections.stream().filter(AgeCorrection::changesAge).count();
-    if (changedAgeCount > 0) {
-      notes.add(
-          "earlier records whose age follows a change of the site's default birth dates: "
-              + changedAgeCount);
-    }
-    notes.addAll(identities.listNotes());
+    notes.addAll(
+        listCorrectionNotes(corrections.stream().filter(AgeCorrection::changesAge).count()));
+  }
+
+  /** Returns the notes on stored rows, of which {@code changedAgeCount} get another age. */
+  List<String> listCorrectionNotes(long changedAgeCount) {
+    return Stream.concat(
+            Stream.of(
+                    "earlier records whose age follows a change of the site's default birth dates: "
+                        + changedAgeCount)
+                .filter(_ -> changedAgeCount > 0),
+            identities.listNotes().stream())
+        .toList();
   }
 
   boolean containsRow(int index) {
     return rowIndexes.get(index);
   }
 
-  /** Returns whether a row must be encoded again, even if the site has stored it. */
-  boolean hasChangedIdentity(int index) {
-    return changedIdentityIndexes.get(index);
+  /** Returns whether a row must be encoded again, although {@code storedBatch} has it. */
+  boolean hasChangedIdentity(int index, StoredBatch storedBatch) {
+    return identities.changesRow(
+        fileRows.get(index / RowGroup.MAX_ROW_COUNT), index % RowGroup.MAX_ROW_COUNT, storedBatch);
   }
 
   List<Long> listSharedIdentities() {

@@ -1,5 +1,6 @@
 package org.ruvale.site.ingest;
 
+import org.ruvale.site.log.StoredBatch;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Set;
@@ -7,16 +8,17 @@ import org.ruvale.encoding.SharedIdentityCounts;
 
 /**
  * The site's {@linkplain SharedIdentityCounts shared identities} before and after a batch. A row is
- * encoded with those of its own batch, so the batch repeats the live rows for which they change.
+ * encoded with those of its own batch, so the site repeats the live rows for which they differ.
  */
 record SharedIdentityChange(Set<Long> previousKeys, Set<Long> keys) {
-  /** Returns whether the row's identity becomes shared, or stops being so. */
-  boolean changesRow(BirthDateRows rows, int row) {
-    if (previousKeys.isEmpty() && keys.isEmpty()) {
+  /** Returns whether {@code keys} and the batch that stores a row disagree on its identity. */
+  boolean changesRow(BirthDateRows rows, int row, StoredBatch storedBatch) {
+    Set<Long> storedKeys = storedBatch.segment().getSharedIdentities();
+    if (storedKeys.isEmpty() && keys.isEmpty()) {
       return false;
     }
     long key = rows.getIdentityEntry(row).identityKey();
-    return previousKeys.contains(key) != keys.contains(key);
+    return storedKeys.contains(key) != keys.contains(key);
   }
 
   List<String> listNotes() {

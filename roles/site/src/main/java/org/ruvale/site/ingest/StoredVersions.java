@@ -38,10 +38,14 @@ final class StoredVersions {
     ABSENT,
     WITHDRAWN,
     EQUAL,
+    /** Equal, but stored under other default birth dates. */
+    OUTDATED_AGE,
+    /** Equal, but stored under other shared identities. */
+    OUTDATED_IDENTITY,
     DIFFERENT;
 
     boolean isLive() {
-      return this == EQUAL || this == DIFFERENT;
+      return this != ABSENT && this != WITHDRAWN;
     }
   }
 
@@ -151,7 +155,6 @@ final class StoredVersions {
         compareColumn(rowGroup.readEncodedCells(column.name()), column.isText(), pairs);
       }
     }
-    compareAges(rowGroup.readValues(columns.getLast().name()), pairs);
     long sequence = indexed.reference().batch().entry().getSequence();
     for (Pair pair : pairs) {
       if (pair.version == Version.WITHDRAWN && overtakableSequences.contains(sequence)) {
@@ -159,11 +162,19 @@ final class StoredVersions {
         overtakenSequences.add(sequence);
       }
     }
+    // The original of a copy is equal too, and the file needs only that one.
     if (pairs.stream()
         .anyMatch(pair ->
-            pair.version == Version.EQUAL
+            (pair.version == Version.EQUAL && !indexed.ageCorrections().get(pair.storedRow))
                 || (pair.version == Version.WITHDRAWN && pair.row.isWithdrawal()))) {
       repeatedSequences.add(sequence);
+    }
+    compareAges(rowGroup.readValues(columns.getLast().name()), pairs);
+    for (Pair pair : pairs) {
+      if (pair.version == Version.EQUAL
+          && defaultBirthDates.hasChangedIdentity(pair.index, indexed.reference().batch())) {
+        pair.version = Version.OUTDATED_IDENTITY;
+      }
     }
     return pairs;
   }
@@ -175,7 +186,7 @@ final class StoredVersions {
           && (storedAges[pair.storedRow] == RowGroup.NULL)
               != (pair.row.bytes()[pair.offset] == 0
                   || defaultBirthDates.containsRow(pair.index))) {
-        pair.version = Version.DIFFERENT;
+        pair.version = Version.OUTDATED_AGE;
       }
     }
   }

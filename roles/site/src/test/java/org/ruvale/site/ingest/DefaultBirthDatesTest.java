@@ -83,8 +83,10 @@ class DefaultBirthDatesTest {
   }
 
   /** Dates near the threshold, in random files that add, correct and withdraw records. */
-  @Test
-  void agesAreThoseOfOneFileWithTheLiveRecords(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void agesAreThoseOfOneFileWithTheLiveRecords(boolean hasSchedule, @TempDir Path directory) throws Exception {
+    site.hasSchedule = hasSchedule;
     var random = new Random(1);
     Map<String, Identity> records = new TreeMap<>();
     int correctingBatchCount = 0;
@@ -165,14 +167,14 @@ class DefaultBirthDatesTest {
   }
 
   @Test
-  void correctsTheAgesOfADeferredBatchOnlyAfterItsPublication() throws Exception {
+  void correctsTheAgesOfADeferredBatchWithoutWaitingForIt() throws Exception {
+    site.hasSchedule = true;
     ingestPersons(PERSONS.subList(DEFAULT_COUNT - 8, PERSON_COUNT));
     site.deferredSequences = List.of(0L);
-    ingestPersons(PERSONS.subList(1, DEFAULT_COUNT - 8));
-    assertThat(site.log.getRowCount()).isEqualTo(PERSON_COUNT - 1);
+    ingestPersons(PERSONS.subList(0, DEFAULT_COUNT - 8));
 
-    site.deferredSequences = List.of();
-    ingestPersons(PERSONS.subList(0, 1));
+    assertThat(site.listEntries().getLast().getRowCount()).isEqualTo(DEFAULT_COUNT - 8);
+    assertThat(site.listEntries().getLast().getRequiredSequencesList()).isEmpty();
     assertThat(readLiveAges(site).values()).filteredOn(age -> age == NULL).hasSize(DEFAULT_COUNT);
   }
 

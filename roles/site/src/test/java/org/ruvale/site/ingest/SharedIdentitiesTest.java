@@ -1,5 +1,7 @@
 package org.ruvale.site.ingest;
 
+import static org.assertj.core.api.Assertions.tuple;
+import org.ruvale.protocol.wire.ControlBatch;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -124,14 +126,37 @@ class SharedIdentitiesTest {
         encoder.encode(identity, new byte[encoder.getEncodingBytes()], 0));
   }
 
-  @ExpectedToFail(
-      value = "The copies are in the file's batch",
-      withExceptions = AssertionError.class)
-  @Test
-  void copiesOfEarlierRowsDoNotMakeASmallFileLargeEnoughToBeDeferred() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"2500", "0"})
+  void copiesOfEarlierRowsDoNotMakeASmallFileLargeEnoughToBeDeferred(int firstRow) throws Exception {
+    site.hasSchedule = true;
     ingestRows(0, 2500, row -> "p" + (100 + row % 20) + ",Notfall,Aufnahme,1970-07-09,,,");
-    ingestRows(2500, 2520, row -> "p" + row + ",Notfall,Aufnahme,1970-07-09,,,");
-    assertThat(site.log.getBatchOfRow(2500).entry().getRowCount()).isLessThanOrEqualTo(2000);
+    BatchSummary summary =
+        ingestRows(
+            firstRow,
+            2520,
+            row -> "p" + (row < 2500 ? 100 + row % 20 : row) + ",Notfall,Aufnahme,1970-07-09,,,");
+
+    assertThat(site.listEntries()).extracting(ControlBatch::getRowCount).containsExactly(2500L, 2500L, 20L);
+    assertThat(site.listEntries().get(1).getRequiredSequencesList()).containsExactly(0L);
+    assertThat(site.listEntries().getLast().getRequiredSequencesList()).doesNotContain(1L);
+    assertThat(summary.quality().notes()).filteredOn(note -> note.contains("no longer link")).hasSize(1);
+    assertThat(readEncodedFamilyNames().values()).hasSize(2520).containsOnly("");
+  }
+
+  @Test
+  void onlyTheCopiesOfADeferredBatchRequireIt() throws Exception {
+    site.hasSchedule = true;
+    IntFunction<String> formatIdentifiers = row -> "p" + row + ",Notfall,Aufnahme,1970-07-09,,,";
+    ingestRows(0, 20, formatIdentifiers);
+    ingestRows(20, 22, formatIdentifiers);
+    site.deferredSequences = List.of(1L);
+    ingestRows(22, 40, formatIdentifiers);
+
+    assertThat(site.listEntries().subList(2, site.listEntries().size()))
+        .extracting(ControlBatch::getRowCount, ControlBatch::getRequiredSequencesList)
+        .containsExactly(tuple(2L, List.of(1L)), tuple(20L, List.of(0L)), tuple(18L, List.of()));
+    assertThat(readEncodedFamilyNames().values()).hasSize(40).containsOnly("");
   }
 
   private static String createNames(int seed) {

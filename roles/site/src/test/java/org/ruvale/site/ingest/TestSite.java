@@ -1,5 +1,9 @@
 package org.ruvale.site.ingest;
 
+import org.ruvale.site.log.StoredBatch;
+import org.ruvale.protocol.wire.ControlWatermark;
+import com.google.protobuf.ByteString;
+import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -43,6 +47,7 @@ public final class TestSite {
   final BatchLog log;
   final RecordIndex index;
   boolean recordsLiveRowDigests = true;
+  boolean hasSchedule;
   List<Long> deferredSequences = List.of();
   private final SiteSecrets secrets;
   private final FileStore store;
@@ -97,38 +102,56 @@ public final class TestSite {
     try (UploadReader.Upload upload = reader.readUpload(body, format)) {
       recordLimit.checkRows(upload.batch().rows(), log.getRowCount());
       paddedIds.checkRows(upload.batch().rows(), log.getRowCount());
-      var changes =
-          new ChangeSet(
-              upload.batch(),
-              new StoredVersions(
-                  upload.batch(),
-                  birthDates.findDefaultDates(upload.batch(), log.getRowCount(), deferredSequences),
-                  log,
-                  index,
-                  log.getRowCount(),
-                  deferredSequences,
-                  3));
-      if (changes.getRowCount() == 0) {
-        return changes.summarizeBatch();
-      }
-      try (FileOutput output = store.create(Segment.FORMAT)) {
-        changes.writeSegment(output, 3);
-        StoredFile file =
-            output.commit(
-                digest -> SiteDirectory.getSegmentName(secrets.computeBatchDigest(digest)));
-        ControlBatch.Builder entry =
-            ControlBatch.newBuilder()
-                .setSequence(log.getBatchCount())
-                .setFirstRow(log.getRowCount())
-                .setRowCount(changes.getRowCount())
-                .setDigest(secrets.computeBatchDigest(file.digest()));
-        if (recordsLiveRowDigests) {
-          entry.setLiveRowDigest(new LiveRows(log, index).computeDigest(entry.build()));
+      ChangeSet changes = findChanges(upload.batch());
+      while (hasSchedule) {
+        Optional<CopyBatch> copies =
+            CopyBatch.findNextBatch(changes, upload.digest(), deferredSequences);
+        if (copies.isEmpty()) {
+          break;
         }
-        log.appendBatch(entry.build());
+        appendBatch(copies.get().changes(), copies.get().metadata());
+        changes = findChanges(upload.batch());
       }
-      return log.readSummary(log.getBatchOfRow(log.getRowCount() - 1));
+      long endRow = log.getRowCount();
+      if (changes.getRowCount() == 0) {
+        return CopyBatch.addNotes(changes.summarizeBatch(), log, upload.digest(), endRow);
+      }
+      appendBatch(changes, upload.digest());
+      return CopyBatch.addNotes(
+          log.readSummary(log.getBatchOfRow(endRow)), log, upload.digest(), endRow);
     }
+  }
+
+  private ChangeSet findChanges(ParsedBatch batch) {
+    long endRow = log.getRowCount();
+    DefaultBirthDates dates = birthDates.findDefaultDates(batch, endRow);
+    return new ChangeSet(
+        batch, new StoredVersions(batch, dates, log, index, endRow, deferredSequences, 3));
+  }
+
+  private void appendBatch(ChangeSet changes, ByteString metadata) throws IOException {
+    try (FileOutput output = store.create(Segment.FORMAT)) {
+      changes.writeSegment(output, 3);
+      StoredFile file =
+          output.commit(digest -> SiteDirectory.getSegmentName(secrets.computeBatchDigest(digest)));
+      ControlBatch.Builder entry =
+          ControlBatch.newBuilder()
+              .setSequence(log.getBatchCount())
+              .setFirstRow(log.getRowCount())
+              .setRowCount(changes.getRowCount())
+              .setMetadata(metadata)
+              .addAllRequiredSequences(
+                  changes.listRequiredSequences(ControlWatermark.getDefaultInstance()))
+              .setDigest(secrets.computeBatchDigest(file.digest()));
+      if (recordsLiveRowDigests) {
+        entry.setLiveRowDigest(new LiveRows(log, index).computeDigest(entry.build()));
+      }
+      log.appendBatch(entry.build());
+    }
+  }
+
+  List<ControlBatch> listEntries() {
+    return log.listBatches(0, log.getRowCount()).stream().map(StoredBatch::entry).toList();
   }
 
   public List<RowGroup> readRowGroups() {
