@@ -11,4 +11,4 @@ over 2,000 copies can still defer their file: both need a batch of their own for
 
 **Test.** `DefaultBirthDatesTest`.
 
-**Cost.** Such a batch is published with those ages until that file.
+**Cost.** Such a batch was published with those ages until that file. [Batches of copies](bug-copied-rows-defer-a-file.md) have replaced this fix.

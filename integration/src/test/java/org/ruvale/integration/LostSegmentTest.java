@@ -130,6 +130,67 @@ class LostSegmentTest {
     }
   }
 
+  @Test
+  void fileDoesNotWaitForItsCopiesOfEarlierRowsAndRecreatesTheirSegment() throws Exception {
+    var options =
+        TestCluster.createOptions()
+            .setSites(List.of(SITE, OTHER_SITE))
+            .setEpochInterval(Duration.ofSeconds(2))
+            .setNodeCount(Role.AGGREGATOR, 1)
+            .setNodeCount(Role.GATEWAY, 1)
+            .setNodeCount(Role.CONTROL, 3);
+    try (TestCluster started = TestCluster.start("lost-copies", options)) {
+      cluster = started;
+      project = cluster.createProject("study");
+      List<NodeProcess> replicas =
+          List.of(cluster.local.getNode(SITE + "-1"), cluster.local.getNode(SITE + "-2"));
+      assertThat(runIngest(OTHER_SITE, writeRecords("other", 0, 2500)).exitStatus()).isZero();
+      ingestFile(SITE, writeUnidentifiedPatients(0, 2500));
+      Set<Path> earlierFiles = listSegments(replicas.getFirst());
+
+      // With 40 patient numbers the name is a default, and the site copies 2,500 rows.
+      Path file = writeUnidentifiedPatients(2500, 2520);
+      CommandResult result = cluster.runCommand("ingest --json --site " + SITE + " " + file);
+      assertThat(result.exitStatus()).as(result.errorOutput()).isZero();
+      JsonNode receipt = result.parseOutput();
+      assertThat(receipt.path("status").asString()).isEqualTo("acknowledged");
+      assertThat(receipt.at("/quality/notes").toString()).contains("no longer link", "2500");
+
+      Set<Path> lostFiles =
+          Set.copyOf(Sets.difference(listSegments(replicas.getFirst()), earlierFiles));
+      assertThat(lostFiles).hasSize(2);
+      cluster.local.stop(replicas);
+      for (NodeProcess replica : replicas) {
+        for (Path lostFile : lostFiles) {
+          Files.delete(getSegmentDirectory(replica).resolve(lostFile));
+        }
+      }
+      for (NodeProcess replica : replicas) {
+        replica.start();
+      }
+      CommandResult retry = runIngest(SITE, file);
+      assertThat(retry.exitStatus()).as(retry.errorOutput()).isZero();
+      assertThat(retry.parseOutput().path("batch_id")).isEqualTo(receipt.path("batch_id"));
+      cluster.local.start();
+      setMixDelay(SITE, 0);
+      cluster.admin.waitUntilPublished(TIMEOUT);
+      JsonNode complete = runQuery(QueryOptions.DEFAULT);
+      assertThat(complete.at("/cells/0/count").asInt()).isEqualTo(2540);
+      assertThat(complete.has("incomplete")).isFalse();
+    }
+  }
+
+  /** Writes 20 patients with one name, whose numbers start at {@code 7000 + firstId}. */
+  private Path writeUnidentifiedPatients(int firstId, int endId) throws Exception {
+    String header = "record_id,patient_id,given_name,family_name,birth_date,bmi\n";
+    return Files.writeString(
+        cluster.directory.resolve("unidentified-" + firstId + ".csv"),
+        IntStream.range(firstId, endId)
+            .mapToObj(
+                id -> "r%d,p%d,Rosa,Tiber,1970-07-09,25\n".formatted(id, 7000 + firstId + id % 20))
+            .collect(Collectors.joining("", header, "")));
+  }
+
   private void restoreControl(Path backup) throws Exception {
     List<NodeProcess> members = cluster.local.getNodes(Role.CONTROL);
     List<NodeProcess> others =

@@ -160,7 +160,8 @@ public final class BatchCommitter {
           continue;
         }
       }
-      BatchSummary summary = CopyBatch.addNotes(changes.summarizeBatch(), log, uploadDigest, endRow);
+      BatchSummary summary =
+          CopyBatch.addNotes(changes.summarizeBatch(), log, uploadDigest, endRow);
       // The peer checks before it stores a copy, but two empty replicas accept any log.
       if (changes.getRowCount() == 0 || endRow == 0) {
         peerCheck.checkHistory();
@@ -172,9 +173,11 @@ public final class BatchCommitter {
         unchangedUploads.addUpload(batchId, uploadDigest, endRow, changes.countChanges());
         return new Outcome(batchId, findLastEntry(endRow), false, summary);
       }
-      ControlWatermark published = NetworkState.getWatermark(control.getState().latestEpoch(), site);
+      ControlWatermark published =
+          NetworkState.getWatermark(control.getState().latestEpoch(), site);
       Optional<ControlBatch> entry =
-          appendEntry(storeChanges(changes, batchId, uploadDigest, published), batch, changes, endRow);
+          appendEntry(
+              storeChanges(changes, batchId, uploadDigest, published), batch, changes, endRow);
       if (entry.isPresent()) {
         Failpoints.hit("site.batch-committed");
         requireSameUpload(batchId, entry.get().getMetadata(), uploadDigest);
@@ -190,7 +193,10 @@ public final class BatchCommitter {
       throws IOException, InterruptedException {
     String batchId =
         secrets.computeBatchId(
-            "copies " + HexFormat.of().formatHex(copies.metadata().toByteArray()) + " at " + endRow);
+            "copies "
+                + HexFormat.of().formatHex(copies.metadata().toByteArray())
+                + " at "
+                + endRow);
     // Recreating the segment needs every batch of an original, also one that is published by now.
     ControlBatch.Builder entry =
         storeChanges(
@@ -407,7 +413,10 @@ public final class BatchCommitter {
       long firstRow = entry.get().getFirstRow();
       BatchSummary summary =
           CopyBatch.addNotes(
-              log.readSummary(log.getBatchOfRow(firstRow)), log, entry.get().getMetadata(), firstRow);
+              log.readSummary(log.getBatchOfRow(firstRow)),
+              log,
+              entry.get().getMetadata(),
+              firstRow);
       return Optional.of(new Outcome(batchId, entry.get(), replayed, summary));
     }
     return unchangedUploads
@@ -571,9 +580,7 @@ public final class BatchCommitter {
           recordLimit.checkRows(batch.rows(), head.getRowCount());
           if (!changes
               .getDefaultBirthDates()
-              .hasSameEffect(
-                  birthDates.findDefaultDates(
-                      batch, head.getRowCount()))) {
+              .hasSameEffect(birthDates.findDefaultDates(batch, head.getRowCount()))) {
             return Optional.empty();
           }
         }

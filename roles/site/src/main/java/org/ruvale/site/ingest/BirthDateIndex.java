@@ -1,6 +1,5 @@
 package org.ruvale.site.ingest;
 
-import org.ruvale.site.log.StoredBatch;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -20,6 +19,7 @@ import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.LiveRows;
 import org.ruvale.site.log.RecordIndex;
 import org.ruvale.site.log.RecordIndex.IndexedRowGroup;
+import org.ruvale.site.log.StoredBatch;
 
 /**
  * Finds the site's default birth dates and shared identities. They are a function of the records

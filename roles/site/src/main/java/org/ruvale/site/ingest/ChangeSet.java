@@ -1,9 +1,5 @@
 package org.ruvale.site.ingest;
 
-import java.util.function.IntPredicate;
-import java.util.Set;
-import java.util.Collections;
-import java.util.Collection;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -14,8 +10,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.ruvale.protocol.control.NetworkState;
@@ -127,7 +127,9 @@ final class ChangeSet {
     return new ChangeSet(this, index -> index < 0 || outdatedVersions.containsKey(index));
   }
 
-  /** Returns a batch of the copies that the file lacks, of rows in the batches {@code sequences}. */
+  /**
+   * Returns a batch of the copies that the file lacks, of rows in the batches {@code sequences}.
+   */
   ChangeSet selectCopies(Collection<Long> sequences) {
     Set<Long> selectedSequences = Set.copyOf(sequences);
     return new ChangeSet(
@@ -250,7 +252,11 @@ final class ChangeSet {
                       : outdatedVersions.get(index) == Version.OUTDATED_AGE)
               .count();
       return new QualitySummary(
-              0, Map.of(), Map.of(), List.of(), defaultBirthDates.listCorrectionNotes(changedAgeCount))
+              0,
+              Map.of(),
+              Map.of(),
+              List.of(),
+              defaultBirthDates.listCorrectionNotes(changedAgeCount))
           .withNotes(
               List.of(
                   "earlier records that the site stored again in a separate batch, which can be deferred: "

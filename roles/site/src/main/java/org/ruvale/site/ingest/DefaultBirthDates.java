@@ -1,13 +1,13 @@
 package org.ruvale.site.ingest;
 
-import java.util.stream.Stream;
-import org.ruvale.site.segment.RowGroup;
-import org.ruvale.site.log.StoredBatch;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
+import org.ruvale.site.log.StoredBatch;
+import org.ruvale.site.segment.RowGroup;
 
 /**
  * The effect of the site's default birth dates on a batch: its rows that get no age, and the stored

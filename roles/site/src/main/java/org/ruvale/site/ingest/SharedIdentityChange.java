@@ -1,10 +1,10 @@
 package org.ruvale.site.ingest;
 
-import org.ruvale.site.log.StoredBatch;
 import com.google.common.collect.Sets;
 import java.util.List;
 import java.util.Set;
 import org.ruvale.encoding.SharedIdentityCounts;
+import org.ruvale.site.log.StoredBatch;
 
 /**
  * The site's {@linkplain SharedIdentityCounts shared identities} before and after a batch. A row is

@@ -85,7 +85,8 @@ class DefaultBirthDatesTest {
   /** Dates near the threshold, in random files that add, correct and withdraw records. */
   @ParameterizedTest
   @CsvSource({"false", "true"})
-  void agesAreThoseOfOneFileWithTheLiveRecords(boolean hasSchedule, @TempDir Path directory) throws Exception {
+  void agesAreThoseOfOneFileWithTheLiveRecords(boolean hasSchedule, @TempDir Path directory)
+      throws Exception {
     site.hasSchedule = hasSchedule;
     var random = new Random(1);
     Map<String, Identity> records = new TreeMap<>();

@@ -1,9 +1,8 @@
 package org.ruvale.site.ingest;
 
-import static org.assertj.core.api.Assertions.tuple;
-import org.ruvale.protocol.wire.ControlBatch;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.common.hash.Hashing;
 import java.io.IOException;
@@ -28,6 +27,7 @@ import org.ruvale.encoding.Identity;
 import org.ruvale.encoding.NameCounts;
 import org.ruvale.encoding.NameTable;
 import org.ruvale.protocol.security.SecretKeys;
+import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.site.linkage.Identities;
 import org.ruvale.site.log.StoredBatch;
 import org.ruvale.site.segment.BatchSummary;
@@ -128,7 +128,8 @@ class SharedIdentitiesTest {
 
   @ParameterizedTest
   @CsvSource({"2500", "0"})
-  void copiesOfEarlierRowsDoNotMakeASmallFileLargeEnoughToBeDeferred(int firstRow) throws Exception {
+  void copiesOfEarlierRowsDoNotMakeASmallFileLargeEnoughToBeDeferred(int firstRow)
+      throws Exception {
     site.hasSchedule = true;
     ingestRows(0, 2500, row -> "p" + (100 + row % 20) + ",Notfall,Aufnahme,1970-07-09,,,");
     BatchSummary summary =
@@ -137,10 +138,14 @@ class SharedIdentitiesTest {
             2520,
             row -> "p" + (row < 2500 ? 100 + row % 20 : row) + ",Notfall,Aufnahme,1970-07-09,,,");
 
-    assertThat(site.listEntries()).extracting(ControlBatch::getRowCount).containsExactly(2500L, 2500L, 20L);
+    assertThat(site.listEntries())
+        .extracting(ControlBatch::getRowCount)
+        .containsExactly(2500L, 2500L, 20L);
     assertThat(site.listEntries().get(1).getRequiredSequencesList()).containsExactly(0L);
     assertThat(site.listEntries().getLast().getRequiredSequencesList()).doesNotContain(1L);
-    assertThat(summary.quality().notes()).filteredOn(note -> note.contains("no longer link")).hasSize(1);
+    assertThat(summary.quality().notes())
+        .filteredOn(note -> note.contains("no longer link"))
+        .hasSize(1);
     assertThat(readEncodedFamilyNames().values()).hasSize(2520).containsOnly("");
   }
 

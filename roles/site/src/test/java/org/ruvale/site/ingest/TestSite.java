@@ -1,12 +1,9 @@
 package org.ruvale.site.ingest;
 
-import org.ruvale.site.log.StoredBatch;
-import org.ruvale.protocol.wire.ControlWatermark;
-import com.google.protobuf.ByteString;
-import java.util.Optional;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,10 +13,12 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.ruvale.protocol.security.SecretKeys;
 import org.ruvale.protocol.sharing.StandbyLayout;
 import org.ruvale.protocol.wire.ControlBatch;
+import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.site.SiteDirectory;
 import org.ruvale.site.SiteSecrets;
@@ -29,6 +28,7 @@ import org.ruvale.site.log.BatchEntries;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.LiveRows;
 import org.ruvale.site.log.RecordIndex;
+import org.ruvale.site.log.StoredBatch;
 import org.ruvale.site.segment.BatchSummary;
 import org.ruvale.site.segment.RowGroup;
 import org.ruvale.site.segment.Segment;
