@@ -219,7 +219,7 @@ class AggregatorTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"expanded-chunk", "cached-share", "output-share", "chunk-id"})
+  @ValueSource(strings = {"expanded-chunk", "cached-share", "output-share", "chunk-id", "permuted-plane", "totals"})
   void aCorruptShareCausesARerunAndNeverANumber(String failpoint) throws Exception {
     // Each failpoint has a wide column of its own, which no cache holds yet.
     String query =

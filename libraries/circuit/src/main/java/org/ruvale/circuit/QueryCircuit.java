@@ -113,6 +113,10 @@ public final class QueryCircuit {
         && (long) wordCount * Long.SIZE > 2 * selection.capacityNoise().offset();
   }
 
+  boolean hasSelection() {
+    return programs.selection().isPresent();
+  }
+
   public int getPartialLength() {
     return tally.getResultLength();
   }
@@ -287,20 +291,13 @@ public final class QueryCircuit {
             .toList());
   }
 
-  /** Opens the noisy statistics of a pass, given additive shares of its totals and its noise. */
-  public static long[] openFitPass(Party party, FitPass pass, long[] totals, long[] noise) {
-    long[] statistics = pass.computeStatistics(totals);
-    Arrays.setAll(statistics, index -> statistics[index] + noise[index]);
-    return party.openSums(statistics);
-  }
-
   /** Returns additive shares of the totals, in (group, total) order. */
   public long[] finishTotals(Party party, long[] partial) {
     return tally.finishTotals(party, partial);
   }
 
   /** Spreads the batches over both directions of each link, and returns this batch's dealer. */
-  private static int assignRoles(Party party, int batchIndex) {
+  static int assignRoles(Party party, int batchIndex) {
     party.setReshareTarget(batchIndex % 2 == 0 ? Peer.NEXT : Peer.PREVIOUS);
     return Math.floorMod(batchIndex, Party.COUNT);
   }

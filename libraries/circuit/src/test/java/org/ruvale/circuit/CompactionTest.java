@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.circuit.QueryCircuit.BatchResult;
 import org.ruvale.circuit.compact.Capacity;
 import org.ruvale.circuit.compact.Route;
@@ -207,25 +206,6 @@ class CompactionTest {
                   }))
           .isInstanceOf(CorruptShareException.class);
     }
-  }
-
-  @ExpectedToFail(
-      value = "Additive totals have no redundancy",
-      withExceptions = AssertionError.class)
-  @Test
-  void aChangedWordOfTheTotalsIsDetected() {
-    Plan plan = SampleQuery.RATE.compilePlan();
-
-    assertThatThrownBy(() ->
-            new InMemoryNetwork()
-                .runParties(party -> {
-                  QueryCircuit circuit = new QueryCircuit(plan, party.getIndex());
-                  long[] totals = new long[circuit.getPartialLength()];
-                  totals[0] ^= party.getIndex() == 1 ? 1L << 20 : 0;
-                  return circuit.release(
-                      party, totals, TestRuns.createKey((byte) party.getIndex()), new byte[1]);
-                }))
-        .isInstanceOf(CorruptShareException.class);
   }
 
   private static ChunkJob createJob(

@@ -1,5 +1,6 @@
 package org.ruvale.circuit;
 
+import com.google.common.primitives.Longs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
@@ -115,11 +116,10 @@ class FitAuditTest {
         .runParties(party -> {
           int index = party.getIndex();
           long[] noise =
-              circuits
-                  .get(index)
+              new RedundantCircuit(circuits.get(index))
                   .sampleFitNoise(party, pass, TestRuns.createKey((byte) index), epochDigest);
-          return QueryCircuit.openFitPass(
-              party, pass, index == 0 ? totals : new long[totals.length], noise);
+          long[] shares = index == 0 ? totals : new long[totals.length];
+          return RedundantCircuit.openFitPass(party, pass, Longs.concat(shares, shares), noise);
         })
         .getFirst();
   }

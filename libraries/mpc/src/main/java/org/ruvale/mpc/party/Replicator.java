@@ -46,6 +46,39 @@ public final class Replicator {
     return results;
   }
 
+  /**
+   * Like {@link #replicate}, and verifies in two more rounds that each plane keeps the XOR of its
+   * words. A fault in a holder's masking gives both copies of a share the same wrong value.
+   *
+   * @throws CorruptShareException if it does not
+   */
+  public static List<SharedPlane> replicateAndVerify(Party party, List<PairShare> planes) {
+    if (planes.isEmpty()) {
+      return List.of();
+    }
+    long[] parities = new long[planes.size()];
+    for (int index = 0; index < parities.length; index++) {
+      PairShare plane = planes.get(index);
+      if (party.getIndex() != plane.absentParty()) {
+        parities[index] = xorWords(requireNonNull(plane.share()), plane.length());
+      }
+    }
+    List<SharedPlane> results = replicate(party, planes);
+    for (int index = 0; index < parities.length; index++) {
+      parities[index] ^= xorWords(results.get(index).own(), planes.get(index).length());
+    }
+    ShareEquality.verifyZeroXor(party, parities, "the replicated planes' parities");
+    return results;
+  }
+
+  private static long xorWords(long[] words, int length) {
+    long parity = 0;
+    for (int index = 0; index < length; index++) {
+      parity ^= words[index];
+    }
+    return parity;
+  }
+
   private static boolean isExchanged(int planeIndex) {
     return planeIndex % 2 == 0;
   }

@@ -1,5 +1,7 @@
 package org.ruvale.aggregator.layout;
 
+import org.ruvale.protocol.node.Failpoints;
+import org.ruvale.mpc.party.CorruptShareException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -13,7 +15,8 @@ import org.ruvale.mpc.circuit.SharedArrayPool;
 
 /**
  * Moves bit planes from row order into the slots of some slices. Eight planes travel together as
- * one byte for each row, since a pass costs the same for a byte as for a bit.
+ * one byte for each row, since a pass costs the same for a byte as for a bit. Each plane must
+ * keep its number of set bits, which detects a hardware or compiler fault.
  */
 public final class Permutation {
   /** Below this many needed rows, reading single bits is cheaper than transposing the chunk. */
@@ -27,6 +30,7 @@ public final class Permutation {
           byte[]::new, buffer -> buffer.length, Runtime.getRuntime().maxMemory() / 32);
 
   private final int planeCount;
+  private final BitCountCheck bitCounts;
 
   /** For each index of the slices, one staging buffer for each group of eight planes. */
   private final Map<StagingIndex, byte[][]> stagingBuffers = new ConcurrentHashMap<>();
@@ -38,6 +42,7 @@ public final class Permutation {
    */
   public Permutation(List<Slice> slices, List<SourceChunk> chunks, int planeCount) {
     this.planeCount = planeCount;
+    bitCounts = new BitCountCheck(planeCount, slices.size());
     int groupCount = Math.ceilDiv(planeCount, Byte.SIZE);
     List<StagingIndex> indexes =
         slices.stream().flatMap(slice -> slice.getStagingIndexes().stream()).toList();
@@ -50,6 +55,7 @@ public final class Permutation {
             .toList();
     Lists.partition(chunks, CHUNKS_PER_TASK).parallelStream()
         .forEach(taskChunks -> {
+          taskChunks.forEach(chunk -> bitCounts.addSourceChunk(chunk, indexes));
           for (int group = 0; group < groupCount; group++) {
             stageChunks(taskChunks, group, indexes, buffers);
           }
@@ -59,7 +65,11 @@ public final class Permutation {
     }
   }
 
-  /** Runs the second pass for one slice, and frees its buffers. Slices can run concurrently. */
+  /**
+   * Runs the second pass for one slice, and frees its buffers. Slices can run concurrently.
+   *
+   * @throws CorruptShareException at the last slice, if any slice had a fault
+   */
   public List<long[]> takePlanes(Slice slice) {
     List<long[]> planes = List.of(new long[planeCount][slice.getPlaneWordCount()]);
     List<List<long[]>> groups = Lists.partition(planes, Byte.SIZE);
@@ -70,6 +80,8 @@ public final class Permutation {
         BUFFERS.release(buffers[group]);
       }
     }
+    planes.stream().limit(1).forEach(x -> Failpoints.corruptBit("aggregator.permuted-plane", x));
+    bitCounts.subtractSlice(planes);
     return planes;
   }
 

@@ -80,6 +80,30 @@ final class StagingIndex {
     }
   }
 
+  /**
+   * Adds 1 to the counter of each of the range's rows in a chunk.
+   *
+   * @param digitPlanes the counters' binary digits, least significant first; it grows on a carry
+   */
+  void incrementRowCounters(int site, int chunkIndex, List<long[]> digitPlanes) {
+    int chunk = chunks.findChunkNumber(site, chunkIndex);
+    if (chunk >= 0) {
+      long[] lowestDigits = digitPlanes.getFirst();
+      for (int i = stagingOffsets[chunk], end = stagingOffsets[chunk + 1]; i < end; i++) {
+        int word = chunkRows[i] / Long.SIZE;
+        long carry = lowestDigits[word] & 1L << chunkRows[i];
+        lowestDigits[word] ^= 1L << chunkRows[i];
+        for (int digit = 1; carry != 0; digit++) {
+          if (digit == digitPlanes.size()) {
+            digitPlanes.add(new long[lowestDigits.length]);
+          }
+          digitPlanes.get(digit)[word] ^= carry;
+          carry &= ~digitPlanes.get(digit)[word];
+        }
+      }
+    }
+  }
+
   /** First pass: copies the range's rows from a chunk that has one byte for each row. */
   void stageBytes(int site, int chunkIndex, byte[] chunkBytes, byte[] staging) {
     int chunk = chunks.findChunkNumber(site, chunkIndex);

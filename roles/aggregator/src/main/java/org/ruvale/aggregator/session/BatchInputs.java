@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.session;
 
+import java.util.concurrent.ConcurrentMap;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import org.ruvale.protocol.node.Failpoints;
  *
  * @param generation marks the new shares
  * @param admittedColumns the columns whose new shares enter the cache
+ * @param pendingEntries those shares, until {@link #publishEntries}
  */
 record BatchInputs(
     Task task,
@@ -31,9 +33,15 @@ record BatchInputs(
     ShareInventory inventory,
     PermutedShares permutedShares,
     long generation,
-    Set<Integer> admittedColumns) {
+    Set<Integer> admittedColumns,
+    ConcurrentMap<SliceColumn, Entry> pendingEntries) {
 
-  private record SliceColumn(Slice slice, int column) {}
+  record SliceColumn(Slice slice, int column) {}
+
+  /** Caches the new shares. Call it after all batches, whose last verifies the permutation. */
+  void publishEntries() {
+    pendingEntries.forEach((key, entry) -> inventory.publishEntry(key.column(), key.slice(), entry));
+  }
 
   /** Returns the inputs of a batch, after one round for the shares that are not cached. */
   List<org.ruvale.circuit.Chunk> assembleInputs(Party party, List<Chunk> batch) {
@@ -83,7 +91,7 @@ record BatchInputs(
         }
       }
     }
-    List<SharedPlane> replicated = Replicator.replicate(party, pairShares);
+    List<SharedPlane> replicated = Replicator.replicateAndVerify(party, pairShares);
     Map<SliceColumn, List<SharedPlane>> newShares = new HashMap<>();
     int firstPlane = 0;
     for (SliceColumn key : missing) {
@@ -93,7 +101,7 @@ record BatchInputs(
       newShares.put(key, entry.planes());
       if (admittedColumns.contains(key.column())) {
         Failpoints.corruptWord("aggregator.cached-share", entry.planes().getFirst().own());
-        inventory.publishEntry(key.column(), key.slice(), entry);
+        pendingEntries.put(key, entry);
       }
     }
     return newShares;

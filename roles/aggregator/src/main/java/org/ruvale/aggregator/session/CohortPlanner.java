@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.session;
 
+import org.ruvale.circuit.RedundantCircuit;
 import com.google.crypto.tink.util.SecretBytes;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -30,7 +31,7 @@ record CohortPlanner(Task task, QueryCircuit circuit) {
 
   /** Samples for the whole layout, so that a chunk's padding does not depend on the shards. */
   List<Padding> samplePaddings(Party party, SecretBytes operatorNoiseKey) {
-    return circuit.samplePaddings(
+    return new RedundantCircuit(circuit).samplePaddings(
         party, task.layoutChunkCount(), operatorNoiseKey, task.chunkingDigest().asBytes());
   }
 

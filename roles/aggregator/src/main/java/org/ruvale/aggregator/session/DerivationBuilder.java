@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.session;
 
+import org.ruvale.circuit.RedundantCircuit;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -51,7 +52,7 @@ record DerivationBuilder(
           inventory.getDerivationItem(derivationIndex),
           getSlice(chunk),
           new Entry(
-              generation, derivations.get(derivationIndex).derive(party, chunk.job().chunk())));
+              generation, RedundantCircuit.derivePlanes(party, derivations.get(derivationIndex), chunk.job().chunk())));
     }
   }
 

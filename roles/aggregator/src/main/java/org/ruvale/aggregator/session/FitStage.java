@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.session;
 
+import org.ruvale.circuit.RedundantCircuit;
 import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.Optional;
@@ -12,7 +13,6 @@ import org.ruvale.aggregator.schedule.FairQueue;
 import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.tally.FitPassProgram;
 import org.ruvale.circuit.tally.UnitPlanes;
-import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.query.fit.FitBackend;
 import org.ruvale.query.fit.FitPass;
@@ -31,7 +31,7 @@ final class FitStage {
 
   private final Task task;
   private final Plan plan;
-  private final QueryCircuit circuit;
+  private final RedundantCircuit circuit;
   private final BatchRunner runner;
   private final FairQueue.@Nullable Ticket ticket;
   private final List<PeerStream> shardStreams;
@@ -47,7 +47,7 @@ final class FitStage {
    */
   FitStage(
       Task task,
-      QueryCircuit circuit,
+      RedundantCircuit circuit,
       BatchRunner runner,
       FairQueue.@Nullable Ticket ticket,
       List<PeerStream> shardStreams,
@@ -106,7 +106,7 @@ final class FitStage {
                         return new long[0];
                       }
                       long[] shares = totals.get();
-                      return runner.compute(() -> computeTotals.apply(shares));
+                      return runner.compute(() -> RedundantCircuit.mapHalves(shares, computeTotals));
                     });
               }
             });
@@ -130,7 +130,7 @@ final class FitStage {
         noise
             .map(runner.channel()::awaitResult)
             .map(shares ->
-                runner.runLane(party -> QueryCircuit.openFitPass(party, pass, totals, shares))),
+                runner.runLane(party -> RedundantCircuit.openFitPass(party, pass, totals, shares))),
         pass.countStatistics());
   }
 
@@ -141,16 +141,13 @@ final class FitStage {
     long totalBytes = parts.stream().mapToLong(program::estimateSentBytes).sum();
     long batchBytes =
         Math.clamp(totalBytes / PREFERRED_LANE_COUNT, 1, Batches.chooseBatchBytes(totalBytes));
-    PartialSums totals = new PartialSums(pass.tabulation().getTotalCount());
+    PartialSums totals = new PartialSums(RedundantCircuit.EVALUATION_COUNT * pass.tabulation().getTotalCount());
     runner
         .runBatches(
             Batches.packItems(parts, program::estimateSentBytes, batchBytes),
             program::estimateSentBytes,
             ticket,
-            (party, batch, batchIndex) -> {
-              party.setReshareTarget(BatchRoles.getReshareTarget(batchIndex));
-              return program.computeTotals(party, batchIndex % Party.COUNT, batch);
-            })
+            (party, batch, batchIndex) -> RedundantCircuit.computeFitTotals(party, program, batchIndex, batch))
         .forEach(totals::addSums);
     totals.collectAtFirstShard(isFirstShard, shardStreams, task);
     return totals.getSums();

@@ -1,5 +1,7 @@
 package org.ruvale.aggregator.session;
 
+import java.util.concurrent.ConcurrentHashMap;
+import org.ruvale.circuit.RedundantCircuit;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
@@ -51,6 +53,7 @@ final class Session {
   private final SessionLinks links;
   private final Task task;
   private final QueryCircuit circuit;
+  private final RedundantCircuit redundantCircuit;
   private final TripleChannel channel;
   private final BatchRunner runner;
   private final RowExchange rowExchange;
@@ -87,6 +90,7 @@ final class Session {
     this.task = task;
     this.timer = timer;
     circuit = new QueryCircuit(task.query().plan(), assignment.partyIndex());
+    redundantCircuit = new RedundantCircuit(circuit);
     channel = new TripleChannel(assignment, links);
     runner =
         new BatchRunner(worker, assignment, links, channel, task.query().plan().digest().asLong());
@@ -258,24 +262,24 @@ final class Session {
             runner.compute(
                 () -> new PermutedShares(task, plan, assignment.partyIndex(), contributions)),
             agreement.choices().getGeneration(),
-            fitsCache ? Set.copyOf(agreement.choices().getAdmittedColumnsList()) : Set.of());
+            fitsCache ? Set.copyOf(agreement.choices().getAdmittedColumnsList()) : Set.of(),
+            new ConcurrentHashMap<>());
     timer.endPhase("permute");
     List<List<Chunk>> batches = plan.packSelectionBatches(chunks);
-    return runner
+    List<List<Selected>> selected = runner
         .runBatches(
             batches,
             plan::estimateSelectionBytes,
             agreement.getTicket(),
             (party, batch, batchIndex) -> {
               List<SelectedChunk> shares =
-                  circuit.selectPersons(party, inputs.assembleInputs(party, batch), batchIndex);
+                  redundantCircuit.selectPersons(party, inputs.assembleInputs(party, batch), batchIndex);
               return IntStream.range(0, batch.size())
                   .mapToObj(index -> new Selected(batch.get(index), shares.get(index)))
                   .toList();
-            })
-        .stream()
-        .flatMap(List::stream)
-        .toList();
+            });
+    inputs.publishEntries();
+    return selected.stream().flatMap(List::stream).toList();
   }
 
   /** Only chunks with the same rounds form a batch, so that none waits for others' rounds. */
@@ -294,7 +298,7 @@ final class Session {
                   "ruvale.aggregator.chunks", "route", group.getFirst().job().route().getName())
               .increment(group.size());
         });
-    PartialSums sums = new PartialSums(circuit.getPartialLength());
+    PartialSums sums = new PartialSums(redundantCircuit.getPartialLength());
     List<BatchResult> results =
         new ArrayList<>(
             runner.runBatches(
@@ -315,7 +319,8 @@ final class Session {
   private BatchResult evaluateBatch(
       Party party, List<PlannedChunk> batch, int batchIndex, long generation) {
     BatchResult result =
-        circuit.evaluateJobs(party, batch.stream().map(PlannedChunk::job).toList(), batchIndex);
+        redundantCircuit.evaluateJobs(party, batch.stream().map(PlannedChunk::job).toList(), batchIndex);
+    Failpoints.corruptBit("aggregator.totals", result.totals());
     // The rerun of an attempt without shards is on another triple.
     if (task.request().getExecutionId() != 0 && assignment.triples().size() > 1) {
       long id =
@@ -341,6 +346,14 @@ final class Session {
       ChunkCoverage coverage,
       List<UnitPlanes> units,
       FairQueue.@Nullable Ticket ticket) {
+    if (assignment.shardIndex() != 0) {
+      // Shard 0 would detect a corrupt checkpoint too, but only this triple can remove it.
+      var _ =
+          runner.runLane(party -> {
+            RedundantCircuit.verifyTotals(party, sums.getSums());
+            return true;
+          });
+    }
     List<PeerStream> shardStreams =
         assignment.listShardPeers().stream().map(peer -> links.openStream(peer, 0)).toList();
     sums.collectAtFirstShard(assignment.shardIndex() == 0, shardStreams, task);
@@ -348,7 +361,7 @@ final class Session {
     Optional<SharedPlane> released = releaseSums(sums);
     return task.query().plan().tabulation().fits().isEmpty()
         ? released
-        : new FitStage(task, circuit, runner, ticket, shardStreams, units)
+        : new FitStage(task, redundantCircuit, runner, ticket, shardStreams, units)
             .appendFits(released, sums);
   }
 
@@ -360,7 +373,7 @@ final class Session {
     byte[] contentDigest = task.epoch().getContentDigest().toByteArray();
     return Optional.of(
         runner.runLane(
-            party -> circuit.release(party, sums.getSums(), worker.noiseKey(), contentDigest)));
+            party -> redundantCircuit.release(party, sums.getSums(), worker.noiseKey(), contentDigest)));
   }
 
   private void buildDerivations(List<PlannedChunk> chunks, Agreement agreement) {

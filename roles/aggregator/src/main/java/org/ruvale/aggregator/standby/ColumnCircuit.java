@@ -1,5 +1,7 @@
 package org.ruvale.aggregator.standby;
 
+import org.ruvale.circuit.RedundantCircuit;
+import org.ruvale.mpc.party.ShareEquality;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -86,7 +88,7 @@ final class ColumnCircuit {
   }
 
   long getSentBitsPerRow() {
-    return circuit.getSentBitsPerLane();
+    return RedundantCircuit.EVALUATION_COUNT * circuit.getSentBitsPerLane();
   }
 
   /** Returns an upper bound of the replicated planes that one evaluation holds. */
@@ -94,7 +96,10 @@ final class ColumnCircuit {
     return planes.length + circuit.getSentBitsPerLane();
   }
 
-  /** Evaluates the first {@code wordCount} words of rows of a chunk, and adds their checksum. */
+  /**
+   * Evaluates the first {@code wordCount} words of rows of a chunk twice, to detect a fault, and
+   * adds their checksum.
+   */
   Outputs evaluateChunk(
       Party party,
       ChunkFile file,
@@ -118,6 +123,8 @@ final class ColumnCircuit {
       List<SharedPlane> inputs = Stream.concat(cachedMatches.stream(), stored.stream()).toList();
       inputs.forEach(plane -> checksum.addWords(plane, 0, wordCount));
       List<SharedPlane> outputs = circuit.evaluate(party, inputs, wordCount);
+      ShareEquality.verifyEqualPlanes(
+          party, outputs, circuit.evaluate(party, inputs, wordCount), "a standby column");
       stored.forEach(pool::release);
       return new Outputs(
           outputs.subList(0, columnPlaneCount), outputs.subList(columnPlaneCount, outputs.size()));

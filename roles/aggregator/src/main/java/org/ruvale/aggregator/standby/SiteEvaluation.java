@@ -90,7 +90,12 @@ final class SiteEvaluation {
       runs.add(
           CompletableFuture.runAsync(
               () -> {
-                evaluateChunks(party, firstChunk, threadCount);
+                try {
+                  evaluateChunks(party, firstChunk, threadCount);
+                } catch (CorruptShareException e) {
+                  offer.clearCachedMatches();
+                  throw e;
+                }
                 lane.finish();
               },
               computeThreads));
@@ -124,12 +129,7 @@ final class SiteEvaluation {
         throw new SessionFailure(Kind.TRANSIENT, "A worker cannot read its standby shares");
       }
     }
-    try {
-      checksum.verify(party);
-    } catch (CorruptShareException e) {
-      offer.clearCachedMatches();
-      throw e;
-    }
+    checksum.verify(party);
   }
 
   private List<Integer> listCachedCalls(int chunkIndex) {

@@ -1,5 +1,10 @@
 package org.ruvale.aggregator.layout;
 
+import org.ruvale.mpc.party.CorruptShareException;
+import java.util.concurrent.atomic.AtomicInteger;
+import com.google.common.collect.Lists;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
@@ -51,6 +56,27 @@ class PermutationTest {
       assertThat(actualPersons.stream().map(List::toString).sorted().toList())
           .isEqualTo(listExpectedPersons(segments, planeCount));
     }
+  }
+
+  /** The source changes between its count and its transposition, as a faulty first pass does. */
+  @Test
+  void detectsAPlaneThatChangesOnItsWay() throws IOException {
+    ShardLayout shard =
+        createLayout(List.of(createSegment(0, 9_000, new Random(1))), 4_096)
+            .loadShard(Shard.createHome(1, 0));
+    List<SourceChunk> chunks = new ArrayList<>(createChunks(2));
+    SourceChunk chunk = chunks.getFirst();
+    AtomicInteger readCount = new AtomicInteger();
+    List<PlaneView> planes =
+        Lists.transform(
+            chunk.planes(),
+            plane -> readCount.incrementAndGet() <= 2 ? plane : chunk.planes().getFirst());
+    chunks.set(0, new SourceChunk(chunk.site(), chunk.chunkIndex(), planes));
+    List<Slice> slices = shard.chunks().stream().flatMap(x -> x.slices().stream()).toList();
+    var permutation = new Permutation(slices, chunks, 2);
+
+    assertThatThrownBy(() -> slices.forEach(permutation::takePlanes))
+        .isInstanceOf(CorruptShareException.class);
   }
 
   private static EpochLayout createLayout(List<MaskedSegment> segments, int maxSlotCount)
