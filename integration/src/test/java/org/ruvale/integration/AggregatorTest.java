@@ -1,5 +1,6 @@
 package org.ruvale.integration;
 
+import org.ruvale.protocol.wire.AggregatorFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -252,6 +253,21 @@ class AggregatorTest {
 
     assertSessionFails(
         triple, List.of(request, request, otherPlan), "The workers derive different plans");
+  }
+
+  /** The text stands for one that only the gateway's description allows, as after a new site. */
+  @Test
+  void aWorkerThatCannotCompileAnAdmittedQueryDoesNotEndIt() {
+    List<NodeDescriptor> triple = getTriple(0, 0, 0);
+    AggregatorEvaluateRequest request =
+        createRequest(List.of(triple)).setQuery(readmission + "\nsites: [new-site]\n").build();
+
+    AggregatorFailure failure =
+        Iterators.getLast(startCall(gatewayChannels, triple.getFirst(), request)).getFailure();
+
+    assertThat(failure.getMessage()).contains("rejects the query", "new-site");
+    assertThat(failure.getKind()).isEqualTo(AggregatorFailure.Kind.TRANSIENT);
+    assertThat(failure.getWorker()).isEqualTo(triple.getFirst().name());
   }
 
   @Test

@@ -171,7 +171,7 @@ public final class QueryCircuit {
     return Padding.sample(party, keys, noise.scale(), noise.offset(), noise.width(), chunkCount);
   }
 
-  /** Opens each chunk's count plus its padding, in one round. The debit must be durable. */
+  /** Opens each chunk's count plus its padding, in two rounds. The debit must be durable. */
   public static List<Capacity> openCapacities(
       Party party, List<SelectedChunk> chunks, List<Padding> paddings) {
     long[] values =
@@ -179,6 +179,7 @@ public final class QueryCircuit {
             IntStream.range(0, chunks.size())
                 .mapToLong(i -> chunks.get(i).countShare() + paddings.get(i).additiveShare())
                 .toArray());
+    ShareChecksum.verifyPublicWords(party, values);
     List<Capacity> capacities = new ArrayList<>();
     for (int index = 0; index < values.length; index++) {
       Padding padding = paddings.get(index);

@@ -1,5 +1,8 @@
 package org.ruvale.circuit;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.ruvale.mpc.party.SharedPlane;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.crypto.tink.util.SecretBytes;
@@ -75,6 +78,32 @@ class CapacityAuditTest {
     assertThat(openPaddings(SampleQuery.MEAN.compilePlan(), 0, -1)).isNotEqualTo(expected);
     IntStream.range(0, 3)
         .forEach(party -> assertThat(openPaddings(plan, 0, party)).isNotEqualTo(expected));
+  }
+
+  @ExpectedToFail(
+      value = "A capacity has noise but no threshold",
+      withExceptions = AssertionError.class)
+  @Test
+  void capacityDoesNotDependOnACountBelowTheThreshold() {
+    assertThat(openCapacity(3)).isEqualTo(openCapacity(0));
+  }
+
+  private static int openCapacity(int memberCount) {
+    Plan plan = SampleQuery.RATE.compilePlan();
+    SharedPlane zeros = SharedPlane.allocate(100);
+    Chunk chunk = new Chunk(1, 100, zeros, false, zeros, Map.of(), Map.of());
+    return new InMemoryNetwork()
+        .runParties(party -> {
+          int index = party.getIndex();
+          return QueryCircuit.openCapacities(
+              party,
+              List.of(new QueryCircuit.SelectedChunk(chunk, index == 0 ? memberCount : 0)),
+              new QueryCircuit(plan, index)
+                  .samplePaddings(party, 1, TestRuns.createKey(index), new byte[1]));
+        })
+        .getFirst()
+        .getFirst()
+        .value();
   }
 
   private static long[] openPaddings(Plan plan, int layout, int partyWithOtherKey) {

@@ -1,5 +1,10 @@
 package org.ruvale.circuit;
 
+import org.ruvale.mpc.party.SharedPlane;
+import org.ruvale.mpc.party.ShareChecksum;
+import org.ruvale.mpc.circuit.PlanePool;
+import org.ruvale.mpc.compact.FirstMemberCompaction;
+import org.ruvale.mpc.compact.PlaneTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -137,6 +142,26 @@ class RedundantCircuitTest {
     assertThat(computeOutput(new InMemoryNetwork(), evaluateTwice, 0, -1)).isEqualTo(expected);
     assertThat(listUndetectedOutputs(evaluateOnce)).anyMatch(x -> !Arrays.equals(x, expected));
     assertThat(listUndetectedOutputs(evaluateTwice)).allMatch(x -> Arrays.equals(x, expected));
+  }
+
+  /** Otherwise one party would go on with all persons, and the others with the compact table. */
+  @Test
+  void aDisagreementOnAnOverflowIsDetected() {
+    Function<Party, long[]> compactTable =
+        party -> {
+          var table = new PlaneTable(64, SharedPlane.allocate(64), List.of());
+          var input = new FirstMemberCompaction.Input(table, new GroupSchedule(1, List.of(2)), 1);
+          try (PlanePool pool = PlanePool.acquire()) {
+            FirstMemberCompaction.compactTables(party, List.of(input), new ShareChecksum(), pool);
+          }
+          return new long[0];
+        };
+    InMemoryNetwork network = new InMemoryNetwork();
+    computeOutput(network, compactTable, 0, -1);
+    long digestByteIndex = network.getSentBytes(0) - 2 * PairKeys.KEY_BYTES - 20;
+
+    assertThatThrownBy(() -> computeOutput(new InMemoryNetwork(), compactTable, 0, digestByteIndex))
+        .isInstanceOf(CorruptShareException.class);
   }
 
   private static List<long[]> listUndetectedOutputs(Function<Party, long[]> protocol) {

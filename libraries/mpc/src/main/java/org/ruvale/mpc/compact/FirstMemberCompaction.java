@@ -88,8 +88,12 @@ public final class FirstMemberCompaction {
     runs.forEach(run -> run.sendRemainingDigest(party));
     party.flush();
     List<AdditiveTable> tables = runs.stream().map(run -> run.extractTable(checksum)).toList();
+    long[] overflows = runs.stream().mapToLong(run -> run.detectOverflow(party) ? 1 : 0).toArray();
+    if (!runs.isEmpty()) {
+      ShareChecksum.verifyPublicWords(party, overflows);
+    }
     return IntStream.range(0, runs.size())
-        .mapToObj(i -> Optional.of(tables.get(i)).filter(_ -> !runs.get(i).detectOverflow(party)))
+        .mapToObj(i -> Optional.of(tables.get(i)).filter(_ -> overflows[i] == 0))
         .toList();
   }
 

@@ -39,6 +39,20 @@ public final class ShareChecksum {
     }
   }
 
+  /**
+   * Compares opened {@code words} that determine the later messages, in one round. Parties that
+   * disagreed on them after a fault could wait for each other without an error.
+   *
+   * @throws CorruptShareException on at least one party, if any two have different words
+   */
+  public static void verifyPublicWords(Party party, long[] words) {
+    ShareChecksum checksum = new ShareChecksum();
+    for (int index = 0; index < words.length; index++) {
+      checksum.addWords(SharedPlane.wrapPublic(words), index, index + 1);
+    }
+    checksum.verify(party);
+  }
+
   /** Returns the sum modulo 2^64 of the words from {@code from} to {@code to}, exclusive. */
   public static long sumWords(long[] words, int from, int to) {
     LongVector sums = LongVector.zero(SPECIES);

@@ -1,5 +1,7 @@
 package org.ruvale.aggregator.session;
 
+import java.util.stream.Stream;
+import java.util.function.Supplier;
 import com.google.common.base.Throwables;
 import java.nio.file.NoSuchFileException;
 import java.util.Optional;
@@ -40,8 +42,7 @@ public record TaskLoader(NodeContext context, ControlClient control, LayoutCache
     CompiledQuery query = compileQuery(request, network);
     // Cached shares can answer without the site, so its policy must be applied here too.
     for (String site : query.plan().sites()) {
-      var policy = SitePolicies.getPolicy(control.getState(), site);
-      if (!SitePolicies.allowsProject(policy, request.getProject())) {
+      if (declinesProject(site, request.getProject(), control::getState, control::readState)) {
         throw SessionFailure.forSite(
             Kind.SITE_DENIED, site, "Site " + site + " declines project " + request.getProject());
       }
@@ -67,6 +68,17 @@ public record TaskLoader(NodeContext context, ControlClient control, LayoutCache
     return Task.create(request, query, epoch, shardLayout, network);
   }
 
+  /** A refusal ends a paid query, so a linearizable read confirms the watched state's. */
+  static boolean declinesProject(
+      String site,
+      String project,
+      Supplier<NetworkState> getWatchedState,
+      Supplier<NetworkState> readState) {
+    return Stream.of(getWatchedState, readState)
+        .noneMatch(
+            state -> SitePolicies.allowsProject(SitePolicies.getPolicy(state.get(), site), project));
+  }
+
   private CompiledQuery compileQuery(AggregatorEvaluateRequest request, NetworkConfig network) {
     try {
       return AdmittedPlans.compileQuery(network, request.getQuery(), request.getAdmittedPlan())
@@ -74,7 +86,9 @@ public record TaskLoader(NodeContext context, ControlClient control, LayoutCache
               SessionFailure.forWorker(
                   context.self().name(), "its release or network description gives another plan"));
     } catch (InvalidQueryException e) {
-      throw new SessionFailure(Kind.INVALID_QUERY, "A worker rejects the query: " + e.getMessage());
+      // The gateway has compiled this text, so another worker can, and a refusal would be final.
+      throw SessionFailure.forWorker(
+          context.self().name(), "its network description rejects the query: " + e.getMessage());
     }
   }
 

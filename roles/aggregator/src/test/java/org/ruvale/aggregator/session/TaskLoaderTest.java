@@ -1,0 +1,37 @@
+package org.ruvale.aggregator.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import org.junit.jupiter.api.Test;
+import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.control.SitePolicies;
+import org.ruvale.protocol.wire.ControlRegister;
+import org.ruvale.protocol.wire.ControlUpdate;
+import org.ruvale.protocol.wire.SitePolicy;
+
+class TaskLoaderTest {
+  private static final NetworkState ALLOWING = NetworkState.EMPTY;
+  private static final NetworkState DECLINING =
+      NetworkState.EMPTY.applyUpdate(
+          ControlUpdate.newBuilder()
+              .addRegisters(
+                  ControlRegister.newBuilder()
+                      .setKey(SitePolicies.getRegisterKey("clinic"))
+                      .setValue(SitePolicy.newBuilder().setRestricted(true).build().toByteString()))
+              .build());
+
+  @Test
+  void onlyTheCurrentPolicyDeclinesAProject() {
+    assertThat(TaskLoader.declinesProject("clinic", "study", () -> DECLINING, () -> ALLOWING))
+        .isFalse();
+    assertThat(TaskLoader.declinesProject("clinic", "study", () -> DECLINING, () -> DECLINING))
+        .isTrue();
+  }
+
+  @Test
+  void anAllowedProjectNeedsNoRead() {
+    assertThat(TaskLoader.declinesProject("clinic", "study", () -> ALLOWING, () -> fail("a read")))
+        .isFalse();
+  }
+}
