@@ -1,6 +1,5 @@
 package org.ruvale.integration;
 
-import org.ruvale.protocol.wire.AggregatorFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -45,6 +44,7 @@ import org.ruvale.protocol.rpc.RpcChannels;
 import org.ruvale.protocol.security.TlsIdentity;
 import org.ruvale.protocol.wire.AggregatorEvaluateRequest;
 import org.ruvale.protocol.wire.AggregatorEvaluateResponse;
+import org.ruvale.protocol.wire.AggregatorFailure;
 import org.ruvale.protocol.wire.AggregatorFailure.Kind;
 import org.ruvale.protocol.wire.AggregatorServiceGrpc;
 import org.ruvale.protocol.wire.AggregatorShard;
@@ -220,7 +220,15 @@ class AggregatorTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"expanded-chunk", "cached-share", "output-share", "chunk-id", "permuted-plane", "totals"})
+  @ValueSource(
+      strings = {
+        "expanded-chunk",
+        "cached-share",
+        "output-share",
+        "chunk-id",
+        "permuted-plane",
+        "totals"
+      })
   void aCorruptShareCausesARerunAndNeverANumber(String failpoint) throws Exception {
     // Each failpoint has a wide column of its own, which no cache holds yet.
     String query =

@@ -1,20 +1,20 @@
 package org.ruvale.circuit;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.ruvale.mpc.party.SharedPlane;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.crypto.tink.util.SecretBytes;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.mpc.party.PairKeys;
+import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.query.plan.CapacityNoise;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.privacy.CapacityBudget;

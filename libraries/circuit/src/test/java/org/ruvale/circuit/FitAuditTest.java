@@ -1,9 +1,9 @@
 package org.ruvale.circuit;
 
-import com.google.common.primitives.Longs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

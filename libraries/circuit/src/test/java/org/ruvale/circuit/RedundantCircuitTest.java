@@ -1,10 +1,5 @@
 package org.ruvale.circuit;
 
-import org.ruvale.mpc.party.SharedPlane;
-import org.ruvale.mpc.party.ShareChecksum;
-import org.ruvale.mpc.circuit.PlanePool;
-import org.ruvale.mpc.compact.FirstMemberCompaction;
-import org.ruvale.mpc.compact.PlaneTable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,18 +15,26 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.circuit.compact.Route;
 import org.ruvale.circuit.compact.Route.ShuffleStage;
+import org.ruvale.mpc.circuit.PlanePool;
+import org.ruvale.mpc.compact.FirstMemberCompaction;
 import org.ruvale.mpc.compact.GroupSchedule;
+import org.ruvale.mpc.compact.PlaneTable;
 import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.mpc.party.Link;
 import org.ruvale.mpc.party.PairKeys;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
+import org.ruvale.mpc.party.ShareChecksum;
+import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.query.plan.Plan;
 
-/** A fault of one party gives the correct output or an exception, and no fault gives no exception. */
+/**
+ * A fault of one party gives the correct output or an exception, and no fault gives no exception.
+ */
 class RedundantCircuitTest {
   private static final int FAULT_COUNT = 40;
   private static final byte[] DIGEST = {1};
@@ -47,7 +50,8 @@ class RedundantCircuitTest {
     Plan plan = TestPlans.addSelection(TestPlans.generatePlan(random));
     List<TestBucket> buckets =
         Arrays.stream(new int[][] {{1, 9_000}, {2, 2_000}, {3, 700}, {12, 65}})
-            .map(shape -> TestBucket.generate(random, shape[0], shape[1], TestPlans::generateRecord))
+            .map(
+                shape -> TestBucket.generate(random, shape[0], shape[1], TestPlans::generateRecord))
             .toList();
 
     List<long[]> shares =
@@ -89,6 +93,18 @@ class RedundantCircuitTest {
 
   @Test
   void aChangedWordOfTheTotalsIsDetected() {
+    assertChangedTotalsAreDetected(1);
+  }
+
+  @ExpectedToFail(
+      value = "The evaluations are only compared with each other",
+      withExceptions = AssertionError.class)
+  @Test
+  void anEqualFaultInBothEvaluationsIsDetected() {
+    assertChangedTotalsAreDetected(2);
+  }
+
+  private static void assertChangedTotalsAreDetected(int faultyEvaluationCount) {
     Plan plan = SampleQuery.RATE.compilePlan();
 
     assertThatThrownBy(() ->
@@ -96,7 +112,9 @@ class RedundantCircuitTest {
                 .runParties(party -> {
                   var circuit = new RedundantCircuit(new QueryCircuit(plan, party.getIndex()));
                   long[] totals = new long[circuit.getPartialLength()];
-                  totals[0] ^= party.getIndex() == 1 ? 1L << 20 : 0;
+                  for (int half = 0; half < faultyEvaluationCount; half++) {
+                    totals[half * totals.length / 2] ^= party.getIndex() == 1 ? 1L << 20 : 0;
+                  }
                   return circuit.release(
                       party, totals, TestRuns.createKey(party.getIndex()), DIGEST);
                 }))

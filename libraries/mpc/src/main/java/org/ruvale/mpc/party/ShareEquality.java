@@ -43,7 +43,10 @@ public final class ShareEquality {
         buffer.clear();
         for (int word = from; word < to; word++) {
           buffer.putLong(
-              left.own()[word] ^ right.own()[word] ^ left.previous()[word] ^ right.previous()[word]);
+              left.own()[word]
+                  ^ right.own()[word]
+                  ^ left.previous()[word]
+                  ^ right.previous()[word]);
         }
         twoShares.putBytes(buffer.flip());
         buffer.clear();

@@ -1,7 +1,5 @@
 package org.ruvale.aggregator.layout;
 
-import org.ruvale.protocol.node.Failpoints;
-import org.ruvale.mpc.party.CorruptShareException;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -12,11 +10,13 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.ruvale.mpc.circuit.SharedArrayPool;
+import org.ruvale.mpc.party.CorruptShareException;
+import org.ruvale.protocol.node.Failpoints;
 
 /**
  * Moves bit planes from row order into the slots of some slices. Eight planes travel together as
- * one byte for each row, since a pass costs the same for a byte as for a bit. Each plane must
- * keep its number of set bits, which detects a hardware or compiler fault.
+ * one byte for each row, since a pass costs the same for a byte as for a bit. Each plane must keep
+ * its number of set bits, which detects a hardware or compiler fault.
  */
 public final class Permutation {
   /** Below this many needed rows, reading single bits is cheaper than transposing the chunk. */

@@ -1,6 +1,5 @@
 package org.ruvale.aggregator.session;
 
-import java.util.concurrent.ConcurrentMap;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentMap;
 import java.util.stream.IntStream;
 import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.column.SliceShareCache.Entry;
@@ -40,7 +40,8 @@ record BatchInputs(
 
   /** Caches the new shares. Call it after all batches, whose last verifies the permutation. */
   void publishEntries() {
-    pendingEntries.forEach((key, entry) -> inventory.publishEntry(key.column(), key.slice(), entry));
+    pendingEntries.forEach(
+        (key, entry) -> inventory.publishEntry(key.column(), key.slice(), entry));
   }
 
   /** Returns the inputs of a batch, after one round for the shares that are not cached. */

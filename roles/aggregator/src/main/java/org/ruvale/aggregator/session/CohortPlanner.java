@@ -1,6 +1,5 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.circuit.RedundantCircuit;
 import com.google.crypto.tink.util.SecretBytes;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -10,6 +9,7 @@ import org.ruvale.aggregator.layout.Slice;
 import org.ruvale.circuit.ChunkJob;
 import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.QueryCircuit.SelectedChunk;
+import org.ruvale.circuit.RedundantCircuit;
 import org.ruvale.circuit.compact.Capacity;
 import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.Party;
@@ -31,8 +31,9 @@ record CohortPlanner(Task task, QueryCircuit circuit) {
 
   /** Samples for the whole layout, so that a chunk's padding does not depend on the shards. */
   List<Padding> samplePaddings(Party party, SecretBytes operatorNoiseKey) {
-    return new RedundantCircuit(circuit).samplePaddings(
-        party, task.layoutChunkCount(), operatorNoiseKey, task.chunkingDigest().asBytes());
+    return new RedundantCircuit(circuit)
+        .samplePaddings(
+            party, task.layoutChunkCount(), operatorNoiseKey, task.chunkingDigest().asBytes());
   }
 
   /**

@@ -1,6 +1,5 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.circuit.RedundantCircuit;
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -8,6 +7,7 @@ import java.util.List;
 import org.ruvale.aggregator.column.SliceShareCache.Entry;
 import org.ruvale.aggregator.layout.Slice;
 import org.ruvale.circuit.Chunk;
+import org.ruvale.circuit.RedundantCircuit;
 import org.ruvale.circuit.record.Derivation;
 import org.ruvale.mpc.party.Party;
 
@@ -52,7 +52,9 @@ record DerivationBuilder(
           inventory.getDerivationItem(derivationIndex),
           getSlice(chunk),
           new Entry(
-              generation, RedundantCircuit.derivePlanes(party, derivations.get(derivationIndex), chunk.job().chunk())));
+              generation,
+              RedundantCircuit.derivePlanes(
+                  party, derivations.get(derivationIndex), chunk.job().chunk())));
     }
   }
 

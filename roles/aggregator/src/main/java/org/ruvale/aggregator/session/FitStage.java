@@ -1,6 +1,5 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.circuit.RedundantCircuit;
 import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.aggregator.link.PeerStream;
 import org.ruvale.aggregator.schedule.FairQueue;
 import org.ruvale.circuit.QueryCircuit;
+import org.ruvale.circuit.RedundantCircuit;
 import org.ruvale.circuit.tally.FitPassProgram;
 import org.ruvale.circuit.tally.UnitPlanes;
 import org.ruvale.mpc.party.SharedPlane;
@@ -106,7 +106,8 @@ final class FitStage {
                         return new long[0];
                       }
                       long[] shares = totals.get();
-                      return runner.compute(() -> RedundantCircuit.mapHalves(shares, computeTotals));
+                      return runner.compute(
+                          () -> RedundantCircuit.mapHalves(shares, computeTotals));
                     });
               }
             });
@@ -141,13 +142,15 @@ final class FitStage {
     long totalBytes = parts.stream().mapToLong(program::estimateSentBytes).sum();
     long batchBytes =
         Math.clamp(totalBytes / PREFERRED_LANE_COUNT, 1, Batches.chooseBatchBytes(totalBytes));
-    PartialSums totals = new PartialSums(RedundantCircuit.EVALUATION_COUNT * pass.tabulation().getTotalCount());
+    PartialSums totals =
+        new PartialSums(RedundantCircuit.EVALUATION_COUNT * pass.tabulation().getTotalCount());
     runner
         .runBatches(
             Batches.packItems(parts, program::estimateSentBytes, batchBytes),
             program::estimateSentBytes,
             ticket,
-            (party, batch, batchIndex) -> RedundantCircuit.computeFitTotals(party, program, batchIndex, batch))
+            (party, batch, batchIndex) ->
+                RedundantCircuit.computeFitTotals(party, program, batchIndex, batch))
         .forEach(totals::addSums);
     totals.collectAtFirstShard(isFirstShard, shardStreams, task);
     return totals.getSums();

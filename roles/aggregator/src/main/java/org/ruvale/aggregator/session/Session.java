@@ -1,7 +1,5 @@
 package org.ruvale.aggregator.session;
 
-import java.util.concurrent.ConcurrentHashMap;
-import org.ruvale.circuit.RedundantCircuit;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
@@ -15,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.aggregator.column.SiteContribution;
@@ -32,6 +31,7 @@ import org.ruvale.aggregator.session.CohortPlanner.Selected;
 import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.QueryCircuit.BatchResult;
 import org.ruvale.circuit.QueryCircuit.SelectedChunk;
+import org.ruvale.circuit.RedundantCircuit;
 import org.ruvale.circuit.compact.Capacity;
 import org.ruvale.circuit.tally.UnitPlanes;
 import org.ruvale.mpc.noise.Padding;
@@ -266,14 +266,15 @@ final class Session {
             new ConcurrentHashMap<>());
     timer.endPhase("permute");
     List<List<Chunk>> batches = plan.packSelectionBatches(chunks);
-    List<List<Selected>> selected = runner
-        .runBatches(
+    List<List<Selected>> selected =
+        runner.runBatches(
             batches,
             plan::estimateSelectionBytes,
             agreement.getTicket(),
             (party, batch, batchIndex) -> {
               List<SelectedChunk> shares =
-                  redundantCircuit.selectPersons(party, inputs.assembleInputs(party, batch), batchIndex);
+                  redundantCircuit.selectPersons(
+                      party, inputs.assembleInputs(party, batch), batchIndex);
               return IntStream.range(0, batch.size())
                   .mapToObj(index -> new Selected(batch.get(index), shares.get(index)))
                   .toList();
@@ -319,7 +320,8 @@ final class Session {
   private BatchResult evaluateBatch(
       Party party, List<PlannedChunk> batch, int batchIndex, long generation) {
     BatchResult result =
-        redundantCircuit.evaluateJobs(party, batch.stream().map(PlannedChunk::job).toList(), batchIndex);
+        redundantCircuit.evaluateJobs(
+            party, batch.stream().map(PlannedChunk::job).toList(), batchIndex);
     Failpoints.corruptBit("aggregator.totals", result.totals());
     // The rerun of an attempt without shards is on another triple.
     if (task.request().getExecutionId() != 0 && assignment.triples().size() > 1) {
@@ -372,8 +374,8 @@ final class Session {
     }
     byte[] contentDigest = task.epoch().getContentDigest().toByteArray();
     return Optional.of(
-        runner.runLane(
-            party -> redundantCircuit.release(party, sums.getSums(), worker.noiseKey(), contentDigest)));
+        runner.runLane(party ->
+            redundantCircuit.release(party, sums.getSums(), worker.noiseKey(), contentDigest)));
   }
 
   private void buildDerivations(List<PlannedChunk> chunks, Agreement agreement) {

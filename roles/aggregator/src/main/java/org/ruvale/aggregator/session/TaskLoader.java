@@ -1,11 +1,11 @@
 package org.ruvale.aggregator.session;
 
-import java.util.stream.Stream;
-import java.util.function.Supplier;
 import com.google.common.base.Throwables;
 import java.nio.file.NoSuchFileException;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.ruvale.aggregator.layout.LayoutCache;
 import org.ruvale.aggregator.layout.Shard;
 import org.ruvale.aggregator.layout.ShardLayout;
@@ -75,8 +75,8 @@ public record TaskLoader(NodeContext context, ControlClient control, LayoutCache
       Supplier<NetworkState> getWatchedState,
       Supplier<NetworkState> readState) {
     return Stream.of(getWatchedState, readState)
-        .noneMatch(
-            state -> SitePolicies.allowsProject(SitePolicies.getPolicy(state.get(), site), project));
+        .noneMatch(state ->
+            SitePolicies.allowsProject(SitePolicies.getPolicy(state.get(), site), project));
   }
 
   private CompiledQuery compileQuery(AggregatorEvaluateRequest request, NetworkConfig network) {

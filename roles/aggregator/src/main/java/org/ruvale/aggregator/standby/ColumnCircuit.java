@@ -1,7 +1,5 @@
 package org.ruvale.aggregator.standby;
 
-import org.ruvale.circuit.RedundantCircuit;
-import org.ruvale.mpc.party.ShareEquality;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Ints;
@@ -15,6 +13,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ruvale.aggregator.column.Column;
+import org.ruvale.circuit.RedundantCircuit;
 import org.ruvale.circuit.expression.CodeListCircuit;
 import org.ruvale.circuit.expression.ExpressionCompiler;
 import org.ruvale.mpc.circuit.Bit;
@@ -24,6 +23,7 @@ import org.ruvale.mpc.circuit.SharedCircuit;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.ShareChecksum;
+import org.ruvale.mpc.party.ShareEquality;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.protocol.sharing.StandbyLayout;
 import org.ruvale.protocol.sharing.StandbyLayout.Placement;

@@ -1,13 +1,10 @@
 package org.ruvale.aggregator.layout;
 
-import org.ruvale.mpc.party.CorruptShareException;
-import java.util.concurrent.atomic.AtomicInteger;
-import com.google.common.collect.Lists;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,9 +13,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.protocol.layout.Bucket;
 import org.ruvale.protocol.layout.LayoutFileSource;
 import org.ruvale.protocol.layout.LayoutReader;
