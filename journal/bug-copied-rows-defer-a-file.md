@@ -14,8 +14,9 @@ the shuffler, so the rule for mixes is unchanged. Whether a row is out of date n
 previous batch's, so a crash between the commits leaves nothing that the next upload does not repair. A file that repeats a copied row requires only
 the original's batch. The same upload recreates a lost segment of copies.
 
-This removed the rule that left a deferred batch's ages to a later file. That rule also kept such a file from recreating its lost segment, since
-the log did not record which batches had been deferred.
+This removed the rule that left a deferred batch's ages to a later file. The independent test of the core found two more bugs in that rule.
+It also skipped batches that were merely unacknowledged, so `ruvale ingest a.csv b.csv` published 32 false ages without a warning. And such a file could not
+recreate its lost segment, since the log did not record which batches it had skipped.
 
 | rejected | why |
 |---|---|

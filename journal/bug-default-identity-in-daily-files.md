@@ -19,3 +19,12 @@ it would stop a site's daily upload over rows that it can use.
 **Still open.** Up to 31 such patients, or any number with one sex and one address, have the rows of
 [one patient with several numbers](bug-person-divided-at-32768-records.md). They stay one person, which lowers a count, while the other choice could release
 one patient's cell. `dropsADefaultIdentityOf31Patients` is expected to fail.
+
+**Why no fix is left.** For any n, the same bytes are n unidentified patients at one site and one patient with n numbers at another. No
+rule counts both right, and a threshold only moves the error: `keepsAPatientWith32NumbersAndNoAddress` fails on its other side.
+
+| considered | why not |
+|---|---|
+| refuse every such file | n starts at 2, so each second registration would stop a site's upload, with its withdrawals |
+| refuse from 32 numbers on | it leaves n up to 31, and stops the daily file of each hospital with a default name. The receipt already names the ambiguity and its remedy |
+| keep an identity with one sex as one patient | default names are often one for each sex, so any number of such patients would become one |

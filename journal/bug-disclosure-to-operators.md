@@ -36,4 +36,4 @@ No change was tried for these.
 | A gateway reads all queries and results | It compiles and formats them, and they are the released, noised values. The manual no longer lets the linkage operator run one, or control. |
 | A gateway names a ticket's columns; standby shares need no query | One operator gets only shares, which are random. Using them takes two operators. |
 | A site's invented records fill a cell | No party may see the identifiers that could disprove them. The noise still holds. |
-| A withdrawn record is not erased, and earlier epochs count it | A result is of exactly one epoch, and a retry must be identical, so a published epoch cannot change. Segments are the site's own log, whose digests confirm each batch. |
+| A withdrawn record is not erased, and earlier epochs count it | The brief promises no erasure, and a withdrawal is in the next epoch like any batch. A result is of exactly one epoch, and a retry must be identical, so a published epoch cannot change. Segments are the site's own log, whose digests confirm each batch. |

@@ -20,4 +20,6 @@ Unidentified patients with one default name, birth date, sex and address are now
 **Still open.** A first version divided only at 1,048,575 records. A patient with 480,000 then counted once, also in a query with a window, but a query
 with episodes ended a worker with 4 GB of heap, twice in two runs. At 131,072 slots it passes with 1 GB. A stopped worker refuses every project's
 queries, so the limit is 131,072. Seventeen sites at their own limit give five persons, fewer than a cell needs.
-`ClusteringTest.joinsAPatientWhoIsAtTheRecordLimitOfFiveSites` is expected to fail.
+`ClusteringTest.joinsAPatientWhoIsAtTheRecordLimitOfFiveSites` is expected to fail. No site can refuse such a file, since none knows a patient's records
+elsewhere. A site limit of 131,072 divided by the number of sites, 7,710 for 17, would refuse patients that release 0.2.0 counted right, and would change with each new site.
+Refusing queries while a person is divided would let one site's placeholder stop every project.
