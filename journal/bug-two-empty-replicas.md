@@ -16,7 +16,10 @@ that contradicts control is neither overwritten nor skipped.
 
 A backup of control from before that first start has no register. No replica creates the file while a restore awaits it, but before
 `restore begin` nothing at the site or in control differs from a new site. The nodes that know better are stopped by then.
+A site without batches therefore refuses a file of withdrawals alone, which a new site has no use for. A file with an addition is exactly a new site's first load,
+also if it has withdrawals, as a table with deleted rows does. Refusing it would refuse every first load.
 
-**Test.** `SiteRestoreTest.twoEmptyReplicasConfirmNoWriteUntilTheirBackupIsRestored`. The remaining case, `emptyReplicasConfirmNoWithdrawalOnAControlFromBeforeTheirFirstStart`, is expected to fail.
+**Test.** `SiteRestoreTest.twoEmptyReplicasConfirmNoWriteUntilTheirBackupIsRestored`. `emptyReplicasConfirmNoWithdrawalOnAControlFromBeforeTheirFirstStart`
+shows the refusal. The remaining case, `emptyReplicasCommitNoBatchOnAControlFromBeforeTheirFirstStart`, is expected to fail.
 
 **Cost.** One call to the peer for a site's first batch. A site without batches that loses all disks needs the manual step.

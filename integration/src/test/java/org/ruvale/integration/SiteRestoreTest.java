@@ -287,17 +287,33 @@ class SiteRestoreTest {
   }
 
   @Test
+  void emptyReplicasConfirmNoWithdrawalOnAControlFromBeforeTheirFirstStart() throws Exception {
+    assertThat(
+            uploadToEmptySiteAndControl("site-restore-early", "record_id,deleted\nr1,true\n")
+                .body())
+        .contains("site_history_lost", "the site has no record")
+        .doesNotContain("\"published\"");
+  }
+
+  @Test
   @ExpectedToFail(
       value = "The site and control then have the disks of a new network",
       withExceptions = AssertionError.class)
-  void emptyReplicasConfirmNoWithdrawalOnAControlFromBeforeTheirFirstStart() throws Exception {
+  void emptyReplicasCommitNoBatchOnAControlFromBeforeTheirFirstStart() throws Exception {
+    assertThat(
+            uploadToEmptySiteAndControl("site-restore-early-batch", "record_id\nr2\n").statusCode())
+        .isEqualTo(409);
+  }
+
+  private static HttpResponse<String> uploadToEmptySiteAndControl(String clusterName, String csv)
+      throws Exception {
     var options =
         TestCluster.createOptions()
             .setSites(List.of(SITE))
             .setNodeCount(Role.AGGREGATOR, 1)
             .setNodeCount(Role.GATEWAY, 1)
             .setNodeCount(Role.CONTROL, 3);
-    try (TestCluster cluster = TestCluster.start("site-restore-early", options)) {
+    try (TestCluster cluster = TestCluster.start(clusterName, options)) {
       ingestText(cluster.createSiteClient(SITE), "record_id\nr1\n");
       cluster.local.stop(cluster.local.getNodes());
       List<NodeProcess> nodes = new ArrayList<>(cluster.local.getNodes(Role.CONTROL));
@@ -307,10 +323,7 @@ class SiteRestoreTest {
       }
       cluster.local.start(nodes, TIMEOUT, _ -> {});
 
-      HttpResponse<String> response =
-          sendRequest(
-              cluster.local.getProfile(), "POST", "/v1/batches", "record_id,deleted\nr1,true\n");
-      assertThat(response.body()).doesNotContain("\"published\"");
+      return sendRequest(cluster.local.getProfile(), "POST", "/v1/batches", csv);
     }
   }
 

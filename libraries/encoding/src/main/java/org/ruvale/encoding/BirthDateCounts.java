@@ -42,9 +42,7 @@ public final class BirthDateCounts {
    */
   public record Entry(int date, long nameKeys) {}
 
-  /** Thread-safe. */
-  public static Entry parseEntry(Identity identity) {
-    NormalizedIdentity normalized = NormalizedIdentity.parse(identity, NameCounts.EMPTY);
+  static Entry createEntry(Identity identity, NormalizedIdentity normalized) {
     // The normalized date is missing beside a placeholder name, and incomplete on 1 January.
     BirthDate date =
         DataQualityFlag.PLACEHOLDER_BIRTH_DATE.isSet(normalized.flags())

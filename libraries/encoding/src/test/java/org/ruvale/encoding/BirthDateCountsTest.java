@@ -45,7 +45,7 @@ class BirthDateCountsTest {
   private void addRow(String givenName, String familyName, LocalDate date) {
     var identity =
         new Identity("r", "", givenName, familyName, date.toString(), "", "", "", "", List.of());
-    counts.addEntry(BirthDateCounts.parseEntry(identity));
+    counts.addEntry(IdentityEntries.parseEntries(identity).birthDate());
   }
 
   private String createName() {

@@ -68,6 +68,7 @@ import org.ruvale.storage.ReplicatedStore;
 /** One replica of a site. All replicas are equal: each takes uploads and serves every pull. */
 public final class SiteNode implements RoleServer {
   private static final Duration KEY_CHECK_INTERVAL = Duration.ofMillis(500);
+  private static final Duration INDEX_CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration MARKER_CHECK_INTERVAL = Duration.ofMillis(200);
   private static final Duration SCRUB_INTERVAL = Duration.ofMinutes(15);
 
@@ -94,6 +95,7 @@ public final class SiteNode implements RoleServer {
   private final Javalin httpsServer;
   private final InitializationMarker marker;
   private final PeerHistoryCheck peerCheck;
+  private final Ingester ingester;
   private final ShareWarmUp warmUp = new ShareWarmUp();
   private final BackgroundTasks tasks = new BackgroundTasks();
   private final ExecutorService streamExecutor =
@@ -129,6 +131,7 @@ public final class SiteNode implements RoleServer {
         new StandbyPublisher(
             context, parseSettings(settings::toStandbySettings), control, follower, this::getPeers);
     var tokens = new IngestTokens(site, settings.ingestTokenVersion(), context.keys(), control);
+    ingester = createIngester();
     var api =
         new SiteApi(
             site,
@@ -137,7 +140,7 @@ public final class SiteNode implements RoleServer {
             this::areRegistersSynchronized,
             this::isReady,
             peerCheck,
-            createIngester(),
+            ingester,
             keys,
             context::network,
             control,
@@ -174,6 +177,14 @@ public final class SiteNode implements RoleServer {
             follower
                 .awaitColumns(warmUp.getAwaitedRowCount(), Duration.ofHours(1))
                 .ifPresent(warmUp::runIfNeeded));
+    tasks.startTask(
+        "index-rows",
+        INDEX_CHECK_INTERVAL,
+        () -> {
+          if (follower.isReady() && warmUp.hasChecked()) {
+            ingester.indexStoredRows();
+          }
+        });
     tasks.startTask("mark-initialized", MARKER_CHECK_INTERVAL, this::synchronizeMarker);
     tasks.startTask("distribute-keys", KEY_CHECK_INTERVAL, keys::distributeKeys);
     tasks.startTask("publish-ticket-key", KEY_CHECK_INTERVAL, authorizer::publishTicketKey);

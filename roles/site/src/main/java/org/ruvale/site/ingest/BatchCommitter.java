@@ -73,6 +73,7 @@ public final class BatchCommitter {
   private final PatientRecordLimit recordLimit;
   private final BirthDateIndex birthDates;
   private final PaddedPatientIds paddedIds;
+  private final StoredRowIndexer indexer;
   private final Lock commitLock = new ReentrantLock(true);
 
   /**
@@ -111,6 +112,12 @@ public final class BatchCommitter {
     birthDates = new BirthDateIndex(log, index, threadCount);
     paddedIds = new PaddedPatientIds(log, index);
     recordLimit = new PatientRecordLimit(log, index, threadCount);
+    indexer = new StoredRowIndexer(log, index, birthDates, recordLimit, paddedIds);
+  }
+
+  /** Prepares for the next upload. One thread calls this in a loop. */
+  void indexStoredRows() throws InterruptedException {
+    indexer.indexNewRows();
   }
 
   /** Returns the receipt of a dry run, or throws the refusal of {@link #commitBatch}. */
@@ -126,6 +133,7 @@ public final class BatchCommitter {
     }
     paddedIds.checkRows(batch.rows(), endRow);
     ChangeSet changes = findChanges(batch, endRow);
+    checkWithdrawalsHaveRecords(changes, endRow);
     return new BatchReceipt(
         null,
         BatchProgress.VALID,
@@ -166,6 +174,7 @@ public final class BatchCommitter {
       if (changes.getRowCount() == 0 || endRow == 0) {
         peerCheck.checkHistory();
       }
+      checkWithdrawalsHaveRecords(changes, endRow);
       if (changes.getRowCount() == 0) {
         if (hasRecordOf(batch, endRow, catchUpWithLog())) {
           continue;
@@ -185,6 +194,21 @@ public final class BatchCommitter {
         requireRows(entry.get().getFirstRow() + entry.get().getRowCount());
         return new Outcome(batchId, entry.get(), false, summary);
       }
+    }
+  }
+
+  /**
+   * A site without batches cannot tell whether it is new, or has lost its disks and control its
+   * log. A file of withdrawals alone stores nothing, so a restored backup would undo it.
+   */
+  private static void checkWithdrawalsHaveRecords(ChangeSet changes, long endRow) {
+    if (endRow == 0
+        && changes.getRowCount() == 0
+        && changes.countChanges().unknownWithdrawals() > 0) {
+      throw new RefusedException(
+          ErrorCode.SITE_HISTORY_LOST,
+          "The file has only withdrawals, but the site has no record; nothing was withdrawn. If the"
+              + " site had records, restore segments/ from a backup, restart, and send the file again");
     }
   }
 

@@ -115,9 +115,10 @@ final class BirthDateIndex {
     return counts.findSharedIdentities();
   }
 
-  private synchronized List<StoredGroup> listStoredGroups(SortedRows fileRows, long endRow) {
+  /** Reads those of the given rows that are not in memory yet. */
+  synchronized void indexRows(long firstRow, long endRow) {
     log
-        .listRowGroups(0, endRow)
+        .listRowGroups(firstRow, endRow)
         .filter(group -> !rowsByFirstRow.containsKey(group.getFirstRow()))
         .toList()
         .stream()
@@ -129,6 +130,10 @@ final class BirthDateIndex {
                         group.getFirstRow(),
                         BirthDateRows.readStoredRows(log.readRowGroup(group)))))
         .forEachOrdered(entry -> rowsByFirstRow.put(entry.getKey(), entry.getValue()));
+  }
+
+  private synchronized List<StoredGroup> listStoredGroups(SortedRows fileRows, long endRow) {
+    indexRows(0, endRow);
     BitSet replaced = findReplacedRows(endRow);
     return index
         .findRowGroups(0, endRow, _ -> true)

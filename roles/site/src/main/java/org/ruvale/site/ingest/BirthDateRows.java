@@ -10,6 +10,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.ruvale.encoding.BirthDateCounts;
 import org.ruvale.encoding.Identity;
+import org.ruvale.encoding.IdentityEntries;
 import org.ruvale.encoding.SharedIdentityCounts;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.site.ingest.RecordSchema.StoredColumn;
@@ -72,10 +73,11 @@ final class BirthDateRows {
   }
 
   private void setRow(int row, Identity identity, long startDay) {
-    BirthDateCounts.Entry entry = BirthDateCounts.parseEntry(identity);
+    IdentityEntries entries = IdentityEntries.parseEntries(identity);
+    BirthDateCounts.Entry entry = entries.birthDate();
     dates[row] = entry.date();
     nameKeys[row] = entry.nameKeys();
-    SharedIdentityCounts.Entry identityEntry = SharedIdentityCounts.parseEntry(identity);
+    SharedIdentityCounts.Entry identityEntry = entries.sharedIdentity();
     identityKeys[row] = identityEntry.identityKey();
     identityDetails[row] = identityEntry.details();
     if (entry.date() == 0 || startDay == RowGroup.NULL) {

@@ -51,6 +51,11 @@ public final class Ingester {
     reader = new UploadReader(environment);
   }
 
+  /** Reads new stored rows into the indexes that uploads need. One thread calls this in a loop. */
+  public void indexStoredRows() throws InterruptedException {
+    committer.indexStoredRows();
+  }
+
   /** Validates a file and stores nothing. */
   public BatchReceipt validateUpload(
       InputStream upload, InputFormat format, @Nullable String idempotencyKey)

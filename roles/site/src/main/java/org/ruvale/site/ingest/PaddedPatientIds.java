@@ -66,8 +66,8 @@ final class PaddedPatientIds {
     errors.checkErrors();
   }
 
-  /** Returns a line for each id without zeros that a stored row may have with zeros. */
-  private synchronized Long2LongMap findCandidates(SortedRows rows, long endRow) {
+  /** Reads the rows before {@code endRow} that are not indexed yet. */
+  synchronized void indexRows(long endRow) {
     log.listRowGroups(indexedRowCount, Math.max(indexedRowCount, endRow))
         .forEachOrdered(group -> {
           readIfPadded(log.readRowGroup(group)).stream()
@@ -75,6 +75,11 @@ final class PaddedPatientIds {
               .forEach(identity -> storedKeys.add(computeKey(identity)));
           indexedRowCount = group.getEndRow();
         });
+  }
+
+  /** Returns a line for each id without zeros that a stored row may have with zeros. */
+  private synchronized Long2LongMap findCandidates(SortedRows rows, long endRow) {
+    indexRows(endRow);
     var linesByKey = new Long2LongOpenHashMap();
     for (int row = 0; !storedKeys.isEmpty() && row < rows.getRowCount(); row++) {
       Identity identity = rows.getRow(row).getIdentity();

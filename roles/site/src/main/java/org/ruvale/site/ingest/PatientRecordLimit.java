@@ -95,13 +95,18 @@ final class PatientRecordLimit {
     }
   }
 
-  private synchronized int[] countStoredRows(long endRow) {
+  /** Counts the rows before {@code endRow} that are not counted yet. */
+  synchronized void indexRows(long endRow) {
     log.listRowGroups(countedRowCount, Math.max(countedRowCount, endRow))
         .gather(Gatherers.mapConcurrent(threadCount, group -> Map.entry(group, listBuckets(group))))
         .forEachOrdered(group -> {
           IntStream.of(group.getValue()).forEach(bucket -> storedBucketCounts[bucket]++);
           countedRowCount = group.getKey().getEndRow();
         });
+  }
+
+  private synchronized int[] countStoredRows(long endRow) {
+    indexRows(endRow);
     return storedBucketCounts.clone();
   }
 

@@ -19,7 +19,7 @@ import org.ruvale.site.segment.RowGroup;
 
 /**
  * The record key of each stored row, in 8 bytes of memory a row. A row group is indexed at its
- * first use, so the replica that takes no uploads holds nothing. Thread-safe.
+ * first use. Thread-safe.
  */
 public final class RecordIndex {
   private final BatchLog log;
@@ -93,11 +93,16 @@ public final class RecordIndex {
     return recordIds;
   }
 
-  Stream<IndexedRowGroup> listRowGroups(long firstRow, long endRow) {
+  /** Reads those of the given rows that are not indexed yet. */
+  public void indexRows(long firstRow, long endRow) {
     log.listRowGroups(firstRow, endRow)
         .filter(rowGroup -> !rowGroupsByFirstRow.containsKey(rowGroup.getFirstRow()))
         .gather(Gatherers.mapConcurrent(threadCount, this::indexRowGroup))
         .forEach(rowGroup -> rowGroupsByFirstRow.put(rowGroup.reference().getFirstRow(), rowGroup));
+  }
+
+  Stream<IndexedRowGroup> listRowGroups(long firstRow, long endRow) {
+    indexRows(firstRow, endRow);
     return log.listRowGroups(firstRow, endRow)
         .map(rowGroup -> rowGroupsByFirstRow.get(rowGroup.getFirstRow()));
   }

@@ -46,6 +46,7 @@ public final class TestSite {
   final Path segmentDirectory;
   final BatchLog log;
   final RecordIndex index;
+  final StoredRowIndexer indexer;
   boolean recordsLiveRowDigests = true;
   boolean hasSchedule;
   List<Long> deferredSequences = List.of();
@@ -75,6 +76,7 @@ public final class TestSite {
     birthDates = new BirthDateIndex(log, index, 3);
     paddedIds = new PaddedPatientIds(log, index);
     recordLimit = new PatientRecordLimit(log, index, 3);
+    indexer = new StoredRowIndexer(log, index, birthDates, recordLimit, paddedIds);
     reader =
         new UploadReader(
             new Ingester.Environment(
