@@ -49,6 +49,8 @@ import org.ruvale.protocol.wire.AggregatorFailure.Kind;
 import org.ruvale.protocol.wire.AggregatorServiceGrpc;
 import org.ruvale.protocol.wire.AggregatorShard;
 import org.ruvale.protocol.wire.ControlQuery;
+import org.ruvale.protocol.wire.StandbyStoreRequest;
+import org.ruvale.protocol.wire.StandbyStoreServiceGrpc;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.QueryCompiler;
 import tools.jackson.databind.JsonNode;
@@ -323,6 +325,23 @@ class AggregatorTest {
       try (RpcChannels channels = new RpcChannels(loadIdentity(caller.name()))) {
         RpcRules.assertOtherMethodsAreRefused(cluster.local.getNetwork(), caller, channels);
       }
+    }
+  }
+
+  /** A site waits for a pending worker, and goes on without one that fails. */
+  @Test
+  void aWorkerWithoutTheSitesStandbyRegisterFailsInsteadOfPending() {
+    var request = StandbyStoreRequest.newBuilder().setLayoutId("unread").setWatermark(1).build();
+    try (RpcChannels channels =
+        new RpcChannels(loadIdentity(TestCluster.SITES.getFirst() + "-1"))) {
+      var stub =
+          StandbyStoreServiceGrpc.newBlockingStub(
+                  channels.getChannel(getWorker(1, 0).getDescriptor()))
+              .withWaitForReady()
+              .withDeadlineAfter(Duration.ofMinutes(1));
+
+      assertThatThrownBy(() -> stub.storeRows(request))
+          .hasMessage("UNAVAILABLE: The worker has not read standby layout unread");
     }
   }
 

@@ -26,6 +26,9 @@ public final class StandbyServices {
   private static final Duration STORE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration REGISTER_DELAY = Duration.ofMillis(200);
 
+  /** The delays must end within the site's call timeout of 3 s. */
+  private static final int MAX_REGISTER_DELAY_COUNT = 10;
+
   private StandbyServices() {}
 
   public static void registerServices(NodeContext context, StandbyStore store) {
@@ -63,11 +66,22 @@ public final class StandbyServices {
       response.onCompleted();
     }
 
+    /** The site waits for a pending worker, so one that cannot follow control must fail. */
+    private void awaitRegister(String site, String layoutId) {
+      for (int delayCount = 0; store.findShares(site, layoutId).isEmpty(); delayCount++) {
+        if (delayCount == MAX_REGISTER_DELAY_COUNT) {
+          throw Status.UNAVAILABLE
+              .withDescription("The worker has not read standby layout " + layoutId)
+              .asRuntimeException();
+        }
+        Uninterruptibles.sleepUninterruptibly(REGISTER_DELAY);
+      }
+    }
+
     private boolean awaitRows(String site, StandbyStoreRequest request) {
       Optional<SiteShares> shares = store.findShares(site, request.getLayoutId());
       if (shares.isEmpty()) {
-        // The store has not applied the site's new register yet.
-        Uninterruptibles.sleepUninterruptibly(REGISTER_DELAY);
+        awaitRegister(site, request.getLayoutId());
         return false;
       }
       try {

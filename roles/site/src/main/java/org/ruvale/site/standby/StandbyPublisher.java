@@ -233,7 +233,7 @@ public final class StandbyPublisher {
    * A worker that was down later copies them from the site or from other workers.
    */
   private void storeRows(StandbyStoreRequest request) throws IOException, InterruptedException {
-    // Workers answer PENDING for a layout that the other replica has replaced meanwhile.
+    // The other replica can replace the layout meanwhile.
     while (getActiveLayout().getId().equals(request.getLayoutId())) {
       List<NodeDescriptor> workers = context.network().getNodes(Role.AGGREGATOR);
       List<Reply> replies =
