@@ -1,5 +1,6 @@
 package org.ruvale.integration;
 
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.integration.TestCluster.waitUntil;
 
@@ -283,6 +284,47 @@ class EpochScheduleTest {
     assertThat(waitForEpoch("hospital", batch)).isEqualTo(epoch + 1);
   }
 
+  @Test
+  void relinkPublishesTheOtherSitesWhileASiteIsExcluded() throws Exception {
+    long epoch = researcher.fetchLatestEpoch();
+    long[] before = countLinkedRows(epoch);
+    JsonNode waiting = ingestBatch("registry", 15);
+    killNodes("registry-1", "registry-2", "linker-1", "linker-2", "linker-3");
+    for (NodeProcess linker : cluster.local.getNodes(Role.LINKER)) {
+      MoreFiles.deleteRecursively(linker.getDirectory().getDataDirectory());
+    }
+    try {
+      cluster.startNodes("linker-1", "linker-2", "linker-3");
+      JsonNode batch = ingestBatch("hospital", 100);
+      setNetworkField("/settings/shuffler", "excluded_sites", List.of("registry"));
+      assertThat(waitForEpoch("hospital", batch)).isEqualTo(epoch + 1);
+      assertThat(countLinkedRows(epoch + 1)).containsExactly(before[0] + 100, before[1], 0, 0);
+
+      // Scheduled epochs follow, and a query over all sites names the excluded one.
+      ingestBatch("hospital", 100);
+      assertThat(waitForEpoch("clinic", ingestBatch("clinic", 75))).isEqualTo(epoch + 2);
+      JsonNode result = runNewQuery();
+      assertThat(result.path("sites")).hasToString("[\"hospital\",\"clinic\"]");
+      assertThat(result.at("/incomplete/warning").asString())
+          .isEqualTo("this epoch has no records of registry, late");
+      // Each record is a person of its own.
+      assertThat(result.findPath("count").asDouble())
+          .as(result.toString())
+          .isCloseTo(before[0] + before[1] + 275, within(100.0));
+      String query = "{sites: [clinic, registry], measure: {type: count}, epsilon: 1}";
+      assertThat(researcher.runQuery(query).parseBody().toString())
+          .contains("site_without_data", "excluded");
+    } finally {
+      cluster.startNodes("registry-1", "registry-2");
+      setNetworkField("/settings/shuffler", "excluded_sites", List.of());
+    }
+
+    assertThat(waitForEpoch("registry", waiting)).isEqualTo(epoch + 3);
+    assertThat(countLinkedRows(epoch + 3))
+        .containsExactly(before[0] + 200, before[1] + 75, before[2] + 15, 0);
+    assertThat(runNewQuery().at("/incomplete/sites")).hasToString("[\"late\"]");
+  }
+
   /** It runs last, because the other nodes accept no further description without a restart. */
   @Test
   @Order(Integer.MAX_VALUE)
@@ -537,11 +579,11 @@ class EpochScheduleTest {
     }
   }
 
-  private static void setNetworkField(String parentPointer, String name, long value)
+  private static void setNetworkField(String parentPointer, String name, Object value)
       throws IOException {
     Path file = cluster.local.getDirectory().resolve("network.yaml");
     var network = (ObjectNode) ConfigFiles.parseTree(Files.readString(file));
-    network.withObject(parentPointer).put(name, value);
+    network.withObject(parentPointer).set(name, JsonMapper.shared().valueToTree(value));
     ConfigFiles.write(file, network.put("version", network.path("version").asLong() + 1));
   }
 

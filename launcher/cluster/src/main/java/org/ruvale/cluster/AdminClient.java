@@ -111,10 +111,11 @@ public final class AdminClient implements AutoCloseable {
         .getNumber();
   }
 
-  private static boolean containsBatches(NetworkState state, Map<String, Long> batchCountsBySite) {
+  private boolean containsBatches(NetworkState state, Map<String, Long> batchCountsBySite) {
     return batchCountsBySite.entrySet().stream()
         .allMatch(site ->
-            NetworkState.findFirstIncompleteBatch(
+            new EpochSchedule(network, state).isExcluded(site.getKey())
+            || NetworkState.findFirstIncompleteBatch(
                     NetworkState.getWatermark(state.latestEpoch(), site.getKey()))
                 >= site.getValue());
   }

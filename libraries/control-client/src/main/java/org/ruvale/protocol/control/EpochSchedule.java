@@ -39,11 +39,25 @@ public record EpochSchedule(NetworkConfig network, NetworkState state) {
     }
   }
 
-  /** Returns the status of a site, without what the latest epoch has outdated. */
+  /**
+   * Returns whether the next epoch omits the committed batches of {@code site}. A description that
+   * is older than the latest epoch's does not change that.
+   */
+  public boolean isExcluded(String site) {
+    return network.version() < state.latestEpoch().getConfigurationVersion()
+        ? getPublished(site).getExcluded()
+        : network.listExcludedSites().contains(site);
+  }
+
+  /**
+   * Returns the status of a site, without what the latest epoch has outdated. No batch of an
+   * excluded site waits for the next epoch.
+   */
   public ShufflerSiteStatus getStatus(String site) {
     ShufflerSiteStatus stored =
         state
             .findRegister(REGISTER_PREFIX + site)
+            .filter(_ -> !isExcluded(site))
             .map(EpochSchedule::parseStatus)
             .orElse(ShufflerSiteStatus.getDefaultInstance());
     ControlWatermark published = getPublished(site);

@@ -47,6 +47,11 @@ public record NetworkState(
         .orElseGet(() -> createEmptyWatermark(site));
   }
 
+  /** Returns those of {@code sites} that {@code epoch} does not exclude. */
+  public static List<String> filterIncludedSites(ControlEpoch epoch, List<String> sites) {
+    return sites.stream().filter(site -> !getWatermark(epoch, site).getExcluded()).toList();
+  }
+
   /** Returns the end of the batch log of {@code site}; zero rows if it has no batch. */
   public ControlWatermark getHead(String site) {
     return Optional.ofNullable(heads.get(site)).orElseGet(() -> createEmptyWatermark(site));

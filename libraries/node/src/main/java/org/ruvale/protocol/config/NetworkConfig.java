@@ -130,6 +130,14 @@ public record NetworkConfig(
     return isOnLoopback() ? Duration.ZERO : PrivacyLimits.DEFAULT_EPOCH_INTERVAL;
   }
 
+  /** Returns the shufflers' setting {@code excluded_sites}, whose records new epochs omit. */
+  public List<String> listExcludedSites() {
+    JsonNode shuffler = settings.get(Role.SHUFFLER.getLabel());
+    return shuffler == null
+        ? List.of()
+        : shuffler.path("excluded_sites").valueStream().map(site -> site.asString("")).toList();
+  }
+
   /** Returns {@code defaults} with the fields replaced that the network sets for {@code role}. */
   public <T extends Record> T getSettings(Role role, T defaults) {
     return ConfigFiles.applyOverrides(defaults, settings.get(role.getLabel()));

@@ -57,6 +57,7 @@ public final class NetworkValidator {
     validator.checkTopology();
     validator.checkTrustBoundaries();
     validator.checkLimits();
+    validator.checkExcludedSites();
     return validator;
   }
 
@@ -92,6 +93,16 @@ public final class NetworkValidator {
           node.name(),
           node.organization());
     }
+  }
+
+  private void checkExcludedSites() {
+    List<String> excluded = network.listExcludedSites();
+    check(
+        excluded.isEmpty()
+            || (network.sites().containsAll(excluded) && !excluded.containsAll(network.sites())),
+        "settings.shuffler.excluded_sites is %s, expected some but not all of the sites %s",
+        excluded,
+        network.sites());
   }
 
   private void checkUniqueNames(String field, List<String> names) {

@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.session;
 
+import java.util.List;
 import com.google.common.base.Throwables;
 import java.nio.file.NoSuchFileException;
 import java.util.Optional;
@@ -40,16 +41,17 @@ public record TaskLoader(NodeContext context, ControlClient control, LayoutCache
           "its dictionary defines " + differentColumn.get() + " otherwise than the gateway's");
     }
     CompiledQuery query = compileQuery(request, network);
+    ControlEpoch epoch = readEpoch(new EpochNumber(request.getEpoch()));
+    List<String> sites = NetworkState.filterIncludedSites(epoch, query.plan().sites());
     // Cached shares can answer without the site, so its policy must be applied here too.
-    for (String site : query.plan().sites()) {
+    for (String site : sites) {
       if (declinesProject(site, request.getProject(), control::getState, control::readState)) {
         throw SessionFailure.forSite(
             Kind.SITE_DENIED, site, "Site " + site + " declines project " + request.getProject());
       }
     }
-    ControlEpoch epoch = readEpoch(new EpochNumber(request.getEpoch()));
     // Cached and standby shares of discarded rows have no values.
-    for (String site : query.plan().sites()) {
+    for (String site : sites) {
       if (NetworkState.hasDiscardedRows(
           NetworkState.getWatermark(epoch, site), control.getState().getHead(site))) {
         throw SessionFailure.forSite(

@@ -180,17 +180,29 @@ record Admission(Transaction transaction, ControlLogEntry entry, long logIndex) 
     if (!project.hasPin() || project.getPin().getEpoch() != query.getEpoch()) {
       new Epochs(transaction).checkAdmissible(query.getEpoch());
     }
-    new Registers(transaction).checkSitePolicies(project.getName(), query.getSitesList());
+    ControlEpoch epoch = new Epochs(transaction).getEpoch(query.getEpoch());
+    new Registers(transaction)
+        .checkSitePolicies(
+            project.getName(), NetworkState.filterIncludedSites(epoch, query.getSitesList()));
   }
 
   private List<String> listContributingSites(ControlAdmitQuery request, long epochNumber) {
     ControlEpoch epoch = new Epochs(transaction).getEpoch(epochNumber);
-    List<String> sites = request.getQuery().getSitesList();
+    List<String> requested = request.getQuery().getSitesList();
+    List<String> sites = NetworkState.filterIncludedSites(epoch, requested);
+    if (request.getSitesNamed() && sites.size() < requested.size()) {
+      List<String> excluded = requested.stream().filter(site -> !sites.contains(site)).toList();
+      throw new ControlException(
+          ErrorCode.SITE_WITHOUT_DATA,
+          "Epoch %d has no records of %s, which the network has excluded; remove it from `sites`"
+              .formatted(epochNumber, String.join(", ", excluded)),
+          excluded);
+    }
     new Restore(transaction).checkSitesRecovered(epoch, sites);
     Checks.checkState(
         request.getSitesNamed()
             || epoch.getWatermarksList().stream()
-                .allMatch(site -> site.getRowCount() == 0 || sites.contains(site.getSite())),
+                .allMatch(site -> site.getRowCount() == 0 || requested.contains(site.getSite())),
         ErrorCode.UNAVAILABLE,
         "Epoch %d has a site that the gateway's network description lacks",
         epochNumber);

@@ -78,9 +78,16 @@ record Epochs(Transaction transaction) {
           watermark.getRowCount());
       ControlWatermark before = NetworkState.getWatermark(previous, site);
       batches.checkDeferredRows(before, proposed);
+      Checks.checkRequest(
+          !proposed.getExcluded()
+              || (proposed.getBatchCount() == before.getBatchCount()
+                  && proposed.getDeferredList().equals(before.getDeferredList())),
+          "The epoch excludes %s, but adds a batch of it",
+          site);
       builder.addWatermarks(
           watermark.toBuilder()
               .addAllDeferred(proposed.getDeferredList())
+              .setExcluded(proposed.getExcluded())
               .setLastContainedAtMillis(batches.getLastContainedTime(proposed)));
       batches.markPublished(before, proposed, proposal.getNumber());
     }
@@ -172,6 +179,7 @@ record Epochs(Transaction transaction) {
           sequence++) {
         Checks.checkState(
             NetworkState.containsBatch(proposed, sequence)
+                || proposed.getExcluded()
                 || status.getDeferredSequencesList().contains(sequence),
             ErrorCode.CONFLICT,
             "The epoch lacks rows of batch %d of %s, which is acknowledged",

@@ -51,16 +51,19 @@ final class ResultDocuments {
    */
   private static Optional<ObjectNode> describeIncompleteSites(
       ControlEpoch epoch, List<String> sites) {
+    List<String> includedSites = NetworkState.filterIncludedSites(epoch, sites);
     List<String> absentSites =
         sites.stream()
-            .filter(site -> NetworkState.getWatermark(epoch, site).getBatchCount() == 0)
+            .filter(site ->
+                !includedSites.contains(site)
+                    || NetworkState.getWatermark(epoch, site).getBatchCount() == 0)
             .toList();
     List<String> deferredSites =
-        sites.stream()
+        includedSites.stream()
             .filter(site -> NetworkState.getWatermark(epoch, site).getDeferredCount() > 0)
             .toList();
     List<String> lossySites =
-        sites.stream()
+        includedSites.stream()
             .filter(site -> NetworkState.getWatermark(epoch, site).getLostRecordCount() > 0)
             .toList();
     List<String> warnings = new ArrayList<>();

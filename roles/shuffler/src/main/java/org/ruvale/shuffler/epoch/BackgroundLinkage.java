@@ -91,6 +91,10 @@ final class BackgroundLinkage implements AutoCloseable {
           "Cancelling the relink or refit: the linkage state is {}", usable ? "back" : "lost");
       endTask();
     }
+    if (!planner.backlog().hasCurrentExclusions(relinkedWatermarks)) {
+      LOGGER.info("Cancelling the relink: excluded_sites has changed");
+      endTask();
+    }
     Future<Draft> finishedTask = task;
     if (finishedTask == null || !finishedTask.isDone()) {
       return Optional.empty();
@@ -158,6 +162,9 @@ final class BackgroundLinkage implements AutoCloseable {
   }
 
   private String explainUnusableState(Backlog backlog) {
+    if (backlog.changesExcludedRows()) {
+      return "excluded_sites has changed";
+    }
     if (backlog.isBelowRestoreFloor()) {
       return "a restore has recovered batches, or a site has replaced its records";
     }
@@ -188,7 +195,7 @@ final class BackgroundLinkage implements AutoCloseable {
 
   /**
    * Starts a relink of the published rows, if all their sites are live. After a loss it also has
-   * the acknowledged and restored ones, which no other epoch can take. For those, or a new key, it
+   * the acknowledged and restored ones, which no other epoch can take. For those, a new key or other excluded sites, it
    * gets a new salt.
    */
   private void startRelink(PublishedState published, Backlog backlog, boolean usable, String reason)
@@ -210,7 +217,7 @@ final class BackgroundLinkage implements AutoCloseable {
                 EpochBuilder.createGenerationId(),
                 keyVersion,
                 Generation.computeNetworkSize(watermarks))
-            .withSalt(hasNewBatches || isRotation ? Mixer.createNonce() : old.state().getSalt());
+            .withSalt(hasNewBatches || isRotation || backlog.changesExcludedRows() ? Mixer.createNonce() : old.state().getSalt());
     unpublishedGenerations = Set.of(empty.getPosition().getGeneration());
     relinkedWatermarks = watermarks;
     startLinkage(() -> {
@@ -224,6 +231,7 @@ final class BackgroundLinkage implements AutoCloseable {
   private boolean canSupply(Backlog backlog, ControlWatermark end) {
     String site = end.getSite();
     return end.getRowCount() == 0
+        || end.getExcluded()
         || (sites.isLive(site)
             && backlog.getHead(site).getBatchCount()
                 >= backlog.getRestoreFloor(site).getBatchCount());

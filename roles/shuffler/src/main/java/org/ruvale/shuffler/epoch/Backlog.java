@@ -1,5 +1,6 @@
 package org.ruvale.shuffler.epoch;
 
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -54,8 +55,27 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
     return listSites().stream().mapToLong(getCount).toArray();
   }
 
+  /** Returns the latest epoch's watermark, with the value of {@code excluded} for the next one. */
   ControlWatermark getPublished(String site) {
-    return schedule.getPublished(site);
+    return schedule.getPublished(site).toBuilder().setExcluded(schedule.isExcluded(site)).build();
+  }
+
+  List<String> listIncludedSites() {
+    return listSites().stream().filter(site -> !schedule.isExcluded(site)).toList();
+  }
+
+  /** Returns whether published rows must leave or enter the layout, which takes a relink. */
+  boolean changesExcludedRows() {
+    return !hasCurrentExclusions(
+        getState().latestEpoch().getWatermarksList().stream()
+            .filter(published -> published.getRowCount() > 0)
+            .toList());
+  }
+
+  /** Returns whether each of {@code watermarks} is excluded exactly if the next epoch's is. */
+  boolean hasCurrentExclusions(List<ControlWatermark> watermarks) {
+    return watermarks.stream()
+        .allMatch(end -> end.getExcluded() == schedule.isExcluded(end.getSite()));
   }
 
   /** Returns the watermark with all acknowledged batches, and no further row of a deferred one. */
@@ -82,7 +102,12 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
 
   /** Returns the end of the site's log, as far as it has the standby shares that it needs. */
   ControlWatermark getHead(String site) {
-    return StandbySites.getPublishableHead(getState(), site).toBuilder().clearDeferred().build();
+    return schedule.isExcluded(site)
+        ? getPublished(site)
+        : StandbySites.getPublishableHead(getState(), site).toBuilder()
+            .clearDeferred()
+            .clearExcluded()
+            .build();
   }
 
   /** Returns the rows of the acknowledged batches that are in no epoch, and that need a mix. */
@@ -99,7 +124,7 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
   List<ControlBatch> listDeferredBatches(String site) {
     ControlWatermark end = getAcknowledged(site);
     return listNewParts(end.toBuilder().clearDeferred().build()).stream()
-        .filter(batch -> !NetworkState.containsBatch(end, batch.getSequence()))
+        .filter(batch -> !end.getExcluded() && !NetworkState.containsBatch(end, batch.getSequence()))
         .toList();
   }
 
@@ -125,7 +150,7 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
    */
   ControlWatermark getRestoreFloor(String site) {
     ControlWatermark head = getHead(site);
-    if (head.getDiscardedRowCount() > getPublished(site).getDiscardedRowCount()) {
+    if (head.getExcluded() || head.getDiscardedRowCount() > getPublished(site).getDiscardedRowCount()) {
       return head;
     }
     return findWatermark(LinkageRegisters.parseRestoreFloor(getState()).getWatermarksList(), site);
@@ -172,7 +197,7 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
   /** Returns whether the site's mix delay is over, or no rule for mixes applies to the network. */
   boolean hasConsented(String site) {
     SitePolicy policy = SitePolicies.getPolicy(getState(), site);
-    return listSites().size() == 1
+    return listIncludedSites().size() == 1
         || !isScheduled()
         || (policy.hasMixDelayMillis()
             && listBatches(site, 0, getState().getHead(site).getBatchCount()).stream()
@@ -189,9 +214,13 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
   }
 
   MixPolicy createPolicy() throws IOException {
-    long[] recordCounts =
-        mapSites(site -> getHead(site).getRowCount() - getHead(site).getReplacingRowCount());
-    List<Double> recentRowCounts = LinkageRegisters.parseState(getState()).getRecentRowCountsList();
+    long[] recordCounts = mapSites(site -> countAddedRecords(getHead(site)));
+    List<Double> recentRowCounts =
+        Streams.zip(
+                listSites().stream(),
+                LinkageRegisters.parseState(getState()).getRecentRowCountsList().stream(),
+                (site, rowCount) -> schedule.isExcluded(site) ? 0.0 : rowCount)
+            .toList();
     return isFirstEpoch()
         ? new MixPolicy(recordCounts, recentRowCounts, MixPolicy.WINDOW_INTERVAL_COUNT)
         : new MixPolicy(
@@ -208,7 +237,11 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
         published.getDeferredList().stream()
             .mapToLong(rows -> rows.getEndRow() - rows.getFirstRow())
             .sum();
-    return Math.max(0, published.getRowCount() - published.getReplacingRowCount() - deferredCount);
+    return Math.max(0, countAddedRecords(published) - deferredCount);
+  }
+
+  private static long countAddedRecords(ControlWatermark watermark) {
+    return watermark.getExcluded() ? 0 : watermark.getRowCount() - watermark.getReplacingRowCount();
   }
 
   /** Returns the policy's state after {@code range}. It ignores first loads and lone sites. */

@@ -69,7 +69,8 @@ final class EpochCommitter {
                 .setNumber(previous.epoch().getNumber() + 1)
                 .addAllWatermarks(plan.getWatermarksList())
                 .setCutAtMillis(plan.getPlannedAtMillis())
-                .setConfigurationVersion(context.node().network().version())
+                // It must not fall, or an older description would decide the excluded sites.
+                .setConfigurationVersion(Math.max(context.node().network().version(), previous.epoch().getConfigurationVersion()))
                 .setModelVersion(previous.epoch().getModelVersion() + (relinked ? 1 : 0))
                 .setLayout(manifest.toByteString())
                 .setKeyVersion(generation.getKeyVersion())
@@ -97,10 +98,7 @@ final class EpochCommitter {
     }
     for (int site = 0; site < plan.getWatermarksCount(); site++) {
       ControlWatermark end = plan.getWatermarks(site);
-      OptionalLong expected =
-          end.getDeferredCount() == 0
-              ? findRecordedDigest(end)
-              : findDigestWithoutDeferredRows(site, end, isNewGeneration);
+      OptionalLong expected = findExpectedDigest(site, plan, isNewGeneration);
       if (expected.isPresent()
           && expected.getAsLong() != rows.digestsBySite().getOrDefault(site, 0L)) {
         throw new InconsistentClustersException(
@@ -108,6 +106,17 @@ final class EpochCommitter {
                 .formatted(end.getSite(), end.getBatchCount() - 1));
       }
     }
+  }
+
+  private OptionalLong findExpectedDigest(int siteIndex, ShufflerPlan plan, boolean isNewGeneration)
+      throws IOException, InterruptedException {
+    ControlWatermark end = plan.getWatermarks(siteIndex);
+    if (end.getExcluded()) {
+      return OptionalLong.of(0);
+    }
+    return end.getDeferredCount() == 0
+        ? findRecordedDigest(end)
+        : findDigestWithoutDeferredRows(siteIndex, end, isNewGeneration);
   }
 
   private OptionalLong findRecordedDigest(ControlWatermark end) {

@@ -88,6 +88,7 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
   boolean hasUnfinishedPlan() throws IOException {
     ShufflerPlan plan = LinkageRegisters.parsePlan(backlog.getState());
     return backlog.hasAllAcknowledged(plan.getWatermarksList())
+        && backlog.hasCurrentExclusions(plan.getWatermarksList())
         && (plan.getEpochNumber() > backlog.getState().latestEpoch().getNumber()
             || backlog.hasNewBatches(plan.getWatermarksList()));
   }
@@ -184,7 +185,7 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
     List<String> waitingSites = backlog.schedule().listWaitingSites();
     boolean awaitsFirstLoads =
         backlog.isFirstEpoch()
-            && !waitingSites.equals(sites)
+            && !waitingSites.equals(backlog.listIncludedSites())
             && backlog.countIntervalsSince(summarizeAcknowledgementTimes().getMax())
                 < FIRST_LOAD_INTERVAL_COUNT;
     List<String> objectingSites =
@@ -269,7 +270,7 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
 
   private boolean hasAllFirstLoads() {
     return backlog.isFirstEpoch()
-        && backlog.listSites().stream()
+        && backlog.listIncludedSites().stream()
             .allMatch(site ->
                 backlog.schedule().countWaitingBatches(site)
                     == Math.max(1, backlog.getState().countUnpublishedBatches(site)));

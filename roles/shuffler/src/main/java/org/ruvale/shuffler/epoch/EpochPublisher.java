@@ -137,6 +137,7 @@ public final class EpochPublisher {
         current.hasLedger()
             && !clustersInconsistent
             && !backlog.isBelowRestoreFloor()
+            && !backlog.changesExcludedRows()
             && !background.isPublishedKeyRefused()
             && (shardsAvailable || !context.isLost(Role.LINKER, shardsSeenNanos));
     context.status().setValue("relink_required", usable ? 0 : 1);
@@ -214,7 +215,7 @@ public final class EpochPublisher {
     boolean needsAllSites =
         !usable || sites.getNewestKeyVersion() > current.generation().state().getKeyVersion();
     Stream<String> replicas =
-        backlog.listSites().stream()
+        backlog.listIncludedSites().stream()
             .filter(site ->
                 !sites.isLive(site)
                     && (needsAllSites
@@ -270,7 +271,7 @@ public final class EpochPublisher {
     if (base.hasObsoleteEncodings(range.networkRowCount())
         && !planner.base().hasObsoleteEncodings(base.getNetworkSize())
         && current.epoch().getWatermarksList().stream()
-            .allMatch(end -> end.getRowCount() == 0 || sites.isAvailable(end.getSite()))) {
+            .allMatch(end -> end.getRowCount() == 0 || end.getExcluded() || sites.isAvailable(end.getSite()))) {
       return builder.replaceEncodings(base, range.networkRowCount());
     }
     return base;

@@ -1,5 +1,6 @@
 package org.ruvale.shuffler.epoch;
 
+import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
@@ -14,6 +15,7 @@ import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
  *     of some linkage state, before that state is recomputed from the sites
  * @param fileGraceSeconds how long a file stays after the last retained epoch that needs it
  * @param modelRevision raising it refits the linkage model to the network's data in the background
+ * @param excludedSites the sites whose records new epochs omit, so that no relink needs them
  */
 // Release 0.1.0 had this setting, for a wait that no longer exists.
 @JsonIgnoreProperties("abandoned_sites")
@@ -22,8 +24,8 @@ public record ShufflerSettings(
     int linkerGraceSeconds,
     int recoveryTimeoutSeconds,
     int fileGraceSeconds,
-    int modelRevision) {
-  public static final ShufflerSettings DEFAULT = new ShufflerSettings(4, 30, 60, 60, 0);
+    int modelRevision, List<String> excludedSites) {
+  public static final ShufflerSettings DEFAULT = new ShufflerSettings(4, 30, 60, 60, 0, List.of());
 
   public ShufflerSettings {
 

@@ -104,7 +104,9 @@ public record Generation(ShufflerGeneration state, RecordLedger ledger) {
   }
 
   public static List<Integer> listRowCounts(List<ControlWatermark> watermarks) {
-    return watermarks.stream().map(watermark -> Math.toIntExact(watermark.getRowCount())).toList();
+    return watermarks.stream()
+        .map(watermark -> watermark.getExcluded() ? 0 : Math.toIntExact(watermark.getRowCount()))
+        .toList();
   }
 
   public static long sumRowCounts(List<Integer> rowCounts) {
