@@ -1,5 +1,8 @@
 package org.ruvale.control;
 
+import java.util.function.Supplier;
+import java.util.OptionalLong;
+import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Map;
@@ -38,12 +41,14 @@ public final class ControlNode implements RoleServer {
   private final WatchStreams watches = new WatchStreams();
   private final ControlState state;
   private final RaftMember member;
+  private final MedianClock clock;
   private final ScheduledExecutorService expirer =
-      Executors.newSingleThreadScheduledExecutor(
+      Executors.newScheduledThreadPool(2,
           Thread.ofPlatform().daemon().name("control-expiry").factory());
 
   public ControlNode(NodeContext context) {
     this.context = context;
+    clock = new MedianClock(context.clock(), Ticker.systemTicker());
     state = new ControlState(context.dataDirectory().resolve("working"), watches::signalChange);
     member =
         new RaftMember(
@@ -63,15 +68,18 @@ public final class ControlNode implements RoleServer {
             this::createEntry,
             peer -> new PeerClient(context, peer),
             context.metrics(),
-            context.clock());
+            clock);
     context.rpcServer().register(clientService, ControlRpcService.createAccessPolicy());
     context
         .rpcServer()
-        .register(new PeerService(member, clientService), PeerService.createAccessPolicy());
+        .register(new PeerService(member, clientService, context.clock()), PeerService.createAccessPolicy());
     context.metrics().gauge("ruvale.control.leader", member, self -> self.isLeader() ? 1 : 0);
     watches.start(state, member::isLeader, member::isReady);
     member.start();
     long interval = EXPIRY_INTERVAL.toMillis();
+    var _ =
+        expirer.scheduleWithFixedDelay(
+            Loops.continueOnFailure(this::updateClock), 0, interval, TimeUnit.MILLISECONDS);
     var _ =
         expirer.scheduleWithFixedDelay(
             Loops.continueOnFailure(this::proposeExpiry),
@@ -114,7 +122,7 @@ public final class ControlNode implements RoleServer {
             .setFormatVersion(ControlState.FORMAT_VERSION)
             .setRequest(request)
             .setCallerName(caller.name())
-            .setTimeMillis(context.clock().millis());
+            .setTimeMillis(clock.millis());
     PrivacyLimits privacy = context.network().privacy();
     if (privacy.periodEpsilonCap() != null) {
       entry
@@ -138,11 +146,20 @@ public final class ControlNode implements RoleServer {
     return entry.build();
   }
 
+  private void updateClock() {
+    clock.updateMedian(
+        context.network().getNodes(Role.CONTROL).stream()
+            .map(NodeDescriptor::name)
+            .filter(name -> !name.equals(context.self().name()))
+            .<Supplier<OptionalLong>>map(peer -> new PeerClient(context, peer)::readClockMillis)
+            .toList());
+  }
+
   private void proposeExpiry() {
     try {
       ControlLogEntry entry =
           createOwnEntry(ControlRequest.newBuilder().setExpire(ControlEmpty.getDefaultInstance()));
-      if (member.isLeader() && state.hasExpiredEntries(entry)) {
+      if (member.isLeader() && clock.hasMedian() && state.hasExpiredEntries(entry)) {
         member.submitCommand(entry).orTimeout(5, TimeUnit.SECONDS).join();
       }
     } catch (RuntimeException e) {

@@ -1,5 +1,6 @@
 package org.ruvale.control;
 
+import java.util.OptionalLong;
 import com.google.protobuf.ByteString;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
@@ -30,6 +31,15 @@ record PeerClient(NodeContext context, String peer) implements SnapshotSource {
       return Optional.of(callPeer(PEER_POLL_TIMEOUT, stub -> stub.pollPeer(request)));
     } catch (IOException e) {
       return Optional.empty();
+    }
+  }
+
+  /** Returns the time of the peer's system clock, or nothing if the peer does not answer. */
+  OptionalLong readClockMillis() {
+    try {
+      return OptionalLong.of(callPeer(PEER_POLL_TIMEOUT, stub -> stub.readClock(ControlEmpty.getDefaultInstance())).getTimeMillis());
+    } catch (IOException e) {
+      return OptionalLong.empty();
     }
   }
 

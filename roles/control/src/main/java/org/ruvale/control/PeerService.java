@@ -1,5 +1,7 @@
 package org.ruvale.control;
 
+import org.ruvale.protocol.wire.ControlClockReading;
+import java.time.InstantSource;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
@@ -29,7 +31,10 @@ final class PeerService extends ControlPeerServiceGrpc.ControlPeerServiceImplBas
 
   private final ControlRpcService clientService;
 
-  PeerService(RaftMember member, ControlRpcService clientService) {
+  private final InstantSource systemClock;
+
+  PeerService(RaftMember member, ControlRpcService clientService, InstantSource systemClock) {
+    this.systemClock = systemClock;
     this.clientService = clientService;
     this.member = member;
   }
@@ -37,6 +42,7 @@ final class PeerService extends ControlPeerServiceGrpc.ControlPeerServiceImplBas
   static AccessPolicy createAccessPolicy() {
     return new AccessPolicy()
         .allow(ControlPeerServiceGrpc.getPollPeerMethod(), Role.CONTROL)
+        .allow(ControlPeerServiceGrpc.getReadClockMethod(), Role.CONTROL)
         .allow(ControlPeerServiceGrpc.getListSnapshotMethod(), Role.CONTROL)
         .allow(ControlPeerServiceGrpc.getForwardRequestMethod(), Role.CONTROL)
         .allow(ControlPeerServiceGrpc.getVerifySnapshotMethod(), Role.CONTROL)
@@ -47,6 +53,11 @@ final class PeerService extends ControlPeerServiceGrpc.ControlPeerServiceImplBas
   public void pollPeer(
       ControlPeerPollRequest request, StreamObserver<ControlPeerPollReport> observer) {
     sendResponse(observer, () -> member.answerPeerPoll(Caller.get().name(), request));
+  }
+
+  @Override
+  public void readClock(ControlEmpty request, StreamObserver<ControlClockReading> observer) {
+    sendResponse(observer, () -> ControlClockReading.newBuilder().setTimeMillis(systemClock.millis()).build());
   }
 
   @Override

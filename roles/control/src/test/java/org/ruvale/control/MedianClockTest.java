@@ -1,0 +1,71 @@
+package org.ruvale.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Ticker;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MedianClockTest {
+  private static final long START_MILLIS = 1_800_000_000_000L;
+
+  private long elapsedMillis;
+  private long ownErrorMillis;
+  private final Supplier<OptionalLong> correct = () -> OptionalLong.of(START_MILLIS + elapsedMillis);
+  private final Supplier<OptionalLong> unreachable = OptionalLong::empty;
+
+  @ParameterizedTest
+  @ValueSource(longs = {-400, 2, 400})
+  void ignoresAJumpOfTheOwnClock(long errorDays) {
+    MedianClock clock = createClock();
+    clock.updateMedian(List.of(correct, correct));
+
+    ownErrorMillis = Duration.ofDays(errorDays).toMillis();
+    elapsedMillis = 500;
+    assertThat(clock.millis()).isEqualTo(START_MILLIS + 500);
+    clock.updateMedian(List.of(correct, unreachable));
+    assertThat(clock.millis()).isEqualTo(START_MILLIS + 500);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-400, 2, 400})
+  void correctsAnOwnClockThatIsWrongAtTheStart(long errorDays) {
+    ownErrorMillis = Duration.ofDays(errorDays).toMillis();
+    MedianClock clock = createClock();
+    clock.updateMedian(List.of(correct, unreachable, unreachable, unreachable));
+    assertThat(clock.hasMedian()).isFalse();
+
+    clock.updateMedian(List.of(correct, correct, unreachable, unreachable));
+    assertThat(clock.hasMedian()).isTrue();
+    assertThat(clock.millis()).isEqualTo(START_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-400, 2, 400})
+  void followsOnlyAMajorityOfThePeers(long errorDays) {
+    long otherMillis = START_MILLIS + Duration.ofDays(errorDays).toMillis();
+    Supplier<OptionalLong> other = () -> OptionalLong.of(otherMillis);
+    MedianClock clock = createClock();
+
+    clock.updateMedian(List.of(other, other, correct, correct));
+    assertThat(clock.millis()).isEqualTo(START_MILLIS);
+    clock.updateMedian(List.of(other, other, other, correct));
+    assertThat(clock.millis()).isEqualTo(otherMillis);
+  }
+
+  private MedianClock createClock() {
+    return new MedianClock(
+        () -> Instant.ofEpochMilli(START_MILLIS + elapsedMillis + ownErrorMillis),
+        new Ticker() {
+          @Override
+          public long read() {
+            return Duration.ofMillis(elapsedMillis).toNanos();
+          }
+        });
+  }
+}
