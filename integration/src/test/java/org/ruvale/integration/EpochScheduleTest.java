@@ -1,5 +1,6 @@
 package org.ruvale.integration;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.integration.TestCluster.waitUntil;
@@ -312,8 +313,8 @@ class EpochScheduleTest {
           .as(result.toString())
           .isCloseTo(before[0] + before[1] + 275, within(100.0));
       String query = "{sites: [clinic, registry], measure: {type: count}, epsilon: 1}";
-      assertThat(researcher.runQuery(query).parseBody().toString())
-          .contains("site_without_data", "excluded");
+      assertThatThrownBy(() -> researcher.runQuery(query))
+          .hasMessageContainingAll("site_without_data", "excluded");
     } finally {
       cluster.startNodes("registry-1", "registry-2");
       setNetworkField("/settings/shuffler", "excluded_sites", List.of());
@@ -472,6 +473,32 @@ class EpochScheduleTest {
     Path armedFile = Files.createFile(cluster.directory.resolve("shuffler.row-id"));
     assertThat(listLinkedRecordIds(publishUsualBatches())).containsAll(ids);
     assertThat(armedFile).doesNotExist();
+
+    // It is not published either while that site is down.
+    List<String> laterIds = List.of("same-4", "same-5", "same-6", "same-7");
+    liveRecordCount += laterIds.size();
+    String laterRow = ",false,Ambrose,Quillfeather,1948-11-23,outpatient,2025-03-01\n";
+    JsonNode laterPerson = commitRows("registry", String.join(laterRow, laterIds) + laterRow);
+    cluster
+        .createSiteClient("registry")
+        .waitUntilAcknowledged(laterPerson, Instant.now().plus(TIMEOUT));
+    long checkedEpoch = readLatestEpoch().getNumber();
+    killNodes("registry-1", "registry-2");
+    try {
+      Files.createFile(armedFile);
+      commitBatch("clinic", 1500);
+      commitBatch("hospital", 2000);
+      waitUntil(
+          "the check of the layout",
+          TIMEOUT,
+          () ->
+              readLatestEpoch().getNumber() > checkedEpoch
+                  || fetchDetail(findLeaseHolder(), "relink_required").asInt(0) == 1);
+      assertThat(readLatestEpoch().getNumber()).isEqualTo(checkedEpoch);
+    } finally {
+      cluster.startNodes("registry-1", "registry-2");
+    }
+    assertThat(listLinkedRecordIds(waitForEpoch("registry", laterPerson))).containsAll(laterIds);
 
     // A site's own choice publishes its batches alone.
     assertThat(cluster.runCommand("site policy --site late --mix-delay 0").exitStatus()).isZero();

@@ -112,12 +112,14 @@ public final class AdminClient implements AutoCloseable {
   }
 
   private boolean containsBatches(NetworkState state, Map<String, Long> batchCountsBySite) {
+    EpochSchedule schedule = new EpochSchedule(network, state);
     return batchCountsBySite.entrySet().stream()
-        .allMatch(site ->
-            new EpochSchedule(network, state).isExcluded(site.getKey())
-            || NetworkState.findFirstIncompleteBatch(
-                    NetworkState.getWatermark(state.latestEpoch(), site.getKey()))
-                >= site.getValue());
+        .allMatch(site -> {
+          ControlWatermark published = schedule.getPublished(site.getKey());
+          return schedule.isExcluded(site.getKey())
+              ? published.getExcluded() || published.getRowCount() == 0
+              : !published.getExcluded() && NetworkState.findFirstIncompleteBatch(published) >= site.getValue();
+        });
   }
 
   @Override

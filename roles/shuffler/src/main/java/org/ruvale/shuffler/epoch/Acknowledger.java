@@ -1,5 +1,8 @@
 package org.ruvale.shuffler.epoch;
 
+import org.ruvale.protocol.wire.ControlWatermark;
+import java.util.OptionalLong;
+import java.util.Optional;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -29,9 +32,16 @@ import org.slf4j.LoggerFactory;
 final class Acknowledger implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Acknowledger.class);
 
-  /** A task that stores a site's batches before {@code endSequence}, under a key and salt. */
+  /**
+   * A task that stores a site's batches under a key and salt.
+   *
+   * @param end the site's watermark with those batches
+   * @param task returns the digest of the live rows of {@code end}, if the site has recorded one
+   */
   private record Transfer(
-      long endSequence, int keyVersion, ByteString salt, Future<Boolean> task) {}
+      ControlWatermark end, int keyVersion, ByteString salt, Future<OptionalLong> task) {}
+
+  private record StoredBatches(ControlWatermark end, OptionalLong liveRowDigest) {}
 
   private final ShufflerContext context;
   private final long leaseToken;
@@ -60,19 +70,25 @@ final class Acknowledger implements AutoCloseable {
     Map<String, ShufflerSiteStatus> statuses = new HashMap<>();
     for (String site : backlog.listSites()) {
       ShufflerSiteStatus.Builder status = backlog.schedule().getStatus(site).toBuilder();
-      long nextSequence = backlog.getAcknowledged(site).getBatchCount();
+      ControlWatermark acknowledged = backlog.getAcknowledged(site);
+      long nextSequence = acknowledged.getBatchCount();
       List<ControlBatch> batches =
           backlog.listBatches(site, nextSequence, backlog.getHead(site).getBatchCount());
       int usualCount = countUsualBatches(backlog, policy, site, batches);
-      // A first load is deferred if the first epoch is cut during its transfer.
-      long storedCount = Math.min(nextSequence + usualCount, takeStoredCount(site, generation));
-
-      if (storedCount > nextSequence) {
+      // An epoch that is cut during a transfer can defer its batches, or take deferred ones.
+      Optional<StoredBatches> stored =
+          takeStoredBatches(site, generation)
+              .filter(result ->
+                  result.end().getBatchCount() > nextSequence
+                      && result.end().getBatchCount() <= nextSequence + usualCount
+                      && result.end().getDeferredList().equals(acknowledged.getDeferredList()));
+      if (stored.isPresent()) {
         if (backlog.schedule().countWaitingBatches(site) == 0) {
           status.setAcknowledgedAtMillis(backlog.nowMillis());
           backlog.schedule().findStoredPostponement().ifPresent(status::setPostponement);
         }
-        status.setAcknowledgedBatchCount(storedCount).setKeyVersion(generation.getKeyVersion());
+        status.setAcknowledgedBatchCount(stored.get().end().getBatchCount()).setKeyVersion(generation.getKeyVersion()).clearLiveRowDigest();
+        stored.get().liveRowDigest().ifPresent(status::setLiveRowDigest);
       } else if (usualCount > 0) {
         startTransfer(backlog, generation, site, batches.subList(0, usualCount));
       } else if (!batches.isEmpty()
@@ -147,43 +163,53 @@ final class Acknowledger implements AutoCloseable {
     if (transfers.containsKey(site) || !context.sites().isAvailable(site)) {
       return;
     }
-    long endSequence = batches.getLast().getSequence() + 1;
+    ControlBatch last = batches.getLast();
+    ControlWatermark end =
+        backlog.getAcknowledged(site).toBuilder()
+            .setBatchCount(last.getSequence() + 1)
+            .setRowCount(StoredCiphertexts.getBatchEnd(last))
+            .build();
     StoredCiphertexts ciphertexts =
         context.openCiphertexts(generation, name -> name.equals(site) ? batches : List.of());
-    Future<Boolean> task =
+    Future<OptionalLong> task =
         tasks.startTask(() -> {
-          boolean isReplicated = ciphertexts.storeFiles(backlog.listSites().indexOf(site));
+          if (!ciphertexts.storeFiles(backlog.listSites().indexOf(site))) {
+            LOGGER.warn("No other shuffler has a copy of the ciphertexts of {}", site);
+          }
           Failpoints.hit("shuffler.ciphertexts-stored");
-          return isReplicated;
+          // The site may be down when the epoch's layout is compared with this digest.
+          if (end.getDeferredCount() > 0) {
+            return OptionalLong.of(context.sites().computeLiveRowDigest(end));
+          }
+          return last.hasLiveRowDigest() ? OptionalLong.of(last.getLiveRowDigest()) : OptionalLong.empty();
         });
     transfers.put(
-        site, new Transfer(endSequence, generation.getKeyVersion(), generation.getSalt(), task));
+        site, new Transfer(end, generation.getKeyVersion(), generation.getSalt(), task));
   }
 
-  /** Returns the batch count that a finished transfer has stored for {@code generation}, or 0. */
-  private long takeStoredCount(String site, ShufflerGeneration generation)
+  /** Returns what a finished transfer has stored for {@code generation}. */
+  private Optional<StoredBatches> takeStoredBatches(String site, ShufflerGeneration generation)
       throws InterruptedException {
     Transfer transfer = transfers.get(site);
     if (transfer == null || !transfer.task().isDone()) {
-      return 0;
+      return Optional.empty();
     }
     transfers.remove(site);
+    OptionalLong liveRowDigest;
     try {
-      if (!TaskGroup.awaitResult(transfer.task())) {
-        LOGGER.warn("No other shuffler has a copy of the ciphertexts of {}", site);
-      }
+      liveRowDigest = TaskGroup.awaitResult(transfer.task());
     } catch (SiteUnavailableException e) {
       LOGGER.warn("Continuing without a site: {}", e.getMessage());
-      return 0;
+      return Optional.empty();
     } catch (IOException e) {
       storageFailure = e;
-      return 0;
+      return Optional.empty();
     }
     storageFailure = null;
     return transfer.keyVersion() == generation.getKeyVersion()
             && transfer.salt().equals(generation.getSalt())
-        ? transfer.endSequence()
-        : 0;
+        ? Optional.of(new StoredBatches(transfer.end(), liveRowDigest))
+        : Optional.empty();
   }
 
   private void writeStatuses(Backlog backlog, Map<String, ShufflerSiteStatus> statuses) {

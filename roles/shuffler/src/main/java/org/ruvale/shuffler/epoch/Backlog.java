@@ -1,5 +1,8 @@
 package org.ruvale.shuffler.epoch;
 
+import org.ruvale.protocol.wire.ShufflerPlan;
+import com.google.common.primitives.Longs;
+import java.util.Arrays;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -156,9 +159,14 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
     return findWatermark(LinkageRegisters.parseRestoreFloor(getState()).getWatermarksList(), site);
   }
 
-  /** Returns whether the latest epoch lacks a batch that a restore has recovered. */
+  /**
+   * Returns whether the latest epoch lacks a batch that a restore has recovered, and that may have
+   * been published. No first epoch has only one site, unless that site has consented.
+   */
   boolean isBelowRestoreFloor() {
-    return addsBatches(listWatermarks(this::getRestoreFloor));
+    List<ControlWatermark> floor = listWatermarks(this::getRestoreFloor);
+    List<String> sites = floor.stream().filter(end -> end.getBatchCount() > 0).map(ControlWatermark::getSite).toList();
+    return addsBatches(floor) && (!isFirstEpoch() || sites.size() > 1 || hasConsented(sites.getFirst()));
   }
 
   /**
@@ -244,18 +252,42 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
     return watermark.getExcluded() ? 0 : watermark.getRowCount() - watermark.getReplacingRowCount();
   }
 
-  /** Returns the policy's state after {@code range}. It ignores first loads and lone sites. */
-  List<Double> computeRecentRowCounts(RowRange range) throws IOException {
-    if (isFirstEpoch() || !isScheduled() || range.filterSites(listSites()).size() < 2) {
+  /**
+   * Returns the policy's state after {@code plan}, which has the rows of {@code range}. It ignores
+   * first loads, relinks, lone sites and withdrawals.
+   */
+  List<Double> computeRecentRowCounts(RowRange range, ShufflerPlan plan) throws IOException {
+    List<Long> recordCounts = plan.getMixedRecordCountsList();
+    if (isFirstEpoch() || !isScheduled() || recordCounts.stream().filter(count -> count > 0).count() < 2) {
       return LinkageRegisters.parseState(getState()).getRecentRowCountsList();
     }
-    long[] committed = new long[listSites().size()];
-    long[] mix = new long[committed.length];
+    long[] mix = Arrays.copyOf(Longs.toArray(recordCounts), listSites().size());
+    long[] committed = new long[mix.length];
     for (int site = 0; site < range.endRows().size(); site++) {
-      mix[site] = range.countRows(site);
-      committed[site] = (long) range.endRows().get(site) - range.base().getRowCount(site);
+      long unmixedCount = range.countRows(site) - mix[site];
+      committed[site] = Math.max(0, range.endRows().get(site) - range.base().getRowCount(site) - unmixedCount);
     }
     return createPolicy().addMix(committed, mix);
+  }
+
+  /**
+   * Returns the recorded digest of the live rows of {@code end}, if it has only the batches of the
+   * latest epoch, or those and the acknowledged ones. It must have all of these.
+   */
+  OptionalLong findLiveRowDigest(ControlWatermark end) throws IOException {
+    String site = end.getSite();
+    if (countContainedBatches(end) == countContainedBatches(getPublished(site))) {
+      Long digest = LinkageRegisters.parseState(getState()).getLiveRowDigestsMap().get(listSites().indexOf(site));
+      return digest == null ? OptionalLong.empty() : OptionalLong.of(digest);
+    }
+    ShufflerSiteStatus status = schedule.getStatus(site);
+    return status.hasLiveRowDigest() && countContainedBatches(end) == countContainedBatches(getAcknowledged(site))
+        ? OptionalLong.of(status.getLiveRowDigest())
+        : OptionalLong.empty();
+  }
+
+  private static long countContainedBatches(ControlWatermark watermark) {
+    return watermark.getBatchCount() - watermark.getDeferredCount();
   }
 
   /**

@@ -57,7 +57,7 @@ final class EpochCommitter {
         editor.applyClusters(
             draft.clusters(), draft.removedSerials(), draft.generation(), isNewGeneration);
     StoredRows.Summary rows = editor.summarizeStoredRows(manifest);
-    checkLiveRows(rows, draft.generation(), plan, isNewGeneration);
+    checkLiveRows(rows, draft.generation(), plan);
     context.status().recordPhase("layout", startNanos);
     Failpoints.hit("shuffler.layout-replicated");
 
@@ -89,7 +89,7 @@ final class EpochCommitter {
 
   /** Compares the stored layout with the ledger, and with what each site's last batch says. */
   private void checkLiveRows(
-      StoredRows.Summary rows, Generation generation, ShufflerPlan plan, boolean isNewGeneration)
+      StoredRows.Summary rows, Generation generation, ShufflerPlan plan)
       throws IOException, InterruptedException {
     if (rows.rowCount() != generation.countLiveRecords()) {
       throw new InconsistentClustersException(
@@ -98,7 +98,7 @@ final class EpochCommitter {
     }
     for (int site = 0; site < plan.getWatermarksCount(); site++) {
       ControlWatermark end = plan.getWatermarks(site);
-      OptionalLong expected = findExpectedDigest(site, plan, isNewGeneration);
+      OptionalLong expected = findExpectedDigest(site, plan);
       if (expected.isPresent()
           && expected.getAsLong() != rows.digestsBySite().getOrDefault(site, 0L)) {
         throw new InconsistentClustersException(
@@ -108,15 +108,18 @@ final class EpochCommitter {
     }
   }
 
-  private OptionalLong findExpectedDigest(int siteIndex, ShufflerPlan plan, boolean isNewGeneration)
+  private OptionalLong findExpectedDigest(int siteIndex, ShufflerPlan plan)
       throws IOException, InterruptedException {
     ControlWatermark end = plan.getWatermarks(siteIndex);
     if (end.getExcluded()) {
       return OptionalLong.of(0);
     }
+    if (plan.containsLiveRowDigests(siteIndex)) {
+      return OptionalLong.of(plan.getLiveRowDigestsOrThrow(siteIndex));
+    }
     return end.getDeferredCount() == 0
         ? findRecordedDigest(end)
-        : findDigestWithoutDeferredRows(siteIndex, end, isNewGeneration);
+        : findDigestWithoutDeferredRows(end);
   }
 
   private OptionalLong findRecordedDigest(ControlWatermark end) {
@@ -132,10 +135,9 @@ final class EpochCommitter {
 
   /**
    * A batch's digest also covers the deferred batches, so the site computes this one. No epoch
-   * waits for it: without the site, rows that have not changed must be those of the previous epoch.
+   * waits for it: without the site, the digest of the acknowledgement or the previous epoch applies.
    */
-  private OptionalLong findDigestWithoutDeferredRows(
-      int siteIndex, ControlWatermark end, boolean isNewGeneration)
+  private OptionalLong findDigestWithoutDeferredRows(ControlWatermark end)
       throws IOException, InterruptedException {
     if (context.sites().isAvailable(end.getSite())) {
       try {
@@ -144,15 +146,7 @@ final class EpochCommitter {
         LOGGER.warn("Checking the layout without a site: {}", e.getMessage());
       }
     }
-    NetworkState network = context.control().getState();
-    ControlWatermark previous = NetworkState.getWatermark(network.latestEpoch(), end.getSite());
-    Long digest = LinkageRegisters.parseState(network).getLiveRowDigestsMap().get(siteIndex);
-    return digest != null
-            && !isNewGeneration
-            && previous.getBatchCount() == end.getBatchCount()
-            && previous.getDeferredList().equals(end.getDeferredList())
-        ? OptionalLong.of(digest)
-        : OptionalLong.empty();
+    return context.createBacklog(context.control().getState()).findLiveRowDigest(end);
   }
 
   private ControlEpoch publishEpoch(ControlEpoch epoch, ShufflerState state) {

@@ -58,8 +58,9 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
    *
    * @param views the two that linkers have: the added records, and all records
    * @param withdrawnCounts the withdrawals, old and new, that linkers receive only if there is room
+   * @param encodedCounts the added and corrected records
    */
-  private record MixRecords(List<long[]> views, long[] withdrawnCounts) {}
+  private record MixRecords(List<long[]> views, long[] withdrawnCounts, List<Long> encodedCounts) {}
 
   /** Returns the next step; {@code previousMillis} is the time of this holder's previous call. */
   Decision planEpoch(long previousMillis) throws IOException, InterruptedException {
@@ -199,10 +200,13 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
     List<ControlWatermark> watermarks = listWatermarks(selection::listTakenBatches);
     StoredCiphertexts rows = openRows(watermarks);
     RowRange range = new RowRange(base, watermarks);
-    ShufflerPlan.Builder plan = createPlan(watermarks).toBuilder();
+    ShufflerPlan.Builder plan = createPlan(watermarks).toBuilder().addAllMixedRecordCounts(records.encodedCounts());
     for (int site = 0; site < sites.size(); site++) {
       if (!selection.listTakenBatches(site).isEmpty()) {
         rows.storeFiles(site);
+        if (watermarks.get(site).getDeferredCount() > 0) {
+          plan.putLiveRowDigests(site, context.sites().computeLiveRowDigest(watermarks.get(site)));
+        }
       }
       if (disclosed[site] < records.withdrawnCounts()[site]) {
         plan.putMaxDisclosedCounts(site, disclosed[site]);
@@ -251,7 +255,7 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
         withdrawn[site] = 0;
       }
     }
-    return new MixRecords(List.of(Longs.toArray(counts.addedCounts()), changed), withdrawn);
+    return new MixRecords(List.of(Longs.toArray(counts.addedCounts()), changed), withdrawn, counts.changedCounts());
   }
 
   private boolean areAvailable(List<ControlWatermark> watermarks)

@@ -309,12 +309,8 @@ public final class EpochPublisher {
     Draft assessed =
         QualityMonitor.assessDraft(draft, current.generation().state(), builder.models());
     published = null;
-    // An epoch without a mix, as one of withdrawals alone, is no sample of the sites' volumes.
     List<Double> recentRowCounts =
-        draft.generation().getPosition().equals(current.generation().getPosition())
-            ? LinkageRegisters.parseState(backlog.getState()).getRecentRowCountsList()
-            : backlog.computeRecentRowCounts(
-                new RowRange(current.generation(), plan.getWatermarksList()));
+        backlog.computeRecentRowCounts(new RowRange(current.generation(), plan.getWatermarksList()), plan);
     try {
       setPublished(committer.publishDraft(current, assessed, plan, recentRowCounts));
     } catch (EpochCommitter.InconsistentClustersException e) {

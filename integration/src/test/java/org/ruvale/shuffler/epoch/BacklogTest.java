@@ -1,0 +1,103 @@
+package org.ruvale.shuffler.epoch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.google.protobuf.Message;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.ruvale.cluster.ClusterOptions;
+import org.ruvale.cluster.LocalCluster;
+import org.ruvale.protocol.config.NetworkConfig;
+import org.ruvale.protocol.control.EpochSchedule;
+import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.control.SitePolicies;
+import org.ruvale.protocol.wire.ControlBatch;
+import org.ruvale.protocol.wire.ControlEpoch;
+import org.ruvale.protocol.wire.ControlRegister;
+import org.ruvale.protocol.wire.ControlUpdate;
+import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.protocol.wire.ShufflerGeneration;
+import org.ruvale.protocol.wire.ShufflerPlan;
+import org.ruvale.protocol.wire.ShufflerRestoreFloor;
+import org.ruvale.protocol.wire.ShufflerState;
+import org.ruvale.protocol.wire.SitePolicy;
+import org.ruvale.shuffler.ledger.Generation;
+import org.ruvale.shuffler.ledger.RecordLedger;
+import org.ruvale.shuffler.mix.RowRange;
+
+class BacklogTest {
+  private static NetworkConfig network;
+
+  @BeforeAll
+  static void createNetwork(@TempDir Path directory) throws Exception {
+    var options =
+        new ClusterOptions().setSites(List.of("north", "south")).setEpochInterval(Duration.ofDays(1));
+    network = LocalCluster.initialize(directory, options).getNetwork();
+  }
+
+  @Test
+  void withdrawalsDoNotChangeTheUsualVolumes() throws Exception {
+    var state = ShufflerState.newBuilder().addAllRecentRowCounts(List.of(28_000.0, 28_000.0));
+    var generation = ShufflerGeneration.newBuilder().addAllRowCounts(List.of(500_000, 500_000));
+    // Each site adds its usual 1,000 records, and the second also withdraws 200,000.
+    List<ControlWatermark> heads =
+        List.of(
+            createWatermark("north", 501_000),
+            createWatermark("south", 701_000).toBuilder().setReplacingRowCount(200_000).build());
+    Backlog backlog =
+        createBacklog(
+            ControlUpdate.newBuilder()
+                .addAllHeads(heads)
+                .setLatestEpoch(ControlEpoch.newBuilder().setNumber(5))
+                .addRegisters(createRegister(LinkageRegisters.STATE_KEY, state.build())));
+
+    List<Double> rowCounts =
+        backlog.computeRecentRowCounts(
+            new RowRange(new Generation(generation.build(), new RecordLedger()), heads),
+            ShufflerPlan.newBuilder().addAllMixedRecordCounts(List.of(1000L, 1000L)).build());
+
+    assertThat(rowCounts)
+        .hasSize(2)
+        .allSatisfy(rowCount -> assertThat(rowCount).isCloseTo(28_000, within(1.0)));
+  }
+
+  @Test
+  void restoreBeforeTheFirstEpochRelinksOneSiteAloneOnlyWithItsConsent() {
+    ControlWatermark north = createWatermark("north", 100);
+    assertThat(createBacklog(createRestoredState(north)).isBelowRestoreFloor()).isFalse();
+
+    var policy = SitePolicy.newBuilder().setMixDelayMillis(0).build();
+    var consent = createRegister(SitePolicies.getRegisterKey("north"), policy);
+    assertThat(createBacklog(createRestoredState(north).addRegisters(consent)).isBelowRestoreFloor())
+        .isTrue();
+    assertThat(createBacklog(createRestoredState(north, createWatermark("south", 100))).isBelowRestoreFloor())
+        .isTrue();
+  }
+
+  private static ControlUpdate.Builder createRestoredState(ControlWatermark... heads) {
+    var floor = ShufflerRestoreFloor.newBuilder().addAllWatermarks(List.of(heads)).build();
+    return ControlUpdate.newBuilder()
+        .addAllHeads(List.of(heads))
+        .addRegisters(createRegister(LinkageRegisters.RESTORE_FLOOR_KEY, floor));
+  }
+
+  private static Backlog createBacklog(ControlUpdate.Builder state) {
+    return new Backlog(
+        new EpochSchedule(network, NetworkState.EMPTY.applyUpdate(state.build())),
+        new UnpublishedBatches((_, _) -> List.of(ControlBatch.getDefaultInstance())),
+        Duration.ofDays(1).toMillis());
+  }
+
+  private static ControlWatermark createWatermark(String site, long rowCount) {
+    return ControlWatermark.newBuilder().setSite(site).setBatchCount(1).setRowCount(rowCount).build();
+  }
+
+  private static ControlRegister createRegister(String key, Message value) {
+    return ControlRegister.newBuilder().setKey(key).setValue(value.toByteString()).build();
+  }
+}
