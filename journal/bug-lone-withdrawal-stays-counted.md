@@ -43,3 +43,19 @@ The same argument covers two related cases, which stay as they are:
   small files would instead withhold the acknowledgement of ordinary ones. `MixPolicyTest.backfillInSmallFilesPostponesNoEpoch` is expected to fail.
 - **A first epoch of which one site has over 99.5%** shows the linkers the site of nearly every record. That needs the site's consent,
   and the postponement names the command.
+
+## Attempt: defer a backfill in small files
+
+Three changes of `MixPolicy` were simulated for a year, with `BatchSelection`. A site has a tenth of a steady daily volume, and sends 200,000 more rows
+at once, in 100 files. In each change, small files are acknowledged only up to 10,000 rows above the usual limit.
+
+| deferred small files are | the site's rows a day | longest time between epochs, in days | epochs | last file published on day |
+|---|---|---|---|---|
+| (no change) | 10,000; 1,000 | 16; 24 | 330; 342 | 38; 24 |
+| due, as other files | 10,000; 1,000 | 17; 22 | 335; 267 | 33; 103 |
+| due only if a mix has no room for one | 10,000; 1,000 | 12; 20 | 315; 27 | 90; 45 files remain |
+| never due | 10,000; 1,000 | 12; 20 | 354; 346 | 17 and 92 files remain |
+
+None removes the postponement: the rows that must be acknowledged at once, to allow for daily variation, already break the rule for 12 days.
+The first two can cost more epochs than they save. With the third, files wait for over a year, and a small site's backlog after an outage would too.
+So none was kept.

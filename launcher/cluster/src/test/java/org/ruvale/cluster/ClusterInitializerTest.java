@@ -42,6 +42,7 @@ class ClusterInitializerTest {
             .setExtraIdentifiers(
                 IntStream.range(0, 9).mapToObj(index -> "id_" + index).toList(), List.of())
             .setNodeCount(Role.SITE, 1)
+            .setNetworkSetting(Role.SHUFFLER, "excluded_sites", List.of("misspelled"))
             .setHosts("gateway", List.of("gateway.example"));
 
     assertThatThrownBy(() -> LocalCluster.initialize(directory, options))
@@ -49,6 +50,7 @@ class ClusterInitializerTest {
             "min_cell_size is 9",
             "extra_identifiers may have at most 8 columns",
             "site a needs two replicas",
+            "excluded_sites is [misspelled]",
             "period_epsilon_cap is required");
     assertThat(directory).isEmptyDirectory();
   }
