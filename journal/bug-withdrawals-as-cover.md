@@ -4,7 +4,7 @@
 
 **Cause.** The rule was tested on the mix with the withdrawals that filled it.
 
-**Fix.** It is tested without them. Those of a site with a mix delay still count.
+**Fix.** It is tested without them. A second independent test found the same with the withdrawals of a site that has a mix delay; those do not count either.
 
 **Test.** `EpochScheduleTest.loneWithdrawalsArePublishedOnScheduleAndReachTheLinkersOnlyWithAMix`.
 

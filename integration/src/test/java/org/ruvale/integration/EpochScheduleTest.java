@@ -1,8 +1,8 @@
 package org.ruvale.integration;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.integration.TestCluster.waitUntil;
 
 import com.google.common.io.MoreFiles;
@@ -168,7 +168,9 @@ class EpochScheduleTest {
     assertThat(readLatestEpoch().getNumber()).isEqualTo(epoch + 2);
 
     assertThat(cluster.runCommand("site policy --site clinic --mix-delay 0").exitStatus()).isZero();
-    assertThat(fetchUndisclosedCount(waitForEpoch("clinic", ingestBatch("clinic", 1)))).isZero();
+    Thread.sleep(INTERVAL.multipliedBy(2));
+    assertThat(readLatestEpoch().getNumber()).isEqualTo(epoch + 2);
+    assertThat(fetchUndisclosedCount(waitForEpoch("clinic", ingestBatch("clinic", 20)))).isZero();
     assertThat(cluster.runCommand("site policy --site clinic --network-mix-delay").exitStatus())
         .isZero();
   }

@@ -36,7 +36,9 @@ class BacklogTest {
   @BeforeAll
   static void createNetwork(@TempDir Path directory) throws Exception {
     var options =
-        new ClusterOptions().setSites(List.of("north", "south")).setEpochInterval(Duration.ofDays(1));
+        new ClusterOptions()
+            .setSites(List.of("north", "south"))
+            .setEpochInterval(Duration.ofDays(1));
     network = LocalCluster.initialize(directory, options).getNetwork();
   }
 
@@ -73,9 +75,12 @@ class BacklogTest {
 
     var policy = SitePolicy.newBuilder().setMixDelayMillis(0).build();
     var consent = createRegister(SitePolicies.getRegisterKey("north"), policy);
-    assertThat(createBacklog(createRestoredState(north).addRegisters(consent)).isBelowRestoreFloor())
+    assertThat(
+            createBacklog(createRestoredState(north).addRegisters(consent)).isBelowRestoreFloor())
         .isTrue();
-    assertThat(createBacklog(createRestoredState(north, createWatermark("south", 100))).isBelowRestoreFloor())
+    assertThat(
+            createBacklog(createRestoredState(north, createWatermark("south", 100)))
+                .isBelowRestoreFloor())
         .isTrue();
   }
 
@@ -94,7 +99,11 @@ class BacklogTest {
   }
 
   private static ControlWatermark createWatermark(String site, long rowCount) {
-    return ControlWatermark.newBuilder().setSite(site).setBatchCount(1).setRowCount(rowCount).build();
+    return ControlWatermark.newBuilder()
+        .setSite(site)
+        .setBatchCount(1)
+        .setRowCount(rowCount)
+        .build();
   }
 
   private static ControlRegister createRegister(String key, Message value) {

@@ -118,7 +118,8 @@ public final class AdminClient implements AutoCloseable {
           ControlWatermark published = schedule.getPublished(site.getKey());
           return schedule.isExcluded(site.getKey())
               ? published.getExcluded() || published.getRowCount() == 0
-              : !published.getExcluded() && NetworkState.findFirstIncompleteBatch(published) >= site.getValue();
+              : !published.getExcluded()
+                  && NetworkState.findFirstIncompleteBatch(published) >= site.getValue();
         });
   }
 

@@ -1,16 +1,16 @@
 package org.ruvale.control;
 
-import java.util.function.Supplier;
-import java.util.OptionalLong;
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.ruvale.control.raft.RaftMember;
 import org.ruvale.control.raft.RaftOptions;
 import org.ruvale.control.state.ControlState;
@@ -43,8 +43,8 @@ public final class ControlNode implements RoleServer {
   private final RaftMember member;
   private final MedianClock clock;
   private final ScheduledExecutorService expirer =
-      Executors.newScheduledThreadPool(2,
-          Thread.ofPlatform().daemon().name("control-expiry").factory());
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().daemon().name("control-expiry").factory());
 
   public ControlNode(NodeContext context) {
     this.context = context;
@@ -72,7 +72,9 @@ public final class ControlNode implements RoleServer {
     context.rpcServer().register(clientService, ControlRpcService.createAccessPolicy());
     context
         .rpcServer()
-        .register(new PeerService(member, clientService, context.clock()), PeerService.createAccessPolicy());
+        .register(
+            new PeerService(member, clientService, context.clock()),
+            PeerService.createAccessPolicy());
     context.metrics().gauge("ruvale.control.leader", member, self -> self.isLeader() ? 1 : 0);
     watches.start(state, member::isLeader, member::isReady);
     member.start();

@@ -55,8 +55,7 @@ final class MedianClock implements InstantSource {
     if (2 * offsets.length > peerClocks.size() + 1) {
       // Between the two medians of an even count, the previous value decides.
       offsetMillis =
-          Math.clamp(
-              offsetMillis, offsets[(offsets.length - 1) / 2], offsets[offsets.length / 2]);
+          Math.clamp(offsetMillis, offsets[(offsets.length - 1) / 2], offsets[offsets.length / 2]);
       hasMedian = true;
     }
   }

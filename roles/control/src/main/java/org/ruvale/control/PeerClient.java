@@ -1,11 +1,11 @@
 package org.ruvale.control;
 
-import java.util.OptionalLong;
 import com.google.protobuf.ByteString;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.ruvale.control.raft.SnapshotSource;
 import org.ruvale.protocol.config.ConfigException;
@@ -37,7 +37,9 @@ record PeerClient(NodeContext context, String peer) implements SnapshotSource {
   /** Returns the time of the peer's system clock, or nothing if the peer does not answer. */
   OptionalLong readClockMillis() {
     try {
-      return OptionalLong.of(callPeer(PEER_POLL_TIMEOUT, stub -> stub.readClock(ControlEmpty.getDefaultInstance())).getTimeMillis());
+      return OptionalLong.of(
+          callPeer(PEER_POLL_TIMEOUT, stub -> stub.readClock(ControlEmpty.getDefaultInstance()))
+              .getTimeMillis());
     } catch (IOException e) {
       return OptionalLong.empty();
     }

@@ -1,16 +1,16 @@
 package org.ruvale.control;
 
-import org.ruvale.protocol.wire.ControlClockReading;
-import java.time.InstantSource;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.IOException;
+import java.time.InstantSource;
 import javax.security.auth.x500.X500Principal;
 import org.ruvale.control.raft.RaftMember;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.rpc.AccessPolicy;
 import org.ruvale.protocol.rpc.Caller;
 import org.ruvale.protocol.security.Principal;
+import org.ruvale.protocol.wire.ControlClockReading;
 import org.ruvale.protocol.wire.ControlEmpty;
 import org.ruvale.protocol.wire.ControlForwardedRequest;
 import org.ruvale.protocol.wire.ControlPeerPollReport;
@@ -57,7 +57,9 @@ final class PeerService extends ControlPeerServiceGrpc.ControlPeerServiceImplBas
 
   @Override
   public void readClock(ControlEmpty request, StreamObserver<ControlClockReading> observer) {
-    sendResponse(observer, () -> ControlClockReading.newBuilder().setTimeMillis(systemClock.millis()).build());
+    sendResponse(
+        observer,
+        () -> ControlClockReading.newBuilder().setTimeMillis(systemClock.millis()).build());
   }
 
   @Override

@@ -16,7 +16,8 @@ class MedianClockTest {
 
   private long elapsedMillis;
   private long ownErrorMillis;
-  private final Supplier<OptionalLong> correct = () -> OptionalLong.of(START_MILLIS + elapsedMillis);
+  private final Supplier<OptionalLong> correct =
+      () -> OptionalLong.of(START_MILLIS + elapsedMillis);
   private final Supplier<OptionalLong> unreachable = OptionalLong::empty;
 
   @ParameterizedTest

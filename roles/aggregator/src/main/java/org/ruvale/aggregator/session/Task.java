@@ -52,7 +52,9 @@ public record Task(
       NetworkConfig network) {
 
     List<ControlWatermark> sitesWithRows =
-        epoch.getWatermarksList().stream().filter(site -> site.getRowCount() > 0 && !site.getExcluded()).toList();
+        epoch.getWatermarksList().stream()
+            .filter(site -> site.getRowCount() > 0 && !site.getExcluded())
+            .toList();
     List<ControlWatermark> watermarks =
         sitesWithRows.stream()
             .filter(site -> query.plan().sites().contains(site.getSite()))

@@ -1,8 +1,8 @@
 package org.ruvale.aggregator.session;
 
-import java.util.List;
 import com.google.common.base.Throwables;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;

@@ -120,7 +120,8 @@ public record NetworkStatus(
   /** Returns the age of the oldest batch that the latest epoch lacks. */
   private long computeLagMillis(NetworkState state) {
     long now = context.clock().millis();
-    return NetworkState.filterIncludedSites(state.latestEpoch(), state.heads().keySet().asList()).stream()
+    return NetworkState.filterIncludedSites(state.latestEpoch(), state.heads().keySet().asList())
+        .stream()
         .filter(site -> state.getHead(site).getUnpublishedSinceMillis() > 0)
         .mapToLong(site -> Math.max(0, now - state.getHead(site).getUnpublishedSinceMillis()))
         .max()

@@ -1,8 +1,5 @@
 package org.ruvale.shuffler.epoch;
 
-import org.ruvale.protocol.wire.ControlWatermark;
-import java.util.OptionalLong;
-import java.util.Optional;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -10,6 +7,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.control.EpochSchedule;
@@ -17,6 +16,7 @@ import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.node.TaskGroup;
 import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.protocol.wire.ControlRegister;
+import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.protocol.wire.ShufflerPostponement;
 import org.ruvale.protocol.wire.ShufflerSiteStatus;
@@ -87,7 +87,10 @@ final class Acknowledger implements AutoCloseable {
           status.setAcknowledgedAtMillis(backlog.nowMillis());
           backlog.schedule().findStoredPostponement().ifPresent(status::setPostponement);
         }
-        status.setAcknowledgedBatchCount(stored.get().end().getBatchCount()).setKeyVersion(generation.getKeyVersion()).clearLiveRowDigest();
+        status
+            .setAcknowledgedBatchCount(stored.get().end().getBatchCount())
+            .setKeyVersion(generation.getKeyVersion())
+            .clearLiveRowDigest();
         stored.get().liveRowDigest().ifPresent(status::setLiveRowDigest);
       } else if (usualCount > 0) {
         startTransfer(backlog, generation, site, batches.subList(0, usualCount));
@@ -181,10 +184,11 @@ final class Acknowledger implements AutoCloseable {
           if (end.getDeferredCount() > 0) {
             return OptionalLong.of(context.sites().computeLiveRowDigest(end));
           }
-          return last.hasLiveRowDigest() ? OptionalLong.of(last.getLiveRowDigest()) : OptionalLong.empty();
+          return last.hasLiveRowDigest()
+              ? OptionalLong.of(last.getLiveRowDigest())
+              : OptionalLong.empty();
         });
-    transfers.put(
-        site, new Transfer(end, generation.getKeyVersion(), generation.getSalt(), task));
+    transfers.put(site, new Transfer(end, generation.getKeyVersion(), generation.getSalt(), task));
   }
 
   /** Returns what a finished transfer has stored for {@code generation}. */

@@ -195,8 +195,8 @@ final class BackgroundLinkage implements AutoCloseable {
 
   /**
    * Starts a relink of the published rows, if all their sites are live. After a loss it also has
-   * the acknowledged and restored ones, which no other epoch can take. For those, a new key or other excluded sites, it
-   * gets a new salt.
+   * the acknowledged and restored ones, which no other epoch can take. For those, a new key or
+   * other excluded sites, it gets a new salt.
    */
   private void startRelink(PublishedState published, Backlog backlog, boolean usable, String reason)
       throws IOException, InterruptedException {
@@ -217,7 +217,10 @@ final class BackgroundLinkage implements AutoCloseable {
                 EpochBuilder.createGenerationId(),
                 keyVersion,
                 Generation.computeNetworkSize(watermarks))
-            .withSalt(hasNewBatches || isRotation || backlog.changesExcludedRows() ? Mixer.createNonce() : old.state().getSalt());
+            .withSalt(
+                hasNewBatches || isRotation || backlog.changesExcludedRows()
+                    ? Mixer.createNonce()
+                    : old.state().getSalt());
     unpublishedGenerations = Set.of(empty.getPosition().getGeneration());
     relinkedWatermarks = watermarks;
     startLinkage(() -> {

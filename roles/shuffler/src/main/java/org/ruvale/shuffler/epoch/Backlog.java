@@ -1,12 +1,11 @@
 package org.ruvale.shuffler.epoch;
 
-import org.ruvale.protocol.wire.ShufflerPlan;
-import com.google.common.primitives.Longs;
-import java.util.Arrays;
 import com.google.common.collect.Streams;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -21,6 +20,7 @@ import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.protocol.wire.ControlDeferredRows;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.protocol.wire.ShufflerPlan;
 import org.ruvale.protocol.wire.ShufflerSiteStatus;
 import org.ruvale.protocol.wire.SitePolicy;
 import org.ruvale.shuffler.mix.RowRange;
@@ -127,7 +127,8 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
   List<ControlBatch> listDeferredBatches(String site) {
     ControlWatermark end = getAcknowledged(site);
     return listNewParts(end.toBuilder().clearDeferred().build()).stream()
-        .filter(batch -> !end.getExcluded() && !NetworkState.containsBatch(end, batch.getSequence()))
+        .filter(
+            batch -> !end.getExcluded() && !NetworkState.containsBatch(end, batch.getSequence()))
         .toList();
   }
 
@@ -153,7 +154,8 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
    */
   ControlWatermark getRestoreFloor(String site) {
     ControlWatermark head = getHead(site);
-    if (head.getExcluded() || head.getDiscardedRowCount() > getPublished(site).getDiscardedRowCount()) {
+    if (head.getExcluded()
+        || head.getDiscardedRowCount() > getPublished(site).getDiscardedRowCount()) {
       return head;
     }
     return findWatermark(LinkageRegisters.parseRestoreFloor(getState()).getWatermarksList(), site);
@@ -165,8 +167,13 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
    */
   boolean isBelowRestoreFloor() {
     List<ControlWatermark> floor = listWatermarks(this::getRestoreFloor);
-    List<String> sites = floor.stream().filter(end -> end.getBatchCount() > 0).map(ControlWatermark::getSite).toList();
-    return addsBatches(floor) && (!isFirstEpoch() || sites.size() > 1 || hasConsented(sites.getFirst()));
+    List<String> sites =
+        floor.stream()
+            .filter(end -> end.getBatchCount() > 0)
+            .map(ControlWatermark::getSite)
+            .toList();
+    return addsBatches(floor)
+        && (!isFirstEpoch() || sites.size() > 1 || hasConsented(sites.getFirst()));
   }
 
   /**
@@ -258,14 +265,17 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
    */
   List<Double> computeRecentRowCounts(RowRange range, ShufflerPlan plan) throws IOException {
     List<Long> recordCounts = plan.getMixedRecordCountsList();
-    if (isFirstEpoch() || !isScheduled() || recordCounts.stream().filter(count -> count > 0).count() < 2) {
+    if (isFirstEpoch()
+        || !isScheduled()
+        || recordCounts.stream().filter(count -> count > 0).count() < 2) {
       return LinkageRegisters.parseState(getState()).getRecentRowCountsList();
     }
     long[] mix = Arrays.copyOf(Longs.toArray(recordCounts), listSites().size());
     long[] committed = new long[mix.length];
     for (int site = 0; site < range.endRows().size(); site++) {
       long unmixedCount = range.countRows(site) - mix[site];
-      committed[site] = Math.max(0, range.endRows().get(site) - range.base().getRowCount(site) - unmixedCount);
+      committed[site] =
+          Math.max(0, range.endRows().get(site) - range.base().getRowCount(site) - unmixedCount);
     }
     return createPolicy().addMix(committed, mix);
   }
@@ -277,11 +287,15 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
   OptionalLong findLiveRowDigest(ControlWatermark end) throws IOException {
     String site = end.getSite();
     if (countContainedBatches(end) == countContainedBatches(getPublished(site))) {
-      Long digest = LinkageRegisters.parseState(getState()).getLiveRowDigestsMap().get(listSites().indexOf(site));
+      Long digest =
+          LinkageRegisters.parseState(getState())
+              .getLiveRowDigestsMap()
+              .get(listSites().indexOf(site));
       return digest == null ? OptionalLong.empty() : OptionalLong.of(digest);
     }
     ShufflerSiteStatus status = schedule.getStatus(site);
-    return status.hasLiveRowDigest() && countContainedBatches(end) == countContainedBatches(getAcknowledged(site))
+    return status.hasLiveRowDigest()
+            && countContainedBatches(end) == countContainedBatches(getAcknowledged(site))
         ? OptionalLong.of(status.getLiveRowDigest())
         : OptionalLong.empty();
   }

@@ -70,7 +70,10 @@ final class EpochCommitter {
                 .addAllWatermarks(plan.getWatermarksList())
                 .setCutAtMillis(plan.getPlannedAtMillis())
                 // It must not fall, or an older description would decide the excluded sites.
-                .setConfigurationVersion(Math.max(context.node().network().version(), previous.epoch().getConfigurationVersion()))
+                .setConfigurationVersion(
+                    Math.max(
+                        context.node().network().version(),
+                        previous.epoch().getConfigurationVersion()))
                 .setModelVersion(previous.epoch().getModelVersion() + (relinked ? 1 : 0))
                 .setLayout(manifest.toByteString())
                 .setKeyVersion(generation.getKeyVersion())
@@ -88,8 +91,7 @@ final class EpochCommitter {
   }
 
   /** Compares the stored layout with the ledger, and with what each site's last batch says. */
-  private void checkLiveRows(
-      StoredRows.Summary rows, Generation generation, ShufflerPlan plan)
+  private void checkLiveRows(StoredRows.Summary rows, Generation generation, ShufflerPlan plan)
       throws IOException, InterruptedException {
     if (rows.rowCount() != generation.countLiveRecords()) {
       throw new InconsistentClustersException(
@@ -135,7 +137,8 @@ final class EpochCommitter {
 
   /**
    * A batch's digest also covers the deferred batches, so the site computes this one. No epoch
-   * waits for it: without the site, the digest of the acknowledgement or the previous epoch applies.
+   * waits for it: without the site, the digest of the acknowledgement or the previous epoch
+   * applies.
    */
   private OptionalLong findDigestWithoutDeferredRows(ControlWatermark end)
       throws IOException, InterruptedException {

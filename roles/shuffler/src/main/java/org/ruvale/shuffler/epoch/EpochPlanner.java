@@ -58,9 +58,8 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
    *
    * @param views the two that linkers have: the added records, and all records
    * @param withdrawnCounts the withdrawals, old and new, that linkers receive only if there is room
-   * @param encodedCounts the added and corrected records
    */
-  private record MixRecords(List<long[]> views, long[] withdrawnCounts, List<Long> encodedCounts) {}
+  private record MixRecords(List<long[]> views, long[] withdrawnCounts) {}
 
   /** Returns the next step; {@code previousMillis} is the time of this holder's previous call. */
   Decision planEpoch(long previousMillis) throws IOException, InterruptedException {
@@ -200,7 +199,8 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
     List<ControlWatermark> watermarks = listWatermarks(selection::listTakenBatches);
     StoredCiphertexts rows = openRows(watermarks);
     RowRange range = new RowRange(base, watermarks);
-    ShufflerPlan.Builder plan = createPlan(watermarks).toBuilder().addAllMixedRecordCounts(records.encodedCounts());
+    ShufflerPlan.Builder plan =
+        createPlan(watermarks).toBuilder().addAllMixedRecordCounts(Longs.asList(changed));
     for (int site = 0; site < sites.size(); site++) {
       if (!selection.listTakenBatches(site).isEmpty()) {
         rows.storeFiles(site);
@@ -238,8 +238,8 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
   }
 
   /**
-   * Counts a mix, which has all withdrawals of a site that has consented. This stores any missing
-   * ciphertexts, so that a recorded plan needs no site.
+   * Counts a mix. The withdrawals of a site that has consented need no room in it. This stores any
+   * missing ciphertexts, so that a recorded plan needs no site.
    */
   private MixRecords countRecords(List<ControlWatermark> watermarks)
       throws IOException, InterruptedException {
@@ -251,11 +251,10 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
     for (int site = 0; site < withdrawn.length; site++) {
       withdrawn[site] += base.getUndisclosedWithdrawals().countWithdrawals(site);
       if (backlog.hasConsented(backlog.listSites().get(site))) {
-        changed[site] += withdrawn[site];
         withdrawn[site] = 0;
       }
     }
-    return new MixRecords(List.of(Longs.toArray(counts.addedCounts()), changed), withdrawn, counts.changedCounts());
+    return new MixRecords(List.of(Longs.toArray(counts.addedCounts()), changed), withdrawn);
   }
 
   private boolean areAvailable(List<ControlWatermark> watermarks)

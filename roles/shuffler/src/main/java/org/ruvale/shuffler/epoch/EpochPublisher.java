@@ -271,7 +271,8 @@ public final class EpochPublisher {
     if (base.hasObsoleteEncodings(range.networkRowCount())
         && !planner.base().hasObsoleteEncodings(base.getNetworkSize())
         && current.epoch().getWatermarksList().stream()
-            .allMatch(end -> end.getRowCount() == 0 || end.getExcluded() || sites.isAvailable(end.getSite()))) {
+            .allMatch(end ->
+                end.getRowCount() == 0 || end.getExcluded() || sites.isAvailable(end.getSite()))) {
       return builder.replaceEncodings(base, range.networkRowCount());
     }
     return base;
@@ -310,7 +311,8 @@ public final class EpochPublisher {
         QualityMonitor.assessDraft(draft, current.generation().state(), builder.models());
     published = null;
     List<Double> recentRowCounts =
-        backlog.computeRecentRowCounts(new RowRange(current.generation(), plan.getWatermarksList()), plan);
+        backlog.computeRecentRowCounts(
+            new RowRange(current.generation(), plan.getWatermarksList()), plan);
     try {
       setPublished(committer.publishDraft(current, assessed, plan, recentRowCounts));
     } catch (EpochCommitter.InconsistentClustersException e) {

@@ -1,9 +1,9 @@
 package org.ruvale.shuffler.epoch;
 
-import java.util.List;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import java.util.List;
 
 /**
  * The network-wide settings of shufflers, under {@code settings.shuffler}.
@@ -24,7 +24,8 @@ public record ShufflerSettings(
     int linkerGraceSeconds,
     int recoveryTimeoutSeconds,
     int fileGraceSeconds,
-    int modelRevision, List<String> excludedSites) {
+    int modelRevision,
+    List<String> excludedSites) {
   public static final ShufflerSettings DEFAULT = new ShufflerSettings(4, 30, 60, 60, 0, List.of());
 
   public ShufflerSettings {
