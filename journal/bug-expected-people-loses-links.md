@@ -27,3 +27,13 @@ every class that its epoch can select, so they would multiply the work of the 42
 **Cost.** Graph matching identifies 0.03 to 0.06% of such a network's records, as it does under a correct `expected_people`; under the old default
 it was at most 0.004%. A growing network is encoded again three more times, and its person count rises each time. Acknowledged batches are stored in up to three
 more encodings. From 4M rows to the real size, the default is still up to ten times too high.
+
+**Upgrade.** A network of 1M to 4M rows keeps its model and has no class limit until `model_revision` is raised. On real processes, with 1.12M records
+of 480,000 persons and no `patient_id`, the documented steps gave the links of a new network:
+
+| state | F1 | person-count error |
+|---|---|---|
+| release 0.2.0 | 0.9647 | +4.0% |
+| after the key rotation | 0.9729 | +3.4% |
+| after raising `model_revision` | 0.9769 | +3.0% |
+| the same files, linked from scratch in one process | 0.9760 | +3.0% |
