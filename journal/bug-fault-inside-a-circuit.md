@@ -52,4 +52,7 @@ The circuits' time, bytes and rounds double, as does the memory for a fit's unit
 | mean | 62, 123 | 273, 551 | 0.9, 1.6 |
 | linear regression | 85, 171 | 236, 474 | 1.1, 2.3 |
 
+On a cluster with 2M persons at three sites, 40 standard queries ran one at a time after 25 others, once for each build, on the same busy machine. All nodes took 1.7 and then 2.9 core-s for a query, an operator sent 21 and then 44 MB,
+and the median wait was 0.22 and then 0.51 s. None was refused, and the oracle found all 145 answers of both runs right. The rate of 5 queries/s at 42M records was not measured in this comparison.
+
 The two evaluations run one after the other, so that a batch needs no more memory. Between distant operators, where rounds and bytes limit a query, expect twice the wait and little over half the capacity; that was not measured.
