@@ -16,8 +16,7 @@ class MedianClockTest {
 
   private long elapsedMillis;
   private long ownErrorMillis;
-  private final Supplier<OptionalLong> correct =
-      () -> OptionalLong.of(START_MILLIS + elapsedMillis);
+  private final Supplier<OptionalLong> correct = this::readCorrectClock;
   private final Supplier<OptionalLong> unreachable = OptionalLong::empty;
 
   @ParameterizedTest
@@ -57,6 +56,10 @@ class MedianClockTest {
     assertThat(clock.millis()).isEqualTo(START_MILLIS);
     clock.updateMedian(List.of(other, other, other, correct));
     assertThat(clock.millis()).isEqualTo(otherMillis);
+  }
+
+  private OptionalLong readCorrectClock() {
+    return OptionalLong.of(START_MILLIS + elapsedMillis);
   }
 
   private MedianClock createClock() {
