@@ -191,6 +191,29 @@ class SmallCountTest {
     assertThat(cell.get("coefficients")).hasSizeGreaterThan(1).allMatch(JsonNode::isNumber);
   }
 
+  /** Two entries of the moments would differ by the rare persons, or by twice their number. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{x: {value: 'rare_visits + CASE WHEN male OR rare THEN 1 ELSE 0 END', min: 0, max: 5}}",
+        "{x: {value: 'CASE WHEN rare THEN 3 WHEN age = 2 THEN 0 WHEN male THEN 2 ELSE 1 END', min: 0, max: 3}}",
+        "{x: {value: 'CASE WHEN rare THEN 30 WHEN age = 2 THEN 0 WHEN male THEN 20 ELSE 10 END', min: 0, max: 30}}",
+        "{x: {value: age + rare_visits, min: 0, max: 90}}",
+        "{x: {value: age + 5 - rare_visits, min: -7, max: 100}}"
+      })
+  void momentsAreNullIfTheirDifferenceCountsTheRarePersons(String covariates) {
+    String query =
+        VARIABLES
+            + "measure: {type: linear_regression, outcome: {value: age, min: 0, max: 90},"
+            + " covariates: %s}".formatted(covariates);
+
+    JsonNode cell = releaseResult(query, 8).at("/cells/0");
+
+    assertThat(List.of("xtx", "xty", "yty")).allMatch(field -> cell.get(field).isNull());
+    assertThat(cell.get("coefficients")).hasSize(2).allMatch(JsonNode::isNumber);
+    assertThat(releaseResult(query, 100).at("/cells/0/xtx")).hasSize(2);
+  }
+
   @Test
   void momentsAreShownIfANumberCountsManyPersons() {
     String measure =

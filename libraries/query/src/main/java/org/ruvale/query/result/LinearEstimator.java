@@ -139,7 +139,8 @@ final class LinearEstimator {
       cell.put(
           "warning",
           "xtx, xty and yty are null: some pair of levels has too few persons, or too few values"
-              + " within a level are far from a number's min or from its max");
+              + " within a level are far from a number's min or from its max, or too few differ"
+              + " from its two usual values or from another term");
     }
   }
 

@@ -39,7 +39,57 @@ final class MomentCounts {
         }
       }
     }
-    return counts.stream().allMatch(x -> released.combineStatistics(x).provesMinimum());
+    int minCellSize = released.thresholds().getMinCellSize();
+    return counts.stream().allMatch(x -> released.combineStatistics(x).provesMinimum())
+        && listExceptionCounts(moments, released).stream()
+            .map(released::combineStatistics)
+            .allMatch(x -> x.provesMinimum() || Math.sqrt(x.noiseVariance()) >= minCellSize);
+  }
+
+  /**
+   * Returns the sums that count the exceptions if a number nearly always has one of two adjacent
+   * values, or a constant difference from another term. Each exception adds at least 1, except
+   * beside unevenly spaced values. As for a study's counts, a noise of the minimum cell size hides
+   * such a sum.
+   */
+  private static List<Map<Integer, Double>> listExceptionCounts(
+      RegressionMoments moments, Released released) {
+    List<RegressionTerm> terms = moments.getTerms();
+    var counts = new ArrayList<Map<Integer, Double>>();
+    for (int number = 1; number < terms.size(); number++) {
+      if (terms.get(number).isDiscrete()) {
+        continue;
+      }
+      double mean = estimateMeanSteps(moments, number, released);
+      List<Long> values = MeasureStatistics.listCountedValues(terms.get(number).value());
+      if (values.isEmpty() || values.size() > MeasureStatistics.MOMENT_COUNT) {
+        long floor = (long) Math.floor(mean);
+        long lower = values.stream().filter(x -> x <= floor).max(Long::compare).orElse(floor);
+        long upper = values.stream().filter(x -> x > floor).min(Long::compare).orElse(floor + 1);
+        long gap = upper - lower;
+        counts.add(
+            multiplyForms(
+                moments,
+                createRamp(terms, number, lower, upper + gap),
+                createRamp(terms, number, upper, upper + gap)));
+      }
+      for (int other = 1; other < terms.size(); other++) {
+        if (!terms.get(other).isMultilevel() && (other > number || terms.get(other).isDiscrete())) {
+          long offset = Math.round(mean - estimateMeanSteps(moments, other, released));
+          var difference = new HashMap<>(createRamp(terms, number, offset, offset + 1));
+          createRamp(terms, other, 0, -1)
+              .forEach((contrast, factor) -> difference.merge(contrast, factor, Double::sum));
+          counts.add(multiplyForms(moments, difference, difference));
+        }
+      }
+    }
+    return counts;
+  }
+
+  private static double estimateMeanSteps(RegressionMoments moments, int term, Released released) {
+    Map<Integer, Double> sum =
+        multiplyForms(moments, createRamp(moments.getTerms(), term, 0, 1), Map.of(INTERCEPT, 1.0));
+    return released.combineStatistics(sum).value() / Math.max(1, released.values()[0]);
   }
 
   /** Returns each level's indicator, or the relative distance from each bound. */
