@@ -426,9 +426,6 @@ class TimeToEventCoverageTest {
 
   /** 15% have the event in the first 3 days, and 60% of the exposed are censored within 14 days. */
   @Test
-  @ExpectedToFail(
-      value = "the first interval has no preceding one that would show its peak",
-      withExceptions = AssertionError.class)
   void coxFitCoversIfOneLevelIsCensoredAfterAnInitialPeak(@TempDir Path directory)
       throws Exception {
     CompiledQuery query =
@@ -462,7 +459,143 @@ class TimeToEventCoverageTest {
                 List.of(expected),
                 100_000,
                 20))
+        .allMatch(x -> x.releasedCount == 20)
         .allMatch(Outcome::isNominal);
+  }
+
+  /**
+   * The hazard is constant, except that the events of days 1,250 to 1,800 are all on day 1,525. The
+   * exposed are censored on day 1,500.
+   */
+  @ExpectedToFail(
+      value = "The interval has the count and the mean time of a constant hazard's events",
+      withExceptions = AssertionError.class)
+  @Test
+  void coxFitCoversIfAPeakOffsetsAGapInItsInterval(@TempDir Path directory) throws Exception {
+    var random = new SplittableRandom(1);
+    var persons = new ArrayList<Person>();
+    var lines = new ArrayList<>(List.of(CSV_HEADER));
+    for (int index = 0; index < TestPopulation.SIZE; index++) {
+      boolean d1 = index % 2 == 1;
+      long day = (long) (3000 * random.nextExponential());
+      long eventDay = day >= 1250 && day <= 1800 ? 1525 : day;
+      long lastDay = d1 ? 1500 : 1825;
+      persons.add(
+          new Person(
+              Math.min(eventDay, lastDay),
+              eventDay < lastDay,
+              d1,
+              random.nextBoolean(),
+              60 + index % 7));
+      lines.add("0," + persons.getLast().formatCsv() + ",1825");
+    }
+    double expected = fitInR(lines, directory).at("/0/table/values/0").asDouble();
+    CompiledQuery query =
+        compileMeasure(
+            "{%s, time: days, event: died, bins: [0, 1825]}".formatted(MEASURE_FIELDS.get("table")),
+            1);
+
+    assertThat(
+            simulateCohorts(
+                "Cox",
+                query,
+                createPopulation(query, persons::get),
+                List.of(expected),
+                100_000,
+                20))
+        .allMatch(Outcome::isNominal);
+  }
+
+  /** The allowance was developed on the seeds below 150, so these designs are held out. */
+  @ParameterizedTest
+  @CsvSource({"table, 20", "newton, 4"})
+  void coxFitCoversInRandomDesignsWithAHazardPeak(
+      String kind, int runCount, @TempDir Path directory) throws Exception {
+    List<PeakDesign> designs =
+        IntStream.range(1000, 1000 + DESIGN_COUNT).mapToObj(PeakDesign::drawDesign).toList();
+
+    List<Outcome> outcomes = simulateCoxDesigns(designs, kind, 1_000_000, runCount, directory);
+
+    assertThat(outcomes.stream().filter(x -> !x.isNominal())).isEmpty();
+    assertThat(outcomes.stream().mapToDouble(x -> x.releasedCount).average().orElseThrow())
+        .isGreaterThanOrEqualTo(0.9 * runCount);
+  }
+
+  /** A recent drug under a rising hazard, a steeply falling hazard, and times of visits. */
+  @ParameterizedTest
+  @CsvSource({
+    "newton, 3, 3034, 2.5, 0.5, 600, 2500, 1",
+    "newton, 0.35, 2000, 2, 0.08, 0, 0, 1",
+    "table, 1, 5320, 1.9, 0.25, 2500, 800, 182"
+  })
+  void coxFitCoversAStrongEffect(
+      String kind,
+      double weibullShape,
+      double scaleDays,
+      double logRatio,
+      double exposedShare,
+      int exposedDays,
+      int unexposedDays,
+      int visitDays,
+      @TempDir Path directory)
+      throws Exception {
+    var design =
+        new StrongEffectDesign(
+            1,
+            weibullShape,
+            scaleDays,
+            logRatio,
+            exposedShare,
+            exposedDays,
+            unexposedDays,
+            visitDays);
+
+    assertThat(simulateCoxDesigns(List.of(design), kind, 20_000, 40, directory))
+        .allMatch(x -> x.releasedCount >= 30)
+        .allMatch(Outcome::isNominal);
+  }
+
+  /** The allowances were developed on the seeds from 2,000 to 2,099. */
+  @ParameterizedTest
+  @CsvSource({"table, 20", "newton, 4"})
+  void coxFitCoversInRandomDesignsWithAStrongEffect(
+      String kind, int runCount, @TempDir Path directory) throws Exception {
+    List<StrongEffectDesign> designs =
+        IntStream.range(3000, 3000 + DESIGN_COUNT)
+            .mapToObj(StrongEffectDesign::drawDesign)
+            .toList();
+
+    List<Outcome> outcomes = simulateCoxDesigns(designs, kind, 60_000, runCount, directory);
+
+    assertThat(outcomes.stream().filter(x -> !x.isNominal())).isEmpty();
+    assertThat(outcomes.stream().mapToDouble(x -> x.releasedCount).average().orElseThrow())
+        .isGreaterThanOrEqualTo(0.9 * runCount);
+  }
+
+  /** Returns the outcome of the exposure's coefficient in each design. */
+  private static List<Outcome> simulateCoxDesigns(
+      List<? extends CoxDesign> designs, String kind, int cohortSize, int runCount, Path directory)
+      throws Exception {
+    var lines = new ArrayList<>(List.of(CSV_HEADER));
+    for (CoxDesign design : designs) {
+      String suffix = "," + design.listEdges().getLast();
+      design.createPersons().forEach(x -> lines.add(design.seed() + "," + x.formatCsv() + suffix));
+    }
+    JsonNode values = fitInR(lines, directory);
+    return designs.parallelStream()
+        .flatMap(design -> {
+          CompiledQuery query =
+              compileMeasure(
+                  "{%s, time: days, event: died, bins: %s}"
+                      .formatted(MEASURE_FIELDS.get(kind), design.listEdges()),
+                  1);
+          double expected = values.at("/%d/%s/values/0".formatted(design.seed(), kind)).asDouble();
+          TestPopulation population = createPopulation(query, design.createPersons()::get);
+          return simulateCohorts(
+              design.toString(), query, population, List.of(expected), cohortSize, runCount)
+              .stream();
+        })
+        .toList();
   }
 
   /** All events are early. Half of a rare level has one, so its dispersion exceeds the cohort's. */
@@ -493,6 +626,41 @@ class TimeToEventCoverageTest {
             .reduce(Coverage.EMPTY, Coverage::addRuns);
 
     assertThat(coverage).matches(x -> x.releasedCount() == 200).matches(Coverage::isNominal);
+  }
+
+  /** The hazard cap censors the exposed's late follow-up, in which they have few events. */
+  @ParameterizedTest
+  @CsvSource({"0.35, 1", "0.35, 1.5", "0.5, 2"})
+  void newtonPoissonFitCoversIfTheHazardFalls(double weibullShape, double logRatio) {
+    CompiledQuery query =
+        compileMeasure(
+            "{type: poisson_regression, time: days, event: died, max: 1826,"
+                + " covariates: {d1: d1, age: {value: age, min: 0, max: 90}}}",
+            1);
+    var random = new SplittableRandom(1);
+    double[] eventCounts = new double[2];
+    double[] personDays = new double[2];
+    TestPopulation population =
+        createPopulation(
+            query,
+            index -> {
+              int level = index % 12 == 0 ? 1 : 0;
+              double hazard = random.nextExponential() / Math.exp(level * logRatio);
+              long days = (long) Math.min(1825, 2000 * Math.pow(hazard, 1 / weibullShape));
+              eventCounts[level] += days < 1825 ? 1 : 0;
+              personDays[level] += (double) days;
+              return new Person(days, days < 1825, level == 1, false, random.nextLong(40, 90));
+            });
+    double expected = Math.log(eventCounts[1] / personDays[1] * personDays[0] / eventCounts[0]);
+
+    Coverage coverage =
+        IntStream.range(0, 40)
+            .mapToObj(_ ->
+                population.releaseCell(query, TestPopulation.sampleWeights(20_000, random), random))
+            .map(cell -> Coverage.checkInterval(cell.at("/confidence_intervals/1"), expected))
+            .reduce(Coverage.EMPTY, Coverage::addRuns);
+
+    assertThat(coverage).matches(x -> x.releasedCount() >= 36).matches(Coverage::isNominal);
   }
 
   /** Half of the persons die on the first day, so the events vary twice as much as Poisson's. */

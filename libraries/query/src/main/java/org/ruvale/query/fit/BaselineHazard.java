@@ -21,6 +21,9 @@ import org.ruvale.query.measure.FollowUp;
  * @param logSizeVariance the whole variance of that log size
  * @param shapeBias the covariance of that log size with the log hazard within intervals, summed
  *     over the events
+ * @param peakLoss the censorings of an interval relative to its mean risk set, summed over its
+ *     events of {@link HazardPeaks}; the intervals add in quadrature
+ * @param censoredShare the censorings' share of an interval's exits, averaged over the events
  */
 record BaselineHazard(
     double[] hazards,
@@ -29,6 +32,8 @@ record BaselineHazard(
     double unexplainedDrift,
     double logSizeVariance,
     double shapeBias,
+    double peakLoss,
+    double censoredShare,
     OrderingBias orderingBias) {
   /** Events times epsilon from which a fit affords one more period. */
   private static final List<Double> SIGNALS_OF_FURTHER_PERIODS =
@@ -43,9 +48,6 @@ record BaselineHazard(
   /** Within an interval, this change puts all events at one edge. */
   private static final double MAX_RELATIVE_HAZARD_CHANGE = 6;
 
-  /** The allowance for the covariance of {@link HazardPeaks} with a log size that falls by 1. */
-  private static final double PEAK_ERROR = 1;
-
   /** The least events of a period, as a share of the mean. */
   private static final double MIN_PERIOD_SHARE = 0.25;
 
@@ -54,7 +56,8 @@ record BaselineHazard(
 
   /** Returns a hazard of 1 in each time step. */
   static BaselineHazard createConstant(List<Long> widths) {
-    return new BaselineHazard(Doubles.toArray(widths), List.of(0), 0, 0, 0, 0, OrderingBias.NONE);
+    return new BaselineHazard(
+        Doubles.toArray(widths), List.of(0), 0, 0, 0, 0, 0, 0, OrderingBias.NONE);
   }
 
   /**
@@ -93,10 +96,14 @@ record BaselineHazard(
     }
     double[] excessShares =
         HazardPeaks.estimateExcessShares(widths, events, sizes, noiseDeviation * noiseDeviation);
-    double peakBias = 0;
+    double peakSquares = 0;
+    double weightedShare = 0;
     for (int interval = 0; interval < events.length; interval++) {
       double censoredLoss = Math.clamp(counts[2 * interval] / sizes[interval], 0, 2);
-      peakBias += PEAK_ERROR * excessShares[interval] * events[interval] * censoredLoss;
+      double peakLoss = excessShares[interval] * events[interval] * censoredLoss;
+      peakSquares += peakLoss * peakLoss;
+      double censoredCount = (double) Math.max(0, counts[2 * interval]);
+      weightedShare += events[interval] * censoredCount / (censoredCount + events[interval]);
     }
     int periodCount =
         MIN_PERIOD_COUNT
@@ -111,7 +118,9 @@ record BaselineHazard(
             / Math.max(
                 Double.MIN_NORMAL, Math.max(periods.squares, totalSquares - periods.squares)),
         totalSquares / Arrays.stream(events).sum(),
-        estimateShapeBias(widths, hazards, events, losses) + peakBias,
+        estimateShapeBias(widths, hazards, events, losses),
+        Math.sqrt(peakSquares),
+        weightedShare / Arrays.stream(events).sum(),
         OrderingBias.estimateBias(widths, events, entrants, hazards));
   }
 

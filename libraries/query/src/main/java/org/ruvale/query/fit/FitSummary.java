@@ -47,11 +47,26 @@ final class FitSummary {
 
   private static final double MAX_DRIFT_DEVIATIONS = 1.8;
 
+  /**
+   * The standard error that allows for the worst order of censorings and {@link HazardPeaks},
+   * relative to its first-order bias. Half would suffice if the score were linear.
+   */
+  private static final double PEAK_ERROR = 0.75;
+
   /** Bounds the estimated share of the predictor's variance that time explains. */
   private static final double MAX_TIME_SHARE = 0.5;
 
   /** Damped steps leave the periods' parameters too small, and with them that share. */
   private static final double TIME_SHARE_FACTOR = 1.5;
+
+  /** The same for a share that follows from an attenuated slope, exponentially. */
+  private static final double CENSORING_SHARE_FACTOR = 8;
+
+  /** Relative to a slope that can be half of the true one. */
+  private static final double MAX_CENSORING_ATTENUATION = 1.25;
+
+  /** Noise alone rarely leaves a shrunk correlation with the periods this large. */
+  private static final double MIN_CLEAR_CORRELATION = 0.2;
 
   /** From this noise variance on, the information does not show a correlation with time. */
   private static final double HIDDEN_CORRELATION_VARIANCE = 0.02;
@@ -114,6 +129,7 @@ final class FitSummary {
       double[] slopes,
       double dispersion,
       NoisySum censoredHazard,
+      double hazardCap,
       BaselineHazard baseline,
       FitSchedule.Method method) {
     double censoringBias =
@@ -131,7 +147,7 @@ final class FitSummary {
                         i,
                         chooseRelativeError(
                             method, columns.get(i).interval() == 0 ? slopes[i] * spreads[i] : 0),
-                        censoringBias)
+                        censoringBias * computeCensoringFactor(i, intercept, slopes, hazardCap))
                     + square(computeRoundingBias(i, slopes[i]))
                     + square(computeDriftBias(i, slopes, baseline)))
             .toArray();
@@ -173,7 +189,13 @@ final class FitSummary {
         output[2 * column + 2] = coefficient;
         output[2 * column + 3] =
             Math.max(levelWidenings[column], levelWidenings[getReferenceLevel(column)])
-                * Math.sqrt(variance + square(relativeBias * coefficient));
+                * Math.sqrt(
+                    variance
+                        + square(
+                            Math.max(
+                                    relativeBias,
+                                    estimateCensoringAttenuation(column, slopes, baseline))
+                                * coefficient));
       }
     }
     if (hasIntercept && isStable(origin, 1) && Math.abs(centreStep) <= MAX_LAST_STEP) {
@@ -198,6 +220,30 @@ final class FitSummary {
     double share = information.getMean(column);
     double ratio = StrictMath.exp(slope);
     return 1 + (dispersion - 1) * Math.max(1, ratio) / (share * ratio + 1 - share);
+  }
+
+  /**
+   * Returns the distance of the capped units' mean from a Poisson model's column mean, in standard
+   * deviations and at least 1. The cap binds for the highest risks, so a strong effect's level has
+   * nearly all of those units: their odds are taken to grow with the square of its rate ratio. Each
+   * unit's censored hazard counts only up to {@code hazardCap}, so the factor also grows if the
+   * level's hazard over the longest follow-up exceeds that.
+   */
+  private double computeCensoringFactor(
+      int column, double intercept, double[] slopes, double hazardCap) {
+    if (fit.design().isCox() || fit.design().isLogistic() || columns.get(column).isNumber()) {
+      return 1;
+    }
+    double share = information.getMean(column);
+    double slope = slopes[column];
+    double predictor = intercept + Math.max(0, slope) - share * slope;
+    for (int other = 0; other < columns.size(); other++) {
+      predictor += information.getMean(other) * slopes[other];
+    }
+    double fullHazard = StrictMath.exp(predictor) * fit.design().widths().getFirst();
+    double cappedShare = share / (share + (1 - share) * StrictMath.exp(-2 * slope));
+    return Math.max(1, Math.abs(cappedShare - share) / Math.sqrt(share * (1 - share)))
+        * Math.sqrt(Math.max(1, fullHazard / hazardCap));
   }
 
   /**
@@ -353,7 +399,8 @@ final class FitSummary {
   /**
    * Returns the allowance for the score of a covariate whose mean in the risk set drifts within a
    * period, as the period's parameter would. Both drifts are those between the adjacent periods.
-   * The drift within an interval is not measured, and counts as near its bound.
+   * The drift within an interval is not measured, and counts as near its bound. Of the hazard's
+   * slope and its peaks within intervals, the larger allowance applies.
    */
   private double computeDriftBias(int column, double[] slopes, BaselineHazard baseline) {
     int first = fit.design().getCovariateCount();
@@ -386,9 +433,32 @@ final class FitSummary {
     double deviation =
         Math.sqrt(information.getSumOfSquares(column) / information.getTotalWeight());
     double maxDrift = column < first ? Math.min(MAX_DRIFT, MAX_DRIFT_DEVIATIONS * deviation) : 0;
+    if (column < first) {
+      double slope = slopes[column] + step.getEntry(column);
+      maxDrift = Math.max(maxDrift, estimateEventDrift(column, slope));
+    }
+    // Each censored unit moves the mean at a peak by at most its own distance from that mean.
+    double distance = Math.max(information.getMean(column), 1 - information.getMean(column));
+    double peakDrift =
+        column < first ? Math.min(PEAK_ERROR * distance, MAX_DRIFT_DEVIATIONS * deviation) : 0;
     return Math.hypot(
         Math.max(bias, Math.abs(covariance) * baseline.unexplainedDrift()),
-        maxDrift * baseline.shapeBias());
+        Math.max(maxDrift * baseline.shapeBias(), peakDrift * baseline.peakLoss()));
+  }
+
+  /**
+   * Returns the change of a column's mean in the risk set while events lower its log size by 1.
+   * Those at a higher risk leave first. A number counts as two values, one deviation from its mean.
+   */
+  private double estimateEventDrift(int column, double slope) {
+    double share =
+        columns.get(column).isNumber() ? 0.5 : Math.clamp(information.getMean(column), 0, 1);
+    double ratio = StrictMath.exp(slope * spreads[column]);
+    return spreads[column]
+        * share
+        * (1 - share)
+        * Math.abs(ratio - 1)
+        * (share / ratio + 1 - share);
   }
 
   /**
@@ -442,6 +512,33 @@ final class FitSummary {
     }
     double share = predictorSquares / information.getTotalWeight() * baseline.logSizeVariance();
     return Math.min(MAX_TIME_SHARE, TIME_SHARE_FACTOR * share)
+        * periodError
+        / (periodError + PERIOD_VARIANCE);
+  }
+
+  /**
+   * Returns the allowance for that bias in a strong effect whose column correlates with the periods
+   * through censoring. Its mean in the risk set then changes by {@link #estimateEventDrift}, which
+   * grows exponentially with the effect, and noisy periods leave that change unfitted.
+   */
+  private double estimateCensoringAttenuation(
+      int column, double[] slopes, BaselineHazard baseline) {
+    double share =
+        square(estimateEventDrift(column, slopes[column] + step.getEntry(column)))
+            * baseline.logSizeVariance()
+            * information.getTotalWeight()
+            / information.getSumOfSquares(column);
+    double periodError = 0;
+    double squaredCorrelation = 0;
+    for (int period = fit.design().getCovariateCount(); period < columns.size(); period++) {
+      periodError = Math.max(periodError, computePeriodError(period));
+      squaredCorrelation +=
+          square(information.getSumOfProducts(column, period))
+              / (information.getSumOfSquares(column) * information.getSumOfSquares(period));
+    }
+    return Math.min(MAX_CENSORING_ATTENUATION, CENSORING_SHARE_FACTOR * share)
+        * Math.min(1, squaredCorrelation / square(MIN_CLEAR_CORRELATION))
+        * baseline.censoredShare()
         * periodError
         / (periodError + PERIOD_VARIANCE);
   }

@@ -133,6 +133,7 @@ final class NewtonFit {
                 estimate.getSlopes(),
                 Math.max(1, dispersion) + roundingVariance,
                 censored,
+                hazardCap.getValue(),
                 baseline,
                 schedule.method());
       }

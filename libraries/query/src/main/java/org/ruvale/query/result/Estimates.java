@@ -23,6 +23,10 @@ final class Estimates {
       "the bins are too wide for the follow-up: many events are in a bin in which few persons are"
           + " followed for long; use an earlier last edge, or narrower bins";
 
+  static final String UNORDERED_CENSORINGS =
+      "the bins are too wide for the censoring: most persons of a level are censored in a bin whose"
+          + " events may all precede or follow that; add edges where they are censored";
+
   private static final MathContext PRECISION = new MathContext(10);
 
   private Estimates() {}
@@ -32,6 +36,15 @@ final class Estimates {
     return Math.sqrt(
         NORMAL_QUANTILE * NORMAL_QUANTILE * samplingVariance
             + LAPLACE_QUANTILE * LAPLACE_QUANTILE * noiseVariance);
+  }
+
+  /**
+   * Returns a variance whose 95% interval covers with any bias up to {@code maxBias}. The mean
+   * squared error suffices, and so does an interval that is wider by {@code maxBias}.
+   */
+  static double addBiasBound(double variance, double maxBias) {
+    double error = Math.sqrt(Math.max(0, variance)) + maxBias / NORMAL_QUANTILE;
+    return maxBias == 0 ? variance : Math.min(variance + maxBias * maxBias, error * error);
   }
 
   /** Adds {@code text} to the cell's {@code note}. */

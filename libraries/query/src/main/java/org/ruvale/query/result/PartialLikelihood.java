@@ -2,7 +2,9 @@ package org.ruvale.query.result;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.hipparchus.linear.ArrayRealVector;
 import org.hipparchus.linear.RealVector;
@@ -34,11 +36,10 @@ final class PartialLikelihood {
   /** The same for the censorings' moment, which is 1.5 times as large if they are simultaneous. */
   private static final double RELATIVE_MOMENT_ERROR = 0.5;
 
-  /** The allowance, in interval widths, for the order of censorings and {@link HazardPeaks}. */
-  private static final double PEAK_SHIFT_ERROR = 0.9;
+  private static final int MAX_REFIT_COUNT = 3;
 
-  /** A censoring with a smaller moment is near an edge, and counts only in part for a peak. */
-  private static final double MIN_INNER_MOMENT = 0.04;
+  /** A refit that moves a log hazard ratio by less leaves the peaks as they are. */
+  private static final double MAX_FINAL_CHANGE = 0.1;
 
   /** A larger shift would give an early exit a negative exposure. */
   private static final double MAX_SHIFT = 0.2;
@@ -58,7 +59,15 @@ final class PartialLikelihood {
   private final FollowUp followUp;
   private final int intervalCount;
 
+  /** One for each interval, or none if they are estimated from {@link #rows}. */
+  private final List<Shift> fixedShifts;
+
   PartialLikelihood(List<Row> rows, FollowUp followUp) {
+    this(rows, followUp, List.of());
+  }
+
+  private PartialLikelihood(List<Row> rows, FollowUp followUp, List<Shift> fixedShifts) {
+    this.fixedShifts = fixedShifts;
     this.rows = rows;
     this.followUp = followUp;
     intervalCount = followUp.widths().size();
@@ -98,17 +107,12 @@ final class PartialLikelihood {
     return new GeneralizedLinearModel(profiled, false);
   }
 
-  /**
-   * Returns each coefficient's allowance for the unknown times within intervals and time steps.
-   *
-   * @param countVariance the noise variance of one statistic, in units
-   */
-  double[] estimateBias(Solution solution, double countVariance) {
+  /** Returns each coefficient's allowance for the unknown times within intervals and time steps. */
+  double[] estimateBias(Solution solution) {
     double[] coefficients = solution.coefficients();
     List<RiskSet> riskSets = listRiskSets(coefficients);
     double[] biases = new double[coefficients.length];
     double[] hazards = new double[intervalCount];
-    double[] exposures = new double[intervalCount];
     for (int interval = 0; interval < intervalCount; interval++) {
       RiskSet riskSet = riskSets.get(interval);
       RealVector gradient = new ArrayRealVector(coefficients.length);
@@ -122,20 +126,8 @@ final class PartialLikelihood {
       RealVector influence = solution.inverseInformation().operate(gradient);
       Arrays.setAll(biases, i -> biases[i] + riskSet.shift.error * Math.abs(influence.getEntry(i)));
       hazards[interval] = exposure > 0 ? riskSet.events / exposure : 0;
-      exposures[interval] = exposure;
     }
     double[] events = riskSets.stream().mapToDouble(RiskSet::events).toArray();
-    double[] excessShares =
-        HazardPeaks.estimateExcessShares(
-            followUp.widths(), events, exposures, 2 * countVariance * listRows(0).size());
-    for (int interval = 0; interval < intervalCount; interval++) {
-      double error = PEAK_SHIFT_ERROR * excessShares[interval];
-      RealVector influence =
-          solution
-              .inverseInformation()
-              .operate(computeCensoringGradient(interval, riskSets.get(interval), coefficients));
-      Arrays.setAll(biases, i -> biases[i] + error * Math.abs(influence.getEntry(i)));
-    }
     double tieBias =
         BinningBias.estimateTieBias(
             followUp.widths().stream().mapToDouble(x -> x).toArray(), hazards, events);
@@ -151,22 +143,130 @@ final class PartialLikelihood {
     return biases;
   }
 
-  /** Returns the derivative of the score with respect to a shift of the interval's censorings. */
-  private RealVector computeCensoringGradient(
-      int interval, RiskSet riskSet, double[] coefficients) {
-    RealVector gradient = new ArrayRealVector(coefficients.length);
-    for (Row row : listRows(interval)) {
-      Cell cell = row.cell();
-      double count = cell.countUnits(0) - cell.countCompleted();
-      double weight =
-          Math.min(Math.abs(count), Math.abs(estimateCensoredMoment(cell)) / MIN_INNER_MOMENT);
-      double exposure = Math.copySign(weight, count) * cell.fullExposure();
-      gradient.combineToSelf(
-          1,
-          riskSet.hazard * computeRisk(row.design(), coefficients) * exposure,
-          new ArrayRealVector(row.design()).subtract(riskSet.mean));
+  /**
+   * Returns how far each coefficient moves in the two extreme orders of the censorings and the
+   * events of {@link HazardPeaks}, or nothing if such an order has no fit.
+   *
+   * @param countVariance the noise variance of one statistic, in units
+   */
+  Optional<double[]> boundPeakBias(Solution solution, double countVariance) {
+    double[] estimates = solution.coefficients();
+    double[] bounds = new double[estimates.length];
+    for (int column = 1; column < estimates.length; column++) {
+      for (int sign : List.of(-1, 1)) {
+        RealVector direction = solution.inverseInformation().getRowVector(column).mapMultiply(sign);
+        double[] coefficients = estimates;
+        double change = Double.POSITIVE_INFINITY;
+        // A biased fit distorts the baseline hazard, so its peaks are found again after a refit.
+        for (int round = 0; round < MAX_REFIT_COUNT && change > MAX_FINAL_CHANGE; round++) {
+          Optional<double[]> extreme = fitExtremeOrder(coefficients, direction, countVariance);
+          if (extreme.isEmpty() && round == 0) {
+            return Optional.empty();
+          }
+          double previous = coefficients[column];
+          coefficients = extreme.orElse(coefficients);
+          change = Math.abs(coefficients[column] - previous);
+        }
+        bounds[column] =
+            Math.max(bounds[column], Math.abs(coefficients[column] - estimates[column]));
+      }
     }
-    return gradient;
+    return Optional.of(bounds);
+  }
+
+  private Optional<double[]> fitExtremeOrder(
+      double[] coefficients, RealVector direction, double countVariance) {
+    List<RiskSet> riskSets = listRiskSets(coefficients);
+    List<PeakRiskSet> peaks = listPeaks(riskSets, coefficients, countVariance);
+    if (peaks.stream().allMatch(peak -> peak.share() == 0)) {
+      return Optional.of(coefficients);
+    }
+    var reordered = new ArrayList<>(rows);
+    for (int interval = 0; interval < intervalCount; interval++) {
+      reorderCensorings(
+          interval,
+          riskSets.get(interval),
+          peaks.get(interval),
+          coefficients,
+          direction,
+          reordered);
+    }
+    List<Shift> shifts = riskSets.stream().map(RiskSet::shift).toList();
+    return new GeneralizedLinearModel(reordered, false)
+        .fitCoefficients(new PartialLikelihood(reordered, followUp, shifts)::profileBaseline)
+        .map(Solution::coefficients);
+  }
+
+  private List<PeakRiskSet> listPeaks(
+      List<RiskSet> riskSets, double[] coefficients, double countVariance) {
+    double[] events = riskSets.stream().mapToDouble(RiskSet::events).toArray();
+    double[] sizes = new double[intervalCount];
+    for (int interval = 0; interval < intervalCount; interval++) {
+      for (Row row : listRows(interval)) {
+        double risk = computeRisk(row.design(), coefficients) / StrictMath.exp(coefficients[0]);
+        sizes[interval] += risk * row.cell().exposure() / row.cell().fullExposure();
+      }
+    }
+    double noiseVariance = 2 * countVariance * listRows(0).size();
+    double[] shares =
+        HazardPeaks.estimateExcessShares(followUp.widths(), events, sizes, noiseVariance);
+    var peaks = new ArrayList<PeakRiskSet>();
+    for (int interval = 0; interval < intervalCount; interval++) {
+      Shift shift = riskSets.get(interval).shift;
+      double share = shares[interval];
+      // The peak's time is unknown by the error of the events' mean time, with two standard
+      // deviations of its sampling and noise, divided by the peak's share.
+      double count = Math.max(1, events[interval]);
+      double error = shift.error + Math.sqrt(count / 12 + noiseVariance) / count * 2;
+      peaks.add(
+          new PeakRiskSet(
+              share, 0.5 + (shift.value - error) / share, 0.5 + (shift.value + error) / share));
+    }
+    return peaks;
+  }
+
+  /**
+   * Replaces the rows of {@code interval} in {@code reordered}. Censored units are at risk at the
+   * peak as far as possible if their design row exceeds the mean in {@code direction}, and else as
+   * little as possible.
+   */
+  private void reorderCensorings(
+      int interval,
+      RiskSet riskSet,
+      PeakRiskSet peak,
+      double[] coefficients,
+      RealVector direction,
+      List<Row> reordered) {
+    if (peak.share() == 0) {
+      return;
+    }
+    var peakExposures = new LinkedHashMap<Integer, Double>();
+    double total = 0;
+    double peakTotal = 0;
+    for (int index = interval; index < rows.size(); index += intervalCount) {
+      Row row = rows.get(index);
+      if (row.design()[0] != 0) {
+        double influence =
+            direction.dotProduct(new ArrayRealVector(row.design()).subtract(riskSet.mean));
+        double exposure = peak.boundExposure(row.cell(), influence > 0);
+        double risk = computeRisk(row.design(), coefficients);
+        peakExposures.put(index, exposure);
+        total += risk * row.cell().exposure();
+        peakTotal += risk * exposure;
+      }
+    }
+    // The peak keeps its share of the expected events, whoever is at risk.
+    double peakWeight = peak.share() * (peakTotal > 0 ? total / peakTotal : 1);
+    // These exposures replace the part of the censorings' shift that the peak can have caused.
+    double peakShift = Math.clamp(riskSet.shift.value, -peak.share() / 2, peak.share() / 2);
+    peakExposures.forEach((index, peakExposure) -> {
+      Row row = rows.get(index);
+      double exposure =
+          (1 - peak.share()) * row.cell().exposure()
+              + peakWeight * peakExposure
+              + peakShift * getCensoredWeight(row.cell());
+      reordered.set(index, new Row(row.cell().withExposure(exposure), row.design()));
+    });
   }
 
   /** Returns the units at risk at the start of each interval. */
@@ -184,7 +284,7 @@ final class PartialLikelihood {
 
   private List<RiskSet> listRiskSets(double[] coefficients) {
     return IntStream.range(0, intervalCount)
-        .mapToObj(interval -> createRiskSet(listRows(interval), coefficients))
+        .mapToObj(interval -> createRiskSet(interval, coefficients))
         .toList();
   }
 
@@ -196,9 +296,11 @@ final class PartialLikelihood {
         .toList();
   }
 
-  /** The hazard is NaN if the noise leaves {@code members} without a positive weight. */
-  private static RiskSet createRiskSet(List<Row> members, double[] coefficients) {
-    Shift shift = estimateShift(members, coefficients);
+  /** The hazard is NaN if the noise leaves {@code interval} without a positive weight. */
+  private RiskSet createRiskSet(int interval, double[] coefficients) {
+    List<Row> members = listRows(interval);
+    Shift shift =
+        fixedShifts.isEmpty() ? estimateShift(members, coefficients) : fixedShifts.get(interval);
     RealVector sum = new ArrayRealVector(coefficients.length);
     double events = 0;
     for (Row row : members) {
@@ -270,7 +372,11 @@ final class PartialLikelihood {
    * if it is uniform in the interval, where its moment is 1/12, and not at all at an edge.
    */
   private static double getExitWeight(Cell cell) {
-    return cell.fullExposure() * (cell.countUnits(1) + 12 * estimateCensoredMoment(cell));
+    return cell.fullExposure() * cell.countUnits(1) + getCensoredWeight(cell);
+  }
+
+  private static double getCensoredWeight(Cell cell) {
+    return cell.fullExposure() * 12 * estimateCensoredMoment(cell);
   }
 
   private static double computeRisk(double[] design, double[] coefficients) {

@@ -128,9 +128,15 @@ final class PatternEstimator {
     }
     double[] coefficients = solution.get().coefficients();
     double[] biases =
-        cox.map(x -> x.estimateBias(solution.get(), released.getCountVariance(1)))
-            .orElse(new double[coefficients.length]);
-    summarizeFit(modelAt.apply(coefficients), solution.get(), columns, biases)
+        cox.map(x -> x.estimateBias(solution.get())).orElse(new double[coefficients.length]);
+    Optional<double[]> peakBiases =
+        cox.map(x -> x.boundPeakBias(solution.get(), released.getCountVariance(1)))
+            .orElse(Optional.of(new double[coefficients.length]));
+    if (peakBiases.isEmpty()) {
+      RegressionFit.writeNoFit(cell, ratioField, Estimates.UNORDERED_CENSORINGS);
+      return;
+    }
+    summarizeFit(modelAt.apply(coefficients), solution.get(), columns, biases, peakBiases.get())
         .writeFit(cell, ratioField);
   }
 
@@ -265,7 +271,11 @@ final class PatternEstimator {
 
   /** Adds the noise to the covariance, and converts levels to the numbers' own units. */
   private RegressionFit summarizeFit(
-      GeneralizedLinearModel model, Solution solution, List<Column> columns, double[] biases) {
+      GeneralizedLinearModel model,
+      Solution solution,
+      List<Column> columns,
+      double[] biases,
+      double[] peakBiases) {
     RealMatrix inverse = solution.inverseInformation();
     double noise = released.getCountVariance(1);
     double dispersion =
@@ -286,6 +296,10 @@ final class PatternEstimator {
           index,
           biases[index] * biases[index]
               + excessDispersion * released.getDesignEffect() * inverse.getEntry(index, index));
+      covariance.setEntry(
+          index,
+          index,
+          Estimates.addBiasBound(covariance.getEntry(index, index), peakBiases[index]));
     }
     RealMatrix widening = new DiagonalMatrix(listSelectionWidenings(columns));
     RealMatrix jacobian = createRealIdentityMatrix(1 + columns.size());

@@ -42,6 +42,10 @@ final class PatternTable {
           : exitCounts[event][0] + exitCounts[event][1];
     }
 
+    Cell withExposure(double newExposure) {
+      return new Cell(levels, fullExposure, exitExposure, exitCounts, completedRows, newExposure);
+    }
+
     double getExitExposure(int part) {
       return part == exitCounts[0].length - 1 ? exitExposure : 0;
     }
