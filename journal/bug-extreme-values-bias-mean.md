@@ -24,3 +24,7 @@ There `min` and `max` remain the researcher's assumption. A sum is allowed for u
 
 **Completion.** The independent test of this fix found that one branch with a date, as in `COALESCE(cost, 1000 * days)`, removed the allowance. Only the part from dates is now left out.
 It also found the interval of `lab-change.yaml` 7 times as wide. That example now bounds the change in its cohort, which the `note` advises.
+
+**Attempt for durations.** With the encoding's bound in place of the dictionary's, stays of 4 to 6 days had the interval -387 to 397 days for 5,000 persons, where it is 4.93 to 5.06, and 3.0 to 7.0 for a million.
+No other estimator avoids this. One added stay of 70,000 days raises that mean of 5,000 by 14 days. An estimator that covers it, or is null, in 95% of runs does the same without that stay in
+0.95 / e = 35% of runs at epsilon 1. Nine such stays must not show at all, which asks for 126 days in every run. Record counts have the same argument. So the attempt was not kept.

@@ -20,3 +20,15 @@ model 0.35 plus the product's own allowance. Several workloads had been replaced
 | `visits` with plain bounds | `AggregatorTest` and `GatewayApiTest` run it too, and expect a null coefficient that names the bound; on 3,000 dummy persons, an interval that is five times as wide will do. |
 
 **Cost.** More bits in a fit's passes where epsilon times the square root of the events exceeds 2,500: from 6M events at epsilon 1.
+
+## Bounds that the product no longer meets
+
+Each old bound is a test that is expected to fail, beside one that passes with today's bound.
+
+| old bound | now | why the product stays |
+|---|---|---|
+| 1.5 times R's width for ten covariates with plain bounds | 1.7 to 2.3 | The narrower intervals did not allow for clamping. |
+| over 50 released means in `QueryLanguageTest`'s 4,096 groups | 2 | A mean near `max` would count the few persons below it, and the threshold on that distance needs over 20 persons in the middle of the range. |
+| over 600 counts in `StudyDifferencesTest`'s noisy studies of a shared generator | 592 to 599, with a floor of 580 | Sums of three counts have a threshold. The studies without noise show over 650, and have the floor of 600 again. |
+
+`CompactionTest` asserts the route of 40,000 members again. It is `dense`, since a shuffle saves less than the planner's 10%, which the test also checks.

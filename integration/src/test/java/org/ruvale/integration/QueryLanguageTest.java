@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.client.RefusalException;
 import org.ruvale.synthetic.Population;
 import tools.jackson.databind.JsonNode;
@@ -121,6 +122,22 @@ class QueryLanguageTest {
   void largestGroupCountEqualsTheOracle(
       String measure, String aggregate, int recordCountStep, int releasedCountFloor)
       throws Exception {
+    JsonNode result = checkLargestGroupCount(measure, aggregate, recordCountStep);
+    assertThat(result.path("cells").size()).isEqualTo(4096);
+    assertThat(countReleasedCells(result)).isGreaterThan(releasedCountFloor);
+  }
+
+  @ExpectedToFail(
+      value = "A mean in the middle of its range needs over 20 persons",
+      withExceptions = AssertionError.class)
+  @Test
+  void meansOfGroupsOfTenPersonsAreReleased() throws Exception {
+    String measure = "{type: mean, value: cost + 500000, min: 0, max: 1000000}";
+    assertThat(countReleasedCells(checkLargestGroupCount(measure, "max", 1))).isGreaterThan(50);
+  }
+
+  private JsonNode checkLargestGroupCount(String measure, String aggregate, int recordCountStep)
+      throws Exception {
     String query =
         """
         variables:
@@ -135,9 +152,7 @@ class QueryLanguageTest {
         """
             .formatted(
                 aggregate, aggregate, formatEdges(49, 4), formatEdges(1, recordCountStep), measure);
-    JsonNode result = checked.checkQuery(query, epoch);
-    assertThat(result.path("cells").size()).isEqualTo(4096);
-    assertThat(countReleasedCells(result)).isGreaterThan(releasedCountFloor);
+    return checked.checkQuery(query, epoch);
   }
 
   @Test

@@ -146,7 +146,7 @@ class CompactionTest {
           .isLessThan(new QueryCircuit(plan, 0).estimateJob(shuffle).cost());
     }
     assertThat(routes.get(0)).startsWith("first_member");
-    assertThat(List.of(routes.get(1), routes.getLast())).containsExactly("record_shuffle", "dense");
+    assertThat(routes.subList(1, 4)).containsExactly("record_shuffle", "dense", "dense");
     assertThat(sentBytes.getFirst()).isLessThan(sentBytes.getLast() / 6);
   }
 

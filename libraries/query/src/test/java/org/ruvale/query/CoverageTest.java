@@ -24,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -176,6 +177,26 @@ class CoverageTest {
   @ParameterizedTest
   @ValueSource(strings = {"logistic", "Poisson", "Cox"})
   void tenCovariatesWithPlainBoundsCoverTheUnclampedFit(String model) {
+    List<Outcome> outcomes = simulatePlainBounds(model, RUN_COUNT / 2);
+
+    assertThat(outcomes)
+        .allMatch(outcome -> outcome.releasedCount == RUN_COUNT / 2)
+        .allMatch(outcome -> outcome.missCount <= computeMissLimit(outcome.releasedCount))
+        .allMatch(outcome -> outcome.meanWidth <= 2.5);
+  }
+
+  @ExpectedToFail(
+      value =
+          "The intervals allow for the clamped values, as if the most influential units had them",
+      withExceptions = AssertionError.class)
+  @Test
+  void tenCovariatesWithPlainBoundsHaveNarrowIntervals() {
+    for (String model : List.of("logistic", "Poisson", "Cox")) {
+      assertThat(simulatePlainBounds(model, 10)).allMatch(outcome -> outcome.meanWidth <= 1.5);
+    }
+  }
+
+  private static List<Outcome> simulatePlainBounds(String model, int runCount) {
     String text =
         TestQueries.MEASURES
             .get(model + " regression, 10 covariates")
@@ -185,13 +206,10 @@ class CoverageTest {
     String measure = "unclamped %s regression, 10 covariates".formatted(model);
 
     List<Outcome> outcomes =
-        simulateCohorts(measure, query, new TestPopulation(query.plan()), 50_000, RUN_COUNT / 2);
+        simulateCohorts(measure, query, new TestPopulation(query.plan()), 50_000, runCount);
 
-    System.out.println(measure + ": " + formatOutcomes(outcomes, RUN_COUNT / 2));
-    assertThat(outcomes)
-        .allMatch(outcome -> outcome.releasedCount == RUN_COUNT / 2)
-        .allMatch(outcome -> outcome.missCount <= computeMissLimit(outcome.releasedCount))
-        .allMatch(outcome -> outcome.meanWidth <= 2.5);
+    System.out.println(measure + ": " + formatOutcomes(outcomes, runCount));
+    return outcomes;
   }
 
   /** Almost nobody is followed to day 1,095, so the last estimate must cover or have a reason. */

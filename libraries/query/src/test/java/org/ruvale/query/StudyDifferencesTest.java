@@ -74,8 +74,24 @@ class StudyDifferencesTest {
   })
   void noTwoCountsOfARandomStudyDifferByFewPersons(
       double epsilon, int unitLimit, boolean sharesGenerator) {
-    var random = new SplittableRandom(21);
     // With a shared generator, the studies depend on how many noise samples each plan draws.
+    assertThat(checkRandomStudies(epsilon, unitLimit, sharesGenerator))
+        .isGreaterThan(sharesGenerator && epsilon < EXACT_EPSILON ? 580 : 600);
+  }
+
+  @ExpectedToFail(
+      value = "The thresholds on sums of three counts withhold about 4% of the counts",
+      withExceptions = AssertionError.class)
+  @Test
+  void noisyRandomStudiesOfASharedGeneratorShowOver600Counts() {
+    assertThat(checkRandomStudies(10, 1, true)).isGreaterThan(600);
+    assertThat(checkRandomStudies(2, 1, true)).isGreaterThan(600);
+    assertThat(checkRandomStudies(10, 2, true)).isGreaterThan(600);
+  }
+
+  /** Checks each pair of counts in 100 studies, and returns the number of shown counts. */
+  private static int checkRandomStudies(double epsilon, int unitLimit, boolean sharesGenerator) {
+    var random = new SplittableRandom(21);
     var noise = sharesGenerator ? random : new SplittableRandom(21);
     int withheldCount = 0;
     int shownCount = 0;
@@ -106,9 +122,7 @@ class StudyDifferencesTest {
       withheldCount += result.toString().contains("the difference from a count of") ? 1 : 0;
     }
     assertThat(withheldCount).as("studies that withhold a count").isBetween(20, 90);
-    // The studies of a shared generator have shown 565 to 661 counts, depending on the plans'
-    // draws.
-    assertThat(shownCount).isGreaterThan(sharesGenerator ? 500 : 600);
+    return shownCount;
   }
 
   @ParameterizedTest
