@@ -9,3 +9,6 @@
 **Test.** `EpochScheduleTest.withdrawalOvertakesABatchThatMayStillBeDeferred`.
 
 **Cost.** Such a repeated withdrawal is stored twice, and counts as `withdrawn`.
+
+**Completion.** The independent test of the core sent a whole table whose only changes were withdrawals. Its batch stores withdrawals alone, but requires the
+batches of its unchanged rows, and so can be deferred. Such a batch is now overtaken too. The same test has this case.

@@ -159,7 +159,25 @@ mark_unknown_outcome <- function(error, query_id, deadline) {
   add_possible_debit(error)
 }
 
+# The C locale has no encoding, so R would escape each byte of a script's non-ASCII literals.
+mark_utf8 <- function(value) {
+  if (is.factor(value)) {
+    levels(value) <- mark_utf8(levels(value))
+  } else if (is.list(value)) {
+    value[] <- lapply(value, mark_utf8)
+  } else if (is.character(value) && length(value) > 0) {
+    Encoding(value) <- sub("unknown", "UTF-8", Encoding(value), fixed = TRUE)
+  }
+  if (!is.null(names(value))) {
+    names(value) <- mark_utf8(names(value))
+  }
+  value
+}
+
 format_query <- function(query) {
+  if (Sys.getlocale("LC_CTYPE") %in% c("C", "POSIX")) {
+    query <- mark_utf8(query)
+  }
   if (is.character(query)) {
     return(paste(query, collapse = "\n"))
   }

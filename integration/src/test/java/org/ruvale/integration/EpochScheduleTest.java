@@ -180,13 +180,20 @@ class EpochScheduleTest {
     killNodes("shuffler-1", "shuffler-2");
     try {
       String withdrawal = createWithdrawals(100, 1);
-      commitRows("hospital", createRows(100) + withdrawal);
+      String rows = createRows(100);
+      commitRows("hospital", rows + withdrawal);
       commitBatch("clinic", 75);
       JsonNode repeated = commitRows("hospital", withdrawal);
       assertThat(repeated.findPath("withdrawn").asInt()).isEqualTo(1);
       assertThat(commitRows("hospital", withdrawal).get("batch_id"))
           .isNotNull()
           .isEqualTo(repeated.get("batch_id"));
+
+      // This table stores only a withdrawal, but requires the batch of its unchanged rows.
+      String secondWithdrawal = createWithdrawals(101, 1);
+      commitRows("hospital", rows + secondWithdrawal);
+      assertThat(commitRows("hospital", secondWithdrawal).findPath("withdrawn").asInt())
+          .isEqualTo(1);
     } finally {
       cluster.startNodes("shuffler-1", "shuffler-2");
     }

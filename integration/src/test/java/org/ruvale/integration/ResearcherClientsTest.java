@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -376,6 +377,23 @@ class ResearcherClientsTest {
                 "library(ruvale); frame <- run_on_dummy_data(read_query('labels.yaml'), 3000,"
                     + " readLines('labels-command.txt')); cat(sort(sapply(frame$visits, utf8ToInt)), frame$dummy_data)"))
         .endsWith((int) '≤' + " " + (int) '≥' + " TRUE TRUE");
+  }
+
+  @Test
+  void rPackageSendsTheLiteralsOfAScriptAsUtf8InThePosixLocale() throws Exception {
+    Files.writeString(
+        directory.resolve("literals.R"),
+        """
+        queries <- list(c("title: ü", "a: ≥"), list(title = "ü", levels = list(`ö` = c("≥", "a"))))
+        for (query in queries) cat(utf8ToInt(enc2utf8(ruvale:::format_query(query))), "")
+        """);
+
+    assertThat(runProgram("env", "LC_ALL=POSIX", "Rscript", "literals.R"))
+        .endsWith(
+            ("title: ü\na: ≥" + "{\"title\":\"ü\",\"levels\":{\"ö\":[\"≥\",\"a\"]}}")
+                .codePoints()
+                .mapToObj(Integer::toString)
+                .collect(Collectors.joining(" ")));
   }
 
   private static void checkEveryClient(ClientCheck check) throws Exception {

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -85,7 +86,10 @@ public final class SharedIdentityCounts {
     }
   }
 
-  /** Returns their {@link Entry#identityKey}s. A site that numbers each visit has none. */
+  /**
+   * Returns their {@link Entry#identityKey}s. At a site that numbers each visit, only two sexes
+   * show that the numbers are not one patient's.
+   */
   public LongSet findSharedIdentities() {
     int[] bucketCounts = new int[identityKeys.size() / 2 + 1];
     identityKeys.forEach((long key) -> bucketCounts[Math.floorMod(key, bucketCounts.length)]++);
@@ -122,7 +126,23 @@ public final class SharedIdentityCounts {
     boolean numbersEachVisit =
         renumberedCount > 10 + 0.8 * repeatedCount
             && renumberedCount >= MIN_RENUMBERED_SHARE * sampledCount;
-    return numbersEachVisit ? LongSet.of() : sharedKeys;
+    if (numbersEachVisit) {
+      sharedKeys.removeIf((long key) -> !hasTwoSexes(groups.get(key)));
+    }
+    return sharedKeys;
+  }
+
+  private static boolean hasTwoSexes(LongArrayList rows) {
+    int[] sexCounts = countSexes(rows);
+    int knownCount = Arrays.stream(sexCounts).sum();
+    return knownCount >= MIN_PATIENT_IDS && Ints.max(sexCounts) < MIN_CONSISTENT_SHARE * knownCount;
+  }
+
+  /** Returns the row count of each known sex. */
+  private static int[] countSexes(LongArrayList rows) {
+    int[] sexCounts = new int[4];
+    rows.forEach((long row) -> sexCounts[(int) (row & SEX_MASK)]++);
+    return Arrays.copyOfRange(sexCounts, 1, sexCounts.length);
   }
 
   /**
@@ -135,11 +155,9 @@ public final class SharedIdentityCounts {
     if (addressCount >= (hasBirthYear ? 0.9 * patientIdCount : MIN_ADDRESS_COUNT)) {
       return false;
     }
-    int[] sexCounts = new int[4];
-    rows.forEach((long row) -> sexCounts[(int) (row & SEX_MASK)]++);
     long consistentRowCount =
         Math.min(
-            Ints.max(sexCounts[1], sexCounts[2], sexCounts[3]),
+            Ints.max(countSexes(rows)),
             rows.longStream().filter(row -> (row & ADDRESS_MASK) != 0).count());
     return consistentRowCount < MIN_CONSISTENT_SHARE * rows.size()
         || addressCount >= Math.max(MIN_ADDRESS_COUNT, patientIdCount / 3);

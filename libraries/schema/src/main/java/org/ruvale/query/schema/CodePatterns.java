@@ -37,6 +37,9 @@ public final class CodePatterns {
 
   private static final int DIAGNOSIS_CATEGORY_LENGTH = 3;
 
+  private static final String ONE_CODE_OR_RANGE =
+      "'%s' can be one code or a range; write the code as '%s', or list the range's prefixes";
+
   private CodePatterns() {}
 
   /**
@@ -45,6 +48,26 @@ public final class CodePatterns {
    * @throws IllegalArgumentException if the pattern is malformed or ambiguous
    */
   public static CodeRange parsePattern(String pattern, String column) {
+    CodeRange range = parseNotation(pattern, column);
+    if (isDiagnosis(column)) {
+      checkUnmarked(range.first());
+      checkUnmarked(range.last());
+    }
+    return range;
+  }
+
+  private static void checkUnmarked(String prefix) {
+    String dottedPrefix = prefix.replaceFirst("^...", "$0.");
+    DiagnosisMarker.findMarker(dottedPrefix)
+        .ifPresent(marker -> {
+          throw new IllegalArgumentException(
+              "no site stores '%s', since its last letters are an ICD-10-GM marker; write '%s'"
+                  .formatted(prefix, marker.code()));
+        });
+  }
+
+  /** As {@link #parsePattern}, but also accepts a pattern that no code of the column can match. */
+  static CodeRange parseNotation(String pattern, String column) {
     String trimmed = DASH.replaceFrom(CharMatcher.whitespace().trimFrom(pattern), '-');
     String typed = WILDCARD.matcher(trimmed).replaceAll("");
     String text = OPS_CHAPTER.matcher(typed).replaceAll("$1");
@@ -58,17 +81,35 @@ public final class CodePatterns {
     boolean isAbbreviated = last.length() <= 2 && first.length() >= last.length() + 2;
     checkArgument(
         ends.size() == 1 || !isNumeric || (!column.equals("medications") && !isAbbreviated),
-        "'%s' can be one code or a range; write the code as '%s', or list the range's prefixes",
+        ONE_CODE_OR_RANGE,
         pattern,
         first + last);
     checkArgument(
         !canReplaceSuffix(first, last, column, UNPUNCTUATED_END.matcher(typed).matches()),
         "the end of '%s' can be a prefix or an abbreviation; write both ends in full",
         pattern);
+    checkArgument(
+        ends.size() == 1 || !canBeOneCode(first, last, column),
+        ONE_CODE_OR_RANGE,
+        pattern,
+        first + last);
     var range = new CodeRange(first, last);
     checkArgument(
         !OPS_CHAPTER.matcher(range.toString()).find(), "write both ends of '%s' in full", pattern);
     return range;
+  }
+
+  /**
+   * Returns whether {@code last} can be a modifier, as in 27447-RT, or the rest of a drug's code,
+   * as in A10-BA02: all ATC codes have their digits at the same positions.
+   */
+  private static boolean canBeOneCode(String first, String last, String column) {
+    return (last.length() <= 2 && first.length() > DIAGNOSIS_CATEGORY_LENGTH)
+        || (column.equals("medications")
+            && IntStream.range(0, Math.min(first.length(), last.length()))
+                .anyMatch(index ->
+                    Character.isDigit(first.charAt(index))
+                        != Character.isDigit(last.charAt(index))));
   }
 
   /** Returns whether {@code last} can mean the last characters of {@code first}, as in C09A-D. */

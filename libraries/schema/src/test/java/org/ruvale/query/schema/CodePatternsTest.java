@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.ruvale.query.schema.CodePatterns.parsePattern;
 
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,6 +35,10 @@ class CodePatternsTest {
     "diagnoses, T36.0X1A, T360X1A",
     "diagnoses, I20.1-I25, I201-I25",
     "diagnoses, A00-B, A00-B",
+    "diagnoses, I10.Z, I10Z",
+    "diagnoses, M06.9A, M069A",
+    "diagnoses, M79.6H, M796H",
+    "medications, A10A, A10A",
     "medications, A10BA-A11, A10BA-A11",
     "procedures, 5-820-5-83, 5820-583",
     "medications, L01X, L01X",
@@ -68,6 +75,17 @@ class CodePatternsTest {
     "diagnoses, *, letters and digits",
     "procedures, 5-820.x, wildcard",
     "procedures, 5-82x, wildcard",
+    "procedures, 27447-RT, one code or a range",
+    "procedures, J1885-JW, one code or a range",
+    "procedures, 0001U-QW, one code or a range",
+    "procedures, 5-820.00-R, one code or a range",
+    "procedures, 81.54-RT, one code or a range",
+    "diagnoses, I50.9-R, one code or a range",
+    "medications, A10-BA02, one code or a range",
+    "diagnoses, M79.6G, write 'M796'",
+    "principal_diagnosis, I10G, write 'I10'",
+    "diagnoses, I50.0G-I50.9, write 'I500'",
+    "diagnoses, I50.9V, marker",
     "procedures, 4548-4, one code or a range",
     "medications, A10x, wildcard",
     "medications, 0002-3227, one code or a range",
@@ -77,6 +95,13 @@ class CodePatternsTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> parsePattern(pattern, column))
         .withMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void networkCodeListMayHaveDrugCodesThatLookLikeMarkedDiagnoses() {
+    var lists = Map.of("drugs", List.of("N06A", "L01G", "V03V"));
+    assertThat(new DataDictionary(DataDictionary.DEFAULT.columns(), lists).codeLists())
+        .isEqualTo(lists);
   }
 
   /** Workers compile the normalized form, so they would refuse or misread a valid query. */

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -484,10 +485,13 @@ public final class BatchCommitter {
     EpochSchedule schedule = new EpochSchedule(network.get(), control.getState());
     List<Long> sequences = new ArrayList<>(schedule.getStatus(site).getDeferredSequencesList());
     if (hasSchedule()) {
-      // These may still be deferred. A batch of withdrawals alone may be this file's own.
+      // These may still be deferred; withdrawals alone only with a batch that they require.
       for (var stored : log.listBatches(schedule.getPublished(site).getRowCount(), endRow)) {
         ControlBatch entry = stored.entry();
-        if (!entry.getHasOnlyWithdrawals() && !schedule.isAcknowledged(site, entry.getSequence())) {
+        boolean isDeferrable =
+            !entry.getHasOnlyWithdrawals()
+                || !Collections.disjoint(sequences, entry.getRequiredSequencesList());
+        if (isDeferrable && !schedule.isAcknowledged(site, entry.getSequence())) {
           sequences.add(entry.getSequence());
         }
       }

@@ -6,10 +6,11 @@ import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.ruvale.query.schema.CodeRange;
+import org.ruvale.query.schema.DiagnosisMarker;
 
 /** Splits a cell into normalized codes. */
 public final class CodeListParser {
@@ -39,17 +40,7 @@ public final class CodeListParser {
 
   private static final Pattern UNCONFIRMED_MARKER = Pattern.compile("[AVZ][LRB]?");
 
-  /** A normalized ICD-10-GM code, which has at most 4 digits, with a marker of its certainty. */
-  private static final Pattern MARKED_DIAGNOSIS =
-      Pattern.compile("(?<code>[A-Z]\\d{2,4})[LRB]?(?<certainty>[AGVZ])[LRB]?");
-
-  /** The normalized ICD-10-CM codes that have that form too. */
-  private static final Pattern LETTERED_DIAGNOSIS =
-      Pattern.compile(
-          "(C8[1-8]\\d?|D75|E11|E88|F32|G35|L033[12]|M0[568]\\d?|N0[0-7]|R108|Z368|Z84|Z854)A|C(84|9[1236])[AZ]");
-
-  /** A letter directly after the dot is an ICD-10-CM subcategory; a marker never follows a dot. */
-  private static final Pattern LETTERED_SUBCATEGORY = Pattern.compile("(?i)[A-Z]\\d\\d\\.[AZ]");
+  private static final Pattern LEADING_SEPARATOR = Pattern.compile("\\s*[|;,]");
 
   /** The OPS code 5-820.00 without its hyphen. An exported float has only one zero. */
   private static final Pattern OPS_CODE_WITH_ZEROS = Pattern.compile("\\d{4}\\.00");
@@ -57,6 +48,10 @@ public final class CodeListParser {
   private static final String UNCONFIRMED_CAUSE =
       "A, V and Z mark an excluded, suspected or former diagnosis, which queries would count as"
           + " present; leave out the code or the letter";
+
+  private static final String MISSING_PRINCIPAL_CAUSE =
+      "the first entry is missing, so queries would take the next code as the principal diagnosis;"
+          + " if it is, remove the missing entry, and otherwise put R69 (unknown cause) there";
 
   private CodeListParser() {}
 
@@ -67,12 +62,16 @@ public final class CodeListParser {
    */
   public static List<String> parseDiagnoses(String cell) {
     List<String> codes = new ArrayList<>();
+    boolean isFirstMissing = LEADING_SEPARATOR.matcher(cell).lookingAt();
     for (String entry : ENTRIES.split(cell)) {
       int firstIndex = codes.size();
       for (String part : DIAGNOSIS_PARTS.split(entry)) {
         if (DIAGNOSIS.matcher(part).matches() && !DIAGNOSIS_RANGE.matcher(part).matches()) {
+          checkArgument(!isFirstMissing, MISSING_PRINCIPAL_CAUSE);
           codes.add(removeAttachedMarker(part));
-        } else if (!NullMarkers.isNull(part)) {
+        } else if (NullMarkers.isNull(part)) {
+          isFirstMissing |= codes.isEmpty();
+        } else {
           checkArgument(!UNCONFIRMED_MARKER.matcher(part).matches(), UNCONFIRMED_CAUSE);
           checkArgument(
               codes.size() > firstIndex && CONFIRMED_MARKERS.contains(part),
@@ -115,15 +114,9 @@ public final class CodeListParser {
   }
 
   private static String removeAttachedMarker(String text) {
-    String code = CodeRange.normalizeCode(text);
-    Matcher marked = MARKED_DIAGNOSIS.matcher(code);
-    if (!marked.matches()
-        || LETTERED_SUBCATEGORY.matcher(text).matches()
-        || LETTERED_DIAGNOSIS.matcher(code).matches()) {
-      return code;
-    }
-    checkArgument(marked.group("certainty").equals("G"), UNCONFIRMED_CAUSE);
-    return marked.group("code");
+    Optional<DiagnosisMarker> marker = DiagnosisMarker.findMarker(text);
+    checkArgument(marker.map(DiagnosisMarker::isConfirmed).orElse(true), UNCONFIRMED_CAUSE);
+    return marker.map(DiagnosisMarker::code).orElseGet(() -> CodeRange.normalizeCode(text));
   }
 
   private static String removeZeroFraction(String code) {

@@ -140,6 +140,9 @@ class FileFormatsTest {
           diagnoses! C50.9 VL! suspected
           diagnoses! I50.9V! suspected
           diagnoses! I10z! former
+          diagnoses! NA|E11.9|NA! principal diagnosis
+          diagnoses! |E11.9! principal diagnosis
+          diagnoses! NULL, E11.9! principal diagnosis
           diagnoses! I50.9A! excluded
           diagnoses! S72.01VR! suspected
           medications! A10/B01! letters and digits

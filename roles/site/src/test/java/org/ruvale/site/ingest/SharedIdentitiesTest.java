@@ -99,6 +99,30 @@ class SharedIdentitiesTest {
   }
 
   @Test
+  void siteThatNumbersEachVisitDropsOnlyAnIdentityWithTwoSexes() throws Exception {
+    ingestRows(0, 1000, row -> "p" + row + "," + createNames(row) + ",1950-03-04,,,");
+    ingestRows(1000, 1100, row -> "p" + row + "," + createNames(row - 1000) + ",1950-03-04,,,");
+    ingestRows(
+        2000,
+        2040,
+        row -> "p" + row + ",Vera,Lind,1975-05-19," + (row % 10 == 0 ? "male" : "female") + ",,");
+    ingestRows(
+        3000,
+        3150,
+        row ->
+            "p"
+                + row
+                + ",Notfall,Aufnahme,1970-07-09,"
+                + (row % 2 == 0 ? "male" : "female")
+                + ",,");
+
+    assertThat(readEncodedFamilyNames().values())
+        .doesNotContain("Aufnahme")
+        .filteredOn(String::isEmpty)
+        .hasSize(150);
+  }
+
+  @Test
   void renumberedPatientIsEncodedDespiteTheSampleOfItsEarlierRows() throws Exception {
     ingestRows(0, 40, row -> "p" + row + ",Vera,Lind,1975-05-19,,,");
     NameCounts.Builder sample = NameCounts.builder(40);

@@ -1,0 +1,13 @@
+# Second registrations switched off the search for default identities
+
+**Found by** the independent test of the clients.
+
+**Symptom.** At a registry where 6% of the patients had a second number, 150 unidentified patients were one person.
+
+**Cause.** A site that seemed to [number each visit](bug-namesakes-hide-default-identity.md) had no default identity at all.
+
+**Fix.** There, an identity still counts as a default if 32 of its rows have a sex and none has 80% of those.
+
+**Test.** `SharedIdentitiesTest.siteThatNumbersEachVisitDropsOnlyAnIdentityWithTwoSexes`.
+
+**Cost.** None. With one sex or none, such rows equal those of a frequent patient, and stay one person.
