@@ -106,14 +106,12 @@ final class NetworkCommand {
     authority.open().retireAuthority();
   }
 
-  @Command(name = "revoke", description = "Revoke a certificate.")
+  @Command(name = "revoke", description = "Revoke a certificate, and all others of its key.")
   void revokeCertificate(
       @Mixin AuthorityOption authority,
       @Parameters(paramLabel = "CERTIFICATE") Path certificateFile)
       throws IOException {
-    authority
-        .open()
-        .editNetwork(editor -> editor.revokeCertificate(PemFiles.readCertificate(certificateFile)));
+    authority.open().revokeKey(PemFiles.readCertificate(certificateFile));
   }
 
   @Command(name = "remove", description = "Remove a node; its certificates are revoked.")

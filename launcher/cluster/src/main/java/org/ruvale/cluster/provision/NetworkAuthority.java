@@ -1,5 +1,8 @@
 package org.ruvale.cluster.provision;
 
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.security.PublicKey;
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
@@ -46,6 +49,7 @@ public record NetworkAuthority(Path directory) {
   public NetworkConfig admitMembers(List<MembershipRequest> requests, Duration validity)
       throws IOException {
     CertificateAuthority authority = openCertificateAuthority(readNetwork());
+    Set<PublicKey> revokedKeys = listRevokedKeys(readNetwork());
     Map<String, String> certificates = new LinkedHashMap<>();
     for (MembershipRequest request : requests) {
       if (request.formatVersion() != MembershipRequest.FORMAT_VERSION) {
@@ -55,7 +59,14 @@ public record NetworkAuthority(Path directory) {
       if (request.role() == Role.ADMIN && readNetwork().findNode(request.name()).isPresent()) {
         throw new ConfigException("administrator " + request.name() + " has the name of a node");
       }
-      if (certificates.put(request.name(), authority.issueCertificate(request, validity)) != null) {
+      String certificate = authority.issueCertificate(request, validity);
+      if (revokedKeys.contains(PemFiles.parseCertificate(certificate).getPublicKey())) {
+        throw new ConfigException(
+            ("the request of %s has the key of a revoked certificate or a removed node, so no member was admitted."
+                    + " Delete that request from the file, or replace it with one for a new key")
+                .formatted(request.name()));
+      }
+      if (certificates.put(request.name(), certificate) != null) {
         throw new ConfigException("two requests have the name " + request.name());
       }
     }
@@ -102,6 +113,17 @@ public record NetworkAuthority(Path directory) {
     return next;
   }
 
+  /** Revokes all certificates of the key of {@code certificate}, since {@code issued} is public. */
+  public void revokeKey(X509Certificate certificate) throws IOException {
+    List<X509Certificate> issued = listIssuedCertificates();
+    editNetwork(editor -> {
+      editor.revokeCertificate(certificate);
+      issued.stream()
+          .filter(other -> other.getPublicKey().equals(certificate.getPublicKey()))
+          .forEach(editor::revokeCertificate);
+    });
+  }
+
   /** Creates a new CA key, which the description trusts beside the old one. */
   public void rotateAuthority() throws IOException {
     String suffix = UUID.randomUUID().toString();
@@ -138,17 +160,32 @@ public record NetworkAuthority(Path directory) {
    */
   private void revokeRemovedNodes(NetworkEditor editor, NetworkConfig current) throws IOException {
     NetworkConfig next = editor.build();
-    for (Path file : MoreFiles.listFiles(Files.createDirectories(getIssuedDirectory()))) {
-      if (MoreFiles.getFileExtension(file).equals("pem")) {
-        X509Certificate certificate = PemFiles.readCertificate(file);
-        Principal member = Principal.fromCertificate(certificate);
-        if (member.role() != Role.ADMIN
-            && (current.findNode(member.name()).isEmpty()
-                || next.findNode(member.name()).isEmpty())) {
-          editor.revokeCertificate(certificate);
-        }
+    for (X509Certificate certificate : listIssuedCertificates()) {
+      if (isOfRemovedNode(certificate, current) || isOfRemovedNode(certificate, next)) {
+        editor.revokeCertificate(certificate);
       }
     }
+  }
+
+  /** Includes the keys of nodes that an earlier release removed without a revocation. */
+  private Set<PublicKey> listRevokedKeys(NetworkConfig network) throws IOException {
+    return listIssuedCertificates().stream()
+        .filter(
+            certificate -> network.isRevoked(certificate) || isOfRemovedNode(certificate, network))
+        .map(X509Certificate::getPublicKey)
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean isOfRemovedNode(X509Certificate certificate, NetworkConfig network) {
+    Principal member = Principal.fromCertificate(certificate);
+    return member.role() != Role.ADMIN && network.findNode(member.name()).isEmpty();
+  }
+
+  private List<X509Certificate> listIssuedCertificates() throws IOException {
+    return MoreFiles.listFiles(Files.createDirectories(getIssuedDirectory())).stream()
+        .filter(file -> MoreFiles.getFileExtension(file).equals("pem"))
+        .map(PemFiles::readCertificate)
+        .toList();
   }
 
   private NetworkConfig readNetwork() {

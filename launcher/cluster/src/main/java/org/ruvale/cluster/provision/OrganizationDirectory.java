@@ -1,5 +1,6 @@
 package org.ruvale.cluster.provision;
 
+import org.ruvale.protocol.security.PemFiles;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -81,7 +82,7 @@ public record OrganizationDirectory(Path path) {
 
   /**
    * Returns the file that requests new certificates for all admitted nodes, with new keys, and the
-   * administrator.
+   * administrator, unless the installed description revokes that one's certificate.
    */
   public Path requestRenewals() throws IOException {
     NetworkConfig network = NetworkConfig.read(path.resolve(Profiles.NETWORK_FILE));
@@ -92,7 +93,11 @@ public record OrganizationDirectory(Path path) {
         requests.add(node.requestRenewal());
       }
     }
-    findAdminRequest().ifPresent(requests::add);
+    Path adminCertificate = getProfileDirectory().resolve(NodeDirectory.CERTIFICATE_FILE);
+    if (Files.notExists(adminCertificate)
+        || !network.isRevoked(PemFiles.readCertificate(adminCertificate))) {
+      findAdminRequest().ifPresent(requests::add);
+    }
     return writeRequests(requests);
   }
 

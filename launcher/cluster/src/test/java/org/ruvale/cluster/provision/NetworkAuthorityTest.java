@@ -1,5 +1,6 @@
 package org.ruvale.cluster.provision;
 
+import org.ruvale.protocol.security.PemFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -105,12 +106,40 @@ class NetworkAuthorityTest {
     X509Certificate removedCertificate = loadIdentity("north").getCertificate();
     Path requestFile = directory.resolve("north/north-1/request.yaml");
     authority.editNetwork(editor -> editor.removeNode("north-1"));
-    admitRequests(requestFile);
+    assertThatThrownBy(() -> admitRequests(requestFile))
+        .hasMessageContaining("north-1 has the key of a revoked certificate");
+    authority.admitMembers(
+        List.of(new NodeDirectory(requestFile.getParent()).requestRenewal()),
+        CertificateAuthority.DEFAULT_VALIDITY);
     installIssuedFiles();
 
     checkTrust(loadIdentity("mixing"), loadIdentity("north").getCertificate());
     assertThatThrownBy(() -> checkTrust(loadIdentity("mixing"), removedCertificate))
         .isInstanceOf(CertificateException.class);
+  }
+
+  @Test
+  void keyOfARevokedAdministratorHasNoValidCertificateAndGetsNoNewOne() throws Exception {
+    var portal = new OrganizationDirectory(directory.resolve("portal"));
+    Path certificateFile = authority.getIssuedDirectory().resolve("ada.pem");
+    admitRequests(portal.prepareMembers("portal", List.of(), "ada"));
+    X509Certificate firstCertificate = PemFiles.readCertificate(certificateFile);
+    admitRequests(portal.requestRenewals());
+    installIssuedFiles();
+    X509Certificate renewedCertificate = PemFiles.readCertificate(certificateFile);
+    checkTrust(loadIdentity("log"), firstCertificate);
+
+    authority.revokeKey(renewedCertificate);
+
+    assertThatThrownBy(() -> admitRequests(portal.requestRenewals()))
+        .hasMessageContaining("ada has the key of a revoked certificate");
+    installIssuedFiles();
+    admitRequests(portal.requestRenewals());
+    assertThat(PemFiles.readCertificate(certificateFile)).isEqualTo(renewedCertificate);
+    for (X509Certificate certificate : List.of(firstCertificate, renewedCertificate)) {
+      assertThatThrownBy(() -> checkTrust(loadIdentity("log"), certificate))
+          .isInstanceOf(CertificateException.class);
+    }
   }
 
   @Test

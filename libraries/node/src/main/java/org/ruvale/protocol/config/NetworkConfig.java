@@ -1,5 +1,6 @@
 package org.ruvale.protocol.config;
 
+import java.security.cert.X509Certificate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
@@ -141,5 +142,9 @@ public record NetworkConfig(
   /** Returns {@code defaults} with the fields replaced that the network sets for {@code role}. */
   public <T extends Record> T getSettings(Role role, T defaults) {
     return ConfigFiles.applyOverrides(defaults, settings.get(role.getLabel()));
+  }
+
+  public boolean isRevoked(X509Certificate certificate) {
+    return revokedCertificates.contains(certificate.getSerialNumber().toString(16));
   }
 }

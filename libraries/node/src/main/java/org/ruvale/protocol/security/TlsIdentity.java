@@ -161,7 +161,7 @@ public final class TlsIdentity {
   }
 
   public boolean isRevoked(X509Certificate peer) {
-    return network.get().revokedCertificates().contains(peer.getSerialNumber().toString(16));
+    return network.get().isRevoked(peer);
   }
 
   /** Returns whether the network description accepts {@code peer}. */
