@@ -20,6 +20,11 @@ public final class Problem {
 
   public static Problem fromError(ControlError error) {
     ErrorCode code = ErrorCode.fromError(error);
+    if (code == ErrorCode.FORBIDDEN) {
+      // Control refuses this node and not its client, which must fail over to another node.
+      return fromCode(
+          ErrorCode.UNAVAILABLE, "Control refuses this node's certificate: " + error.getMessage());
+    }
     ObjectNode document =
         JsonMapper.shared()
             .createObjectNode()
