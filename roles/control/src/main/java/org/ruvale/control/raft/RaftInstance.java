@@ -1,5 +1,6 @@
 package org.ruvale.control.raft;
 
+import java.util.Map;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
@@ -153,6 +154,10 @@ final class RaftInstance implements AutoCloseable {
     if (messageFilter.getFollowerTerm() > getInfo().getCurrentTerm()) {
       raiseTerm(messageFilter.getFollowerTerm());
     }
+  }
+
+  Map<RaftPeerId, String> getPeerAddresses() {
+    return messageFilter.getPeerAddresses();
   }
 
   void verifySnapshot() throws IOException {

@@ -192,7 +192,7 @@ public final class RaftMember implements AutoCloseable {
           recovery.advanceRecovery();
           restartIfStalled(current, recovery);
           restartIfCorrupt(current, recovery);
-          if ((options.acceptedPeers().hasRevokedCertificate() || hasMovedMember(addresses))
+          if ((options.acceptedPeers().hasRevokedCertificate() || hasMovedMember(current, addresses))
               && recovery.canRejoin()) {
             LOG.warn(
                 "Restarting the Raft server to close the links of a revoked, removed or moved member");
@@ -252,9 +252,11 @@ public final class RaftMember implements AutoCloseable {
   /**
    * Ratis keeps the first address of each member, which {@code addresses} records, until it stops.
    */
-  private boolean hasMovedMember(Map<RaftPeerId, String> addresses) {
+  private boolean hasMovedMember(RaftInstance current, Map<RaftPeerId, String> addresses) {
     List<RaftPeer> members = options.members().get();
     members.forEach(member -> addresses.putIfAbsent(member.getId(), member.getAddress()));
+    // The stored configurations also name removed members, which can return at another address.
+    current.getPeerAddresses().forEach(addresses::putIfAbsent);
     return members.stream()
         .anyMatch(member -> !member.getAddress().equals(addresses.get(member.getId())));
   }

@@ -1,5 +1,8 @@
 package org.ruvale.control.raft;
 
+import org.apache.ratis.protocol.RaftPeer;
+import com.google.common.collect.Iterables;
+import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.reflect.Reflection;
@@ -52,6 +55,7 @@ final class RaftMessageFilter {
   private final RaftDirectory directory;
   private final Predicate<String> isMember;
   private final Map<RaftPeerId, Appender> appenders = new ConcurrentHashMap<>();
+  private final Map<RaftPeerId, String> peerAddresses = new ConcurrentHashMap<>();
   private final AtomicLong fenceTerm = new AtomicLong();
   private final AtomicLong followerTerm = new AtomicLong();
   private long downloadIndex;
@@ -73,6 +77,11 @@ final class RaftMessageFilter {
   /** Returns the highest term with which a follower has refused this member as its leader. */
   long getFollowerTerm() {
     return followerTerm.get();
+  }
+
+  /** Returns the first address of each peer that Ratis has added, also from its stored log. */
+  Map<RaftPeerId, String> getPeerAddresses() {
+    return Map.copyOf(peerAddresses);
   }
 
   Optional<RecoveryFloor> findFloor() {
@@ -199,6 +208,11 @@ final class RaftMessageFilter {
       Object target, Method method, Object @Nullable [] arguments, AppendSequencer sequencer)
       throws Throwable {
     Object request = arguments == null ? null : arguments[0];
+    if (method.getName().equals("addRaftPeers") && request instanceof Collection<?> peers) {
+      for (RaftPeer peer : Iterables.filter(peers, RaftPeer.class)) {
+        peerAddresses.putIfAbsent(peer.getId(), peer.getAddress());
+      }
+    }
     if (request instanceof AppendEntriesRequestProto append) {
       checkSender(append.getServerRequest());
       CompletableFuture<?> reply = sequencer.appendEntries(append);

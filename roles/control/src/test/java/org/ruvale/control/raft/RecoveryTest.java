@@ -474,6 +474,26 @@ class RecoveryTest {
   }
 
   @Test
+  void removedMemberReturnsAtAnotherAddressAfterTheOthersHaveRestarted() {
+    startWithFirstKey();
+    group.stopMembers(ALL);
+    group.peers.remove(ALL.length - 1);
+    // The stored configuration still has the previous address of "e".
+    group.startMembers("a", "b", "c", "d");
+    group.commitKey("second");
+    RaftTestGroup.waitUntil(
+        "e is removed",
+        () ->
+            List.of("a", "b", "c", "d")
+                .equals(group.getMember("a").getStatusDetails().get("members")));
+
+    group.addPeers("e");
+    group.startMembers("e");
+
+    assertThat(group.readKeysAfter("later", "e")).containsExactly("first", "later", "second");
+  }
+
+  @Test
   void leaderWithACorruptSnapshotRepairsItselfAndItsFollowerKeepsItsDisk() throws Exception {
     group.settings = new ControlSettings(200, 300, 20, 2048, 60, 10, 90);
     startWithFirstKey();
