@@ -131,16 +131,17 @@ public final class ControlNode implements RoleServer {
           .setPeriodEpsilonCap(privacy.periodEpsilonCap().toString())
           .setPeriodMillis(Duration.ofDays(privacy.periodDays()).toMillis());
     }
-    if (request.hasExpire()) {
+    if (request.hasAdvanceRestore() || request.hasExpire()) {
       ControlSettings settings = getSettings();
       entry
           .setEpochRetentionMillis(TimeUnit.SECONDS.toMillis(settings.epochRetentionSeconds()))
           .setMaxRetainedEpochs(settings.maxRetainedEpochs());
-    }
-    if (request.hasAdvanceRestore() || request.hasExpire()) {
-      context.network().nodes().stream()
-          .map(NodeDescriptor::name)
-          .forEach(entry::addDescribedNodes);
+      for (NodeDescriptor node : context.network().nodes()) {
+        entry.addDescribedNodes(node.name());
+        if (node.role() == Role.SITE) {
+          entry.putSitesByDescribedReplica(node.name(), node.organization());
+        }
+      }
     }
     if (request.hasPinEpoch()) {
       entry.setMaxPinDays(getSettings().maxPinDays());

@@ -1,13 +1,11 @@
 package org.ruvale.cluster.provision;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.security.PublicKey;
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,8 +13,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import javax.security.auth.x500.X500Principal;
 import org.ruvale.protocol.config.ConfigException;
 import org.ruvale.protocol.config.ConfigFiles;

@@ -1,6 +1,5 @@
 package org.ruvale.cluster.provision;
 
-import org.ruvale.protocol.security.PemFiles;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,6 +18,7 @@ import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.file.AtomicFiles;
 import org.ruvale.protocol.security.OrganizationKeys;
+import org.ruvale.protocol.security.PemFiles;
 import org.ruvale.protocol.security.Principal;
 import tools.jackson.databind.JsonNode;
 

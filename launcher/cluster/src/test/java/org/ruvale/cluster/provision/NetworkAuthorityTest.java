@@ -1,6 +1,5 @@
 package org.ruvale.cluster.provision;
 
-import org.ruvale.protocol.security.PemFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -22,6 +21,7 @@ import org.ruvale.protocol.config.ConfigFiles;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
+import org.ruvale.protocol.security.PemFiles;
 import org.ruvale.protocol.security.TlsIdentity;
 
 /** Edits the description of a complete network, whose organizations share one directory. */

@@ -192,7 +192,8 @@ public final class RaftMember implements AutoCloseable {
           recovery.advanceRecovery();
           restartIfStalled(current, recovery);
           restartIfCorrupt(current, recovery);
-          if ((options.acceptedPeers().hasRevokedCertificate() || hasMovedMember(current, addresses))
+          if ((options.acceptedPeers().hasRevokedCertificate()
+                  || hasMovedMember(current, addresses))
               && recovery.canRejoin()) {
             LOG.warn(
                 "Restarting the Raft server to close the links of a revoked, removed or moved member");

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.ruvale.protocol.control.ControlDigests;
 import org.ruvale.protocol.control.EpochSchedule;
@@ -25,6 +26,12 @@ record Epochs(Transaction transaction) {
   private static final int MAX_LAYOUT_BYTES = 1 << 20;
   private static final String WINDOW_START_KEY = "epoch-window-start";
   private static final String INDEX_KEY = "epoch-index";
+
+  /**
+   * Epochs that expired since the last publication. Control expires epochs as soon as it starts on
+   * a backup, before a restore has recovered their later pins.
+   */
+  private static final String EXPIRED_PREFIX = "expired-epoch/";
 
   /** Returns the latest epoch and the numbers of the retained ones. */
   ControlUpdate getIndex() {
@@ -95,6 +102,7 @@ record Epochs(Transaction transaction) {
     builder.setContentDigest(ControlDigests.hashEpochContent(builder.build()));
     ControlEpoch epoch = builder.setPublishedAtMillis(timeMillis).build();
     transaction.putMessage(formatKey(epoch.getNumber()), epoch);
+    removeExpiredEpochs();
     putIndex(index.toBuilder().setLatestEpoch(epoch).addRetainedEpochs(epoch.getNumber()).build());
     return epoch;
   }
@@ -142,6 +150,10 @@ record Epochs(Transaction transaction) {
 
   /** Moves the retention window, deletes unpinned epochs before it, and reports any change. */
   boolean expireEpochs(ControlLogEntry entry, Set<Long> pinnedEpochs) {
+    boolean isReversible = entry.getFormatVersion() >= ProjectCopies.FIRST_FORMAT_VERSION;
+    if (isReversible && new Restore(transaction).isCollecting()) {
+      return false;
+    }
     ControlUpdate index = getIndex();
     long latest = index.getLatestEpoch().getNumber();
     long oldStart = getWindowStart();
@@ -158,6 +170,9 @@ record Epochs(Transaction transaction) {
       if (number >= start || pinnedEpochs.contains(number)) {
         retained.addRetainedEpochs(number);
       } else {
+        if (isReversible) {
+          transaction.putMessage(formatExpiredKey(number), getEpoch(number));
+        }
         transaction.deleteMessage(formatKey(number));
       }
     }
@@ -166,6 +181,31 @@ record Epochs(Transaction transaction) {
       putIndex(retained.build());
     }
     return deleted || start > oldStart;
+  }
+
+  /** Retains the epochs that expired since the last publication, outside the retention window. */
+  void reinstateExpiredEpochs() {
+    List<ControlEpoch> expired = removeExpiredEpochs();
+    if (expired.isEmpty()) {
+      return;
+    }
+    ControlUpdate index = getIndex();
+    Set<Long> retained = new TreeSet<>(index.getRetainedEpochsList());
+    for (ControlEpoch epoch : expired) {
+      transaction.putMessage(formatKey(epoch.getNumber()), epoch);
+      retained.add(epoch.getNumber());
+    }
+    putIndex(index.toBuilder().clearRetainedEpochs().addAllRetainedEpochs(retained).build());
+  }
+
+  private List<ControlEpoch> removeExpiredEpochs() {
+    List<ControlEpoch> expired = transaction.scanMessages(EXPIRED_PREFIX, ControlEpoch.parser());
+    expired.forEach(epoch -> transaction.deleteMessage(formatExpiredKey(epoch.getNumber())));
+    return expired;
+  }
+
+  private static String formatExpiredKey(long number) {
+    return EXPIRED_PREFIX + Transaction.formatAscending(number);
   }
 
   private void checkAcknowledgedBatches(ControlEpoch previous, ControlEpoch proposal) {

@@ -47,6 +47,11 @@ record Restore(Transaction transaction) {
     }
   }
 
+  /** Returns whether a node may still report a pin that the backup lacks. */
+  boolean isCollecting() {
+    return getRestore().getPhase() == Phase.COLLECTING;
+  }
+
   /** Returns the lowest number that a new epoch may have. */
   long getMinEpochNumber() {
     return getRestore().getHighestEpoch() + 1;
@@ -59,6 +64,7 @@ record Restore(Transaction transaction) {
       case COLLECTING -> {
         // A backup may have been taken during an earlier restore, whose reports are outdated.
         refundReservations(entry.getTimeMillis());
+        new Epochs(transaction).reinstateExpiredEpochs();
         boolean repeated = restore.getPhase() != Phase.FINISHED;
         putRestore(
             ControlRestore.newBuilder()
@@ -101,6 +107,11 @@ record Restore(Transaction transaction) {
                                     ControlWatermark::getSite, ControlWatermark::getBatchCount)))
                 .setBudgetsExhausted(request.getExhaustBudgets()),
             logIndex);
+        // Only a recovered pin proves that the shufflers still have a reinstated epoch.
+        // Entries of earlier releases lack the retention settings.
+        if (entry.getMaxRetainedEpochs() > 0) {
+          new Ledger(transaction).expireEntries(entry);
+        }
       }
       case FINISHED, UNRECOGNIZED -> {
         Checks.checkRequest(
@@ -201,7 +212,7 @@ record Restore(Transaction transaction) {
     if (!missing.isEmpty()) {
       throw new ControlException(
           ErrorCode.SITE_UNAVAILABLE,
-          "Control was restored without a replica of %s, so it may lack a denial, and epoch %d batches that were published. List the other sites under `sites`, or wait until the skipped replicas are reset or removed, and an epoch has all their batches"
+          "Control was restored without a replica of %s, so it may lack a denial, and epoch %d batches that were published. List the other sites under `sites`, or wait until the skipped replicas are reset, or removed and their replacements run, and an epoch has all their batches"
               .formatted(String.join(", ", missing), epoch.getNumber()),
           missing);
     }
@@ -269,7 +280,8 @@ record Restore(Transaction transaction) {
 
   /**
    * Stops waiting for the skipped replicas that the description no longer has, and returns whether
-   * there were any. Entries of earlier releases name no nodes.
+   * there were any. Their sites' unreported replicas are awaited instead, since these may start
+   * from a backup of a removed one. Entries of earlier releases name no nodes.
    */
   boolean dropRemovedReplicas(ControlLogEntry entry, long logIndex) {
     List<String> removed =
@@ -279,8 +291,27 @@ record Restore(Transaction transaction) {
                     && !entry.getDescribedNodesList().contains(replica))
             .sorted()
             .toList();
-    removed.forEach(replica -> recordLateReport(getRestore(), replica, logIndex));
+    removed.forEach(replica -> replaceMissingReplica(replica, entry, logIndex));
     return !removed.isEmpty();
+  }
+
+  private void replaceMissingReplica(String removed, ControlLogEntry entry, long logIndex) {
+    ControlRestore restore = getRestore();
+    String site = restore.getSitesByMissingReplicaOrThrow(removed);
+    ControlRestore.Builder next =
+        restore.toBuilder()
+            .removeSitesByMissingReplica(removed)
+            .putLateBatchCounts(site, new BatchLog(transaction).getHead(site).getBatchCount());
+    for (String replica : entry.getDescribedNodesList()) {
+      if (site.equals(entry.getSitesByDescribedReplicaMap().get(replica))
+          && !restore.getReportedNodesList().contains(replica)) {
+        next.putSitesByMissingReplica(replica, site);
+        if (!restore.getSkippedNodesList().contains(replica)) {
+          next.addSkippedNodes(replica);
+        }
+      }
+    }
+    putRestore(next, logIndex);
   }
 
   private void recordLateReport(ControlRestore restore, String node, long logIndex) {

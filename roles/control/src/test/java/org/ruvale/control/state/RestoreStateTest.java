@@ -9,6 +9,7 @@ import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -427,6 +428,64 @@ class RestoreStateTest {
     driver.expireEntries();
 
     assertThat(admitQuery(createQuery("a").addSites("south")).hasRefusal()).isFalse();
+  }
+
+  @Test
+  void replacementsOfARemovedReplicaAreAwaitedWithTheirBatches() {
+    driver.commitBatch("south", 0, "in-backup");
+    driver.publishNextEpoch();
+    advancePhase(Phase.COLLECTING, false);
+    var report = createRequest().setReportRestore(ControlRestoreReport.getDefaultInstance());
+    driver.executeRequest("south-1", report.clone());
+    var advance =
+        ControlAdvanceRestore.newBuilder()
+            .setPhase(Phase.PUBLISHING)
+            .addSkippedNodes("south-2")
+            .putSitesByMissingReplica("south-2", "south");
+    driver.executeRequest(createRequest().setAdvanceRestore(advance));
+    advancePhase(Phase.FINISHED, false);
+    driver.sitesByDescribedReplica =
+        Map.of("south-1", "south", "south-3", "south", "west-1", "west");
+    driver.describedNodes = List.of("south-1", "south-3", "west-1");
+
+    driver.expireEntries();
+
+    assertThat(admitQuery(createQuery("a").addSites("south")).hasRefusal()).isTrue();
+    driver.commitBatch("south", 1, "withdrawal");
+    driver.executeRequest("south-3", report.clone());
+    assertThat(admitQuery(createQuery("a").addSites("south")).hasRefusal()).isTrue();
+    driver.publishNextEpoch();
+    assertThat(admitQuery(createQuery("a").addSites("south")).hasRefusal()).isFalse();
+  }
+
+  @Test
+  void recoversALaterPinOfAnEpochThatExpiredOnTheBackup() {
+    driver.publishEmptyEpoch();
+    driver.publishEmptyEpoch();
+    driver.timeMillis += Duration.ofHours(2).toMillis();
+    driver.expireEntries();
+    ControlProjectCopy.Builder pinned =
+        Restores.parseProjectCopy(driver.getNetwork().findRegister("project/study").orElseThrow())
+            .toBuilder()
+            .setPin(ControlEpochPin.newBuilder().setEpoch(1).setExpiresAtMillis(Long.MAX_VALUE))
+            .setPinChangedAtMillis(1);
+
+    advancePhase(Phase.COLLECTING, false);
+    driver.expireEntries();
+    // A shuffler that is reset before the pin is reported must keep the epoch's files.
+    assertThat(driver.getNetwork().retainedEpochs())
+        .map(epoch -> epoch.value())
+        .containsExactly(1L, 2L, 3L);
+    driver.executeRequest(
+        createRequest().setRecoverQuery(LedgerJournalEntry.newBuilder().setProject(pinned)));
+    finishRestore(false);
+
+    assertThat(driver.getNetwork().retainedEpochs())
+        .map(epoch -> epoch.value())
+        .containsExactly(1L, 3L);
+    assertThat(admitQuery("pinned"))
+        .returns(1L, ControlQuery::getEpoch)
+        .returns(false, ControlQuery::hasRefusal);
   }
 
   @Test

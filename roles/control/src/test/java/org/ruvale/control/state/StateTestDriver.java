@@ -37,6 +37,7 @@ final class StateTestDriver implements AutoCloseable {
   int formatVersion = ControlState.FORMAT_VERSION;
 
   List<String> describedNodes = List.of();
+  Map<String, String> sitesByDescribedReplica = Map.of();
 
   StateTestDriver(Path directory) throws IOException {
     state = new ControlState(directory.resolve("working"), () -> {});
@@ -73,6 +74,7 @@ final class StateTestDriver implements AutoCloseable {
             .setMaxRetainedEpochs(3)
             .setMaxPinDays(10)
             .addAllDescribedNodes(describedNodes)
+            .putAllSitesByDescribedReplica(sitesByDescribedReplica)
             .build();
     ControlResponse response =
         Permissions.isCommand(request)
