@@ -168,6 +168,11 @@ class EpochScheduleTest {
     assertThat(readLatestEpoch().getNumber()).isEqualTo(epoch + 2);
 
     assertThat(cluster.runCommand("site policy --site clinic --mix-delay 0").exitStatus()).isZero();
+    // A mix delay applies only while the site has an unpublished batch.
+    JsonNode consented = commitRows("clinic", createWithdrawals(22_500, 1));
+    cluster
+        .createSiteClient("clinic")
+        .waitUntilAcknowledged(consented, Instant.now().plus(TIMEOUT));
     Thread.sleep(INTERVAL.multipliedBy(2));
     assertThat(readLatestEpoch().getNumber()).isEqualTo(epoch + 2);
     assertThat(fetchUndisclosedCount(waitForEpoch("clinic", ingestBatch("clinic", 20)))).isZero();
