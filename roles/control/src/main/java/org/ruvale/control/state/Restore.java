@@ -150,6 +150,10 @@ record Restore(Transaction transaction) {
     ProjectCopies copies = new ProjectCopies(transaction, entry, logIndex);
     if (recovered.hasProject()) {
       copies.recoverCopy(recovered.getProject());
+      if (isLate(restore, entry)) {
+        // The end of the collection, which does this for all projects, has passed.
+        copies.completeExhaustion(recovered.getProject().getName());
+      }
       return;
     }
     if (recovered.getPublishedEpoch() > 0) {

@@ -504,6 +504,22 @@ class RestoreStateTest {
   }
 
   @Test
+  void lateGrantDoesNotReopenABudgetThatWasExhaustedAfterTheRestore() {
+    ControlRequest.Builder lostRaise = createLostRaise();
+    driver.timeMillis++;
+    advancePhase(Phase.COLLECTING, false);
+    var advance =
+        ControlAdvanceRestore.newBuilder().setPhase(Phase.PUBLISHING).addSkippedNodes("worker");
+    driver.executeRequest(createRequest().setAdvanceRestore(advance));
+    advancePhase(Phase.FINISHED, false);
+    driver.executeRequest(createRequest().setExhaustBudget("study"));
+
+    driver.executeRequest("worker", lostRaise);
+
+    assertThat(getProject().getSpent()).isEqualTo(getProject().getTotal());
+  }
+
+  @Test
   void secondRestoreDoesNotReopenABudgetThatTheFirstExhausted() {
     ControlRequest.Builder lostRaise = createLostRaise();
     driver.timeMillis++;
