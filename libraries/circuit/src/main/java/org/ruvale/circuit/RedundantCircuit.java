@@ -112,7 +112,11 @@ public record RedundantCircuit(QueryCircuit circuit) {
         circuit.sampleFitNoise(party, pass, operatorNoiseKey, epochContentDigest));
   }
 
-  /** See {@link FitPassProgram#computeTotals}. {@code parts} are from {@link #evaluateJobs}. */
+  /**
+   * See {@link FitPassProgram#computeTotals}. {@code parts} are from {@link #evaluateJobs}. Their
+   * halves can have different units after a shuffle, so only the sums over all batches are equal;
+   * {@link #openFitPass} compares those.
+   */
   public static long[] computeFitTotals(
       Party party, FitPassProgram program, int batchIndex, List<UnitPlanes> parts) {
     long[][] totals = new long[EVALUATION_COUNT][];
@@ -120,7 +124,6 @@ public record RedundantCircuit(QueryCircuit circuit) {
       int dealer = QueryCircuit.assignRoles(party, batchIndex + half);
       totals[half] = program.computeTotals(party, dealer, getUnitHalves(parts, half));
     }
-    verifyEqualSums(party, totals[0], totals[1], "a fit's totals");
     return Longs.concat(totals);
   }
 
