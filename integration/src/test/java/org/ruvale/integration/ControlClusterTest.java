@@ -9,6 +9,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -182,18 +183,7 @@ class ControlClusterTest {
 
   @Test
   void clientThatReachesOnlyFollowersWritesReadsAndWatches() throws Exception {
-    NetworkConfig network = cluster.local.getNetwork();
-    String leader = cluster.findLeader().getDescriptor().name();
-    RpcChannels channels = cluster.openChannels(SITE + "-1");
-    List<String> followers =
-        network.getNodes(Role.CONTROL).stream()
-            .map(NodeDescriptor::name)
-            .filter(name -> !name.equals(leader))
-            .toList();
-
-    try (var client =
-        new ControlClient(
-            () -> followers, name -> channels.getChannel(network.getNode(name)), null)) {
+    try (ControlClient client = connectToFollowers()) {
       ControlRegister written = client.writeRegister("sites/forwarded", 0, VALUE);
       assertThat(client.readRegister("sites/forwarded")).isEqualTo(written);
       assertThatThrownBy(() -> client.readRegister("site/hospital-02/private"))
@@ -207,6 +197,43 @@ class ControlClusterTest {
               client.awaitState(state -> state.findRegister("sites/watched").isPresent(), TIMEOUT))
           .isPresent();
     }
+  }
+
+  @Test
+  void readIncludesAnEntryThatAFollowerAppliedBeforeTheLeader() throws Exception {
+    for (NodeProcess member : cluster.local.getNodes(Role.CONTROL)) {
+      member.kill();
+      member.start(
+          List.of(),
+          List.of("-D" + Failpoints.DIRECTORY_PROPERTY + "=" + member.getDirectory().path()));
+    }
+    cluster.startControl();
+    ControlClient writer = cluster.connectAs(SITE + "-2");
+    ControlRegister first = writer.writeRegister("sites/early", 0, VALUE);
+
+    try (ControlClient client = connectToFollowers()) {
+      assertThat(client.awaitState(state -> state.index() >= first.getVersion(), TIMEOUT))
+          .isPresent();
+      Files.createFile(cluster.findLeader().getDirectory().path().resolve("control.applying"));
+      var write = CompletableFuture.supplyAsync(() -> writer.writeRegister("sites/late", 0, VALUE));
+      assertThat(client.awaitState(state -> state.findRegister("sites/late").isPresent(), TIMEOUT))
+          .isPresent();
+
+      assertThat(client.readRegister("sites/late")).isEqualTo(write.get());
+    }
+  }
+
+  private static ControlClient connectToFollowers() throws InterruptedException {
+    NetworkConfig network = cluster.local.getNetwork();
+    String leader = cluster.findLeader().getDescriptor().name();
+    RpcChannels channels = cluster.openChannels(SITE + "-1");
+    List<String> followers =
+        network.getNodes(Role.CONTROL).stream()
+            .map(NodeDescriptor::name)
+            .filter(name -> !name.equals(leader))
+            .toList();
+    return new ControlClient(
+        () -> followers, name -> channels.getChannel(network.getNode(name)), null);
   }
 
   @Test

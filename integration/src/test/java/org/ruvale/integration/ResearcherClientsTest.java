@@ -393,7 +393,7 @@ class ResearcherClientsTest {
             ("title: ü\na: ≥" + "{\"title\":\"ü\",\"levels\":{\"ö\":[\"≥\",\"a\"]}}")
                 .codePoints()
                 .mapToObj(Integer::toString)
-                .collect(Collectors.joining(" ")));
+                .collect(Collectors.joining(" ", "", " ")));
   }
 
   private static void checkEveryClient(ClientCheck check) throws Exception {

@@ -1,7 +1,9 @@
 package org.ruvale.protocol.node;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import java.io.File;
+import java.time.Duration;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -23,6 +25,13 @@ public final class Failpoints {
     if (isArmed(name)) {
       LoggerFactory.getLogger(Failpoints.class).warn("halting at failpoint {}", name);
       Runtime.getRuntime().halt(EXIT_STATUS);
+    }
+  }
+
+  /** Like {@link #hit}, but sleeps for two seconds instead of halting. */
+  public static void delayThread(String name) {
+    if (isArmed(name)) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(2));
     }
   }
 

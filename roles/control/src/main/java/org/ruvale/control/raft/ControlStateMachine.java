@@ -19,6 +19,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.control.state.ControlState;
+import org.ruvale.protocol.node.Failpoints;
 import org.ruvale.protocol.wire.ControlLogEntry;
 import org.ruvale.protocol.wire.ControlResponse;
 
@@ -129,6 +130,7 @@ final class ControlStateMachine extends BaseStateMachine {
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto logEntry = transaction.getLogEntry();
+    Failpoints.delayThread("control.applying");
     try {
       ControlLogEntry entry =
           ControlLogEntry.parseFrom(

@@ -1,12 +1,14 @@
 package org.ruvale.control.raft;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftConfiguration;
@@ -19,12 +21,14 @@ import org.ruvale.protocol.wire.ControlPeerPollRequest;
  * read skips that once a commit index has been confirmed, so a leader that resumes after a pause
  * answers from stale state. Reads that arrive during a round share the next one.
  *
- * <p>No wait for the commit index is needed: a ready leader has applied all earlier terms, and it
- * applies each entry before any client learns of it.
+ * <p>It also waits until the leader has applied what was committed, since a client can learn of an
+ * entry from a follower's watch first.
  */
 final class ReadBarrier {
   private static final ControlPeerPollRequest TERM_REQUEST =
       ControlPeerPollRequest.newBuilder().setTermOnly(true).build();
+
+  private static final long APPLY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final RaftServer.Division division;
   private final PeerPollTransport transport;
@@ -68,6 +72,7 @@ final class ReadBarrier {
     if (!division.getInfo().isLeaderReady()) {
       return false;
     }
+    long commitIndex = division.getRaftLog().getLastCommittedIndex();
     RaftConfiguration configuration = division.getRaftConf();
     Set<RaftPeer> confirming = new HashSet<>(Set.of(division.getPeer()));
     Set<RaftPeer> others = new HashSet<>(configuration.getAllPeers());
@@ -82,7 +87,18 @@ final class ReadBarrier {
       }
       Uninterruptibles.takeUninterruptibly(replies).ifPresent(confirming::add);
     }
-    return division.getInfo().getCurrentTerm() == term;
+    return division.getInfo().getCurrentTerm() == term && waitUntilApplied(commitIndex);
+  }
+
+  private boolean waitUntilApplied(long index) {
+    long deadline = System.nanoTime() + APPLY_TIMEOUT_NANOS;
+    while (division.getInfo().getLastAppliedIndex() < index) {
+      if (System.nanoTime() - deadline > 0) {
+        return false;
+      }
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
+    }
+    return true;
   }
 
   private Optional<RaftPeer> requestConfirmation(RaftPeer peer, long term) {
