@@ -196,6 +196,9 @@ final class ControlRpcService extends ControlServiceGrpc.ControlServiceImplBase 
         .thenApplyAsync(
             _ -> {
               ControlResponse response = state.executeRead(request);
+              if (request.hasListOpenQueries()) {
+                return response.toBuilder().setTimeMillis(clock.millis()).build();
+              }
               if (!request.hasGetState() || response.hasError()) {
                 return response;
               }

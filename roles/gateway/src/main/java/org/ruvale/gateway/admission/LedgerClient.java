@@ -116,10 +116,13 @@ public record LedgerClient(ControlClient control, LedgerJournal journal) {
 
   /** Returns the reserved and debited queries of all projects, without their text. */
   public List<ControlQuery> listOpenQueries() {
-    return control
-        .executeRequest(
-            ControlRequest.newBuilder().setListOpenQueries(ControlEmpty.getDefaultInstance()))
-        .getQueriesList();
+    return readOpenQueries().getQueriesList();
+  }
+
+  /** Returns the open queries and control's time. */
+  ControlResponse readOpenQueries() {
+    return control.executeRequest(
+        ControlRequest.newBuilder().setListOpenQueries(ControlEmpty.getDefaultInstance()));
   }
 
   static ControlAttempt toAttempt(ControlQuery query) {

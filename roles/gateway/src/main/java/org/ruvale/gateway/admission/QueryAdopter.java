@@ -1,5 +1,6 @@
 package org.ruvale.gateway.admission;
 
+import org.ruvale.protocol.wire.ControlResponse;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Stopwatch;
@@ -85,25 +86,26 @@ public final class QueryAdopter implements AutoCloseable {
     scannedGateways = live;
     sinceScan.reset().start();
     Set<ControlAttempt> running = runner.listRunningAttempts();
-    List<ControlQuery> openQueries = ledger.listOpenQueries();
+    ControlResponse response = ledger.readOpenQueries();
+    List<ControlQuery> openQueries = response.getQueriesList();
     ledgerReadNanos = context.ticker().read();
     Set<ControlAttempt> open = openQueries.stream().map(LedgerClient::toAttempt).collect(toSet());
     running.stream().filter(attempt -> !open.contains(attempt)).forEach(runner::stopRun);
     for (ControlQuery query : openQueries) {
       String owner = live.contains(query.getGateway()) ? query.getGateway() : live.getFirst();
-      if (owner.equals(context.self().name()) && isAdoptionDue(query)) {
+      if (owner.equals(context.self().name()) && isAdoptionDue(query, response.getTimeMillis())) {
         var _ = runner.runAdopted(query);
       }
     }
   }
 
   /** The count is in the ledger, so a query that crashes its gateway is also retried less often. */
-  private boolean isAdoptionDue(ControlQuery query) {
+  private boolean isAdoptionDue(ControlQuery query, long controlTimeMillis) {
     Duration delay = BACKOFF.computeDelay(query.getAdoptionCount());
     // The ledger lists a query of this gateway just before its run starts.
     long ownedAtMillis =
         query.getGateway().equals(context.self().name()) ? query.getSubmittedAtMillis() : 0;
-    return context.clock().millis()
+    return controlTimeMillis
         >= Math.max(ownedAtMillis, query.getAdoptedAtMillis()) + delay.toMillis();
   }
 
