@@ -10,6 +10,6 @@ would also end debited queries, and a longer jump removes pins. No batch, debit 
 **Fix.** Each member reads the others' clocks every second. It uses their median if its own differs by over 2 s, and the monotonic clock between two readings.
 It expires nothing before it has read a majority.
 
-**Test.** `MedianClockTest`. On three real members, libfaketime moved each clock in turn by two days.
+**Test.** `MedianClockTest` and `ControlClockTest`. On three real members, libfaketime moved each clock in turn by two days.
 
 **Cost.** One small call a second between each two members. A majority of wrong clocks still decides.

@@ -1,5 +1,6 @@
 package org.ruvale.control;
 
+import java.time.InstantSource;
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
@@ -41,14 +42,20 @@ public final class ControlNode implements RoleServer {
   private final WatchStreams watches = new WatchStreams();
   private final ControlState state;
   private final RaftMember member;
+  private final InstantSource systemClock;
   private final MedianClock clock;
   private final ScheduledExecutorService expirer =
       Executors.newScheduledThreadPool(
           2, Thread.ofPlatform().daemon().name("control-expiry").factory());
 
   public ControlNode(NodeContext context) {
+    this(context, context.clock());
+  }
+
+  ControlNode(NodeContext context, InstantSource systemClock) {
     this.context = context;
-    clock = new MedianClock(context.clock(), Ticker.systemTicker());
+    this.systemClock = systemClock;
+    clock = new MedianClock(systemClock, Ticker.systemTicker());
     state = new ControlState(context.dataDirectory().resolve("working"), watches::signalChange);
     member =
         new RaftMember(
@@ -73,7 +80,7 @@ public final class ControlNode implements RoleServer {
     context
         .rpcServer()
         .register(
-            new PeerService(member, clientService, context.clock()),
+            new PeerService(member, clientService, systemClock),
             PeerService.createAccessPolicy());
     context.metrics().gauge("ruvale.control.leader", member, self -> self.isLeader() ? 1 : 0);
     watches.start(state, member::isLeader, member::isReady);
@@ -159,10 +166,14 @@ public final class ControlNode implements RoleServer {
   }
 
   private void proposeExpiry() {
+    OptionalLong timeMillis = clock.findMajorityTimeMillis();
+    if (timeMillis.isEmpty()) {
+      return;
+    }
     try {
       ControlLogEntry entry =
-          createOwnEntry(ControlRequest.newBuilder().setExpire(ControlEmpty.getDefaultInstance()));
-      if (member.isLeader() && clock.hasMedian() && state.hasExpiredEntries(entry)) {
+          createOwnEntry(ControlRequest.newBuilder().setExpire(ControlEmpty.getDefaultInstance())).toBuilder().setTimeMillis(timeMillis.getAsLong()).build();
+      if (member.isLeader() && state.hasExpiredEntries(entry)) {
         member.submitCommand(entry).orTimeout(5, TimeUnit.SECONDS).join();
       }
     } catch (RuntimeException e) {

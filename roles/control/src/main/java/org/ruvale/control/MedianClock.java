@@ -10,8 +10,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * The median of the control members' system clocks, so that one wrong clock expires no epoch, pin
- * or query. Between two updates it follows the monotonic clock. Thread-safe.
+ * The median of the control members' system clocks, so that a minority of wrong clocks expires no
+ * epoch, pin or query. Between two updates it follows the monotonic clock. Thread-safe.
  */
 final class MedianClock implements InstantSource {
   /** Above the error of a peer's reading. Within it, the member's own system clock applies. */
@@ -23,7 +23,8 @@ final class MedianClock implements InstantSource {
   /** The median minus the time of {@link #ticker}. */
   private volatile long offsetMillis;
 
-  private volatile boolean hasMedian;
+  /** The lowest offset that the median can have, whatever the unread clocks show. */
+  private volatile OptionalLong minOffsetMillis = OptionalLong.empty();
 
   MedianClock(InstantSource systemClock, Ticker ticker) {
     this.systemClock = systemClock;
@@ -33,15 +34,15 @@ final class MedianClock implements InstantSource {
 
   @Override
   public Instant instant() {
-    long ownMillis = systemClock.millis();
-    long medianMillis = readTickerMillis() + offsetMillis;
-    return Instant.ofEpochMilli(
-        Math.abs(ownMillis - medianMillis) <= TOLERANCE_MILLIS ? ownMillis : medianMillis);
+    return Instant.ofEpochMilli(computeTimeMillis(offsetMillis));
   }
 
-  /** Returns whether a majority of the members' clocks has been read since this member started. */
-  boolean hasMedian() {
-    return hasMedian;
+  /**
+   * Returns the latest time that the clocks of a majority of all members have reached, or nothing
+   * if no majority has been read since this member started.
+   */
+  OptionalLong findMajorityTimeMillis() {
+    return minOffsetMillis.stream().map(this::computeTimeMillis).findAny();
   }
 
   /** Reads the other members' clocks, and updates the median if a majority has answered. */
@@ -52,12 +53,22 @@ final class MedianClock implements InstantSource {
             .flatMapToLong(clock -> clock.get().stream().map(millis -> millis - readTickerMillis()))
             .sorted()
             .toArray();
-    if (2 * offsets.length > peerClocks.size() + 1) {
-      // Between the two medians of an even count, the previous value decides.
+    int majorityCount = (peerClocks.size() + 1) / 2 + 1;
+    if (offsets.length >= majorityCount) {
+      // The median of all members is in this range. Within it, the previous value applies.
+      long minMillis = offsets[offsets.length - majorityCount];
+      long maxMillis = offsets[majorityCount - 1];
+      // The first value is maxMillis, because an entry that is dated too early expires too early.
       offsetMillis =
-          Math.clamp(offsetMillis, offsets[(offsets.length - 1) / 2], offsets[offsets.length / 2]);
-      hasMedian = true;
+          minOffsetMillis.isEmpty() ? maxMillis : Math.clamp(offsetMillis, minMillis, maxMillis);
+      minOffsetMillis = OptionalLong.of(minMillis);
     }
+  }
+
+  private long computeTimeMillis(long tickerOffsetMillis) {
+    long ownMillis = systemClock.millis();
+    long timeMillis = readTickerMillis() + tickerOffsetMillis;
+    return Math.abs(ownMillis - timeMillis) <= TOLERANCE_MILLIS ? ownMillis : timeMillis;
   }
 
   private long readTickerMillis() {

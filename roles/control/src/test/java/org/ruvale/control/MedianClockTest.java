@@ -38,11 +38,28 @@ class MedianClockTest {
     ownErrorMillis = Duration.ofDays(errorDays).toMillis();
     MedianClock clock = createClock();
     clock.updateMedian(List.of(correct, unreachable, unreachable, unreachable));
-    assertThat(clock.hasMedian()).isFalse();
+    assertThat(clock.findMajorityTimeMillis()).isEmpty();
 
     clock.updateMedian(List.of(correct, correct, unreachable, unreachable));
-    assertThat(clock.hasMedian()).isTrue();
+    assertThat(clock.findMajorityTimeMillis().orElseThrow()).isLessThanOrEqualTo(START_MILLIS);
+    assertThat(clock.millis()).isGreaterThanOrEqualTo(START_MILLIS);
+
+    clock.updateMedian(List.of(correct, correct, correct, unreachable));
+    assertThat(clock.findMajorityTimeMillis()).hasValue(START_MILLIS);
     assertThat(clock.millis()).isEqualTo(START_MILLIS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-400, 2, 400})
+  void ignoresTwoWrongPeersWhileTwoAreUnreachable(long errorDays) {
+    Supplier<OptionalLong> wrong =
+        () -> OptionalLong.of(START_MILLIS + Duration.ofDays(errorDays).toMillis());
+    MedianClock clock = createClock();
+    clock.updateMedian(List.of(correct, correct, correct, correct));
+
+    clock.updateMedian(List.of(wrong, wrong, unreachable, unreachable));
+    assertThat(clock.millis()).isEqualTo(START_MILLIS);
+    assertThat(clock.findMajorityTimeMillis().orElseThrow()).isLessThanOrEqualTo(START_MILLIS);
   }
 
   @ParameterizedTest

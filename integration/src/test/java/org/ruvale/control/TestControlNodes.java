@@ -1,0 +1,13 @@
+package org.ruvale.control;
+
+import java.time.InstantSource;
+import org.ruvale.protocol.node.NodeContext;
+
+/** Creates control members whose system clock a test sets. */
+public final class TestControlNodes {
+  private TestControlNodes() {}
+
+  public static ControlNode createMember(NodeContext context, InstantSource systemClock) {
+    return new ControlNode(context, systemClock);
+  }
+}
