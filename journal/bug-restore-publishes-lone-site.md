@@ -7,7 +7,7 @@ that load alone, without the site's consent.
 
 **Cause.** Every recovered batch counted as possibly published.
 
-**Fix.** No first epoch has only one site unless that site has a mix delay, so such batches wait for the schedule as before. With two or more
+**Fix.** No first epoch has only one site unless that site has a mix delay, so such batches [wait for another site](bug-first-epoch-below-restore-floor.md). With two or more
 sites an epoch may have been published after the backup, and the relink still takes them.
 
 **Test.** `BacklogTest.restoreBeforeTheFirstEpochRelinksOneSiteAloneOnlyWithItsConsent`.

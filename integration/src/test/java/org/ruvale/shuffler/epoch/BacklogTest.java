@@ -1,5 +1,6 @@
 package org.ruvale.shuffler.epoch;
 
+import org.ruvale.protocol.wire.ShufflerSiteStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -82,6 +83,49 @@ class BacklogTest {
             createBacklog(createRestoredState(north, createWatermark("south", 100)))
                 .isBelowRestoreFloor())
         .isTrue();
+  }
+
+  @Test
+  void firstEpochAfterARestoreHasTheRecoveredBatchesOfALoneSite() {
+    ControlWatermark north = createWatermark("north", 100);
+    var acknowledgement = createAcknowledgement("south", 1000);
+    assertThat(
+            createBacklog(createRestoredState(north).addRegisters(acknowledgement))
+                .isBelowRestoreFloor())
+        .isTrue();
+
+    var plan = ShufflerPlan.newBuilder().setEpochNumber(1).addWatermarks(north).build();
+    var recordedPlan = createRegister(LinkageRegisters.PLAN_KEY, plan);
+    assertThat(
+            createBacklog(createRestoredState(north).addRegisters(recordedPlan))
+                .isBelowRestoreFloor())
+        .isTrue();
+  }
+
+  @Test
+  void returningSiteIsRelinkedOnlyForBatchesAcknowledgedBeforeItsExclusion() {
+    var epoch =
+        ControlEpoch.newBuilder()
+            .setNumber(1)
+            .setCutAtMillis(2000)
+            .addWatermarks(createWatermark("north", 100))
+            .addWatermarks(ControlWatermark.newBuilder().setSite("south").setExcluded(true));
+    var state = ControlUpdate.newBuilder().setLatestEpoch(epoch);
+    assertThat(createBacklog(state).changesExcludedRows()).isFalse();
+
+    state.addRegisters(createAcknowledgement("south", 1000));
+    assertThat(createBacklog(state).changesExcludedRows()).isTrue();
+
+    state.setRegisters(0, createAcknowledgement("south", 3000));
+    assertThat(createBacklog(state).changesExcludedRows()).isFalse();
+  }
+
+  private static ControlRegister createAcknowledgement(String site, long timeMillis) {
+    var status =
+        ShufflerSiteStatus.newBuilder()
+            .setAcknowledgedBatchCount(1)
+            .setAcknowledgedAtMillis(timeMillis);
+    return createRegister(EpochSchedule.REGISTER_PREFIX + site, status.build());
   }
 
   private static ControlUpdate.Builder createRestoredState(ControlWatermark... heads) {

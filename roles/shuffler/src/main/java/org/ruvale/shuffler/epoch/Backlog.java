@@ -67,12 +67,21 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
     return listSites().stream().filter(site -> !schedule.isExcluded(site)).toList();
   }
 
-  /** Returns whether published rows must leave or enter the layout, which takes a relink. */
+  /** Returns whether rows must leave or enter the layout by an exclusion, which takes a relink. */
   boolean changesExcludedRows() {
     return !hasCurrentExclusions(
         getState().latestEpoch().getWatermarksList().stream()
-            .filter(published -> published.getRowCount() > 0)
+            .filter(published -> published.getRowCount() > 0 || omitsAcknowledgedBatches(published))
             .toList());
+  }
+
+  /** Returns whether the latest epoch has excluded batches that were acknowledged before it. */
+  private boolean omitsAcknowledgedBatches(ControlWatermark published) {
+    String site = published.getSite();
+    return published.getExcluded()
+        && schedule.countWaitingBatches(site) > 0
+        && schedule.getStatus(site).getAcknowledgedAtMillis()
+            <= getState().latestEpoch().getCutAtMillis();
   }
 
   /** Returns whether each of {@code watermarks} is excluded exactly if the next epoch's is. */
@@ -163,17 +172,19 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
 
   /**
    * Returns whether the latest epoch lacks a batch that a restore has recovered, and that may have
-   * been published. No first epoch has only one site, unless that site has consented.
+   * been published. One site alone without consent waits until a first epoch is possible: until
+   * another site has an acknowledged or deferred batch, or a plan is recorded.
    */
   boolean isBelowRestoreFloor() {
-    List<ControlWatermark> floor = listWatermarks(this::getRestoreFloor);
+    if (!addsBatches(listWatermarks(this::getRestoreFloor))) {
+      return false;
+    }
     List<String> sites =
-        floor.stream()
-            .filter(end -> end.getBatchCount() > 0)
-            .map(ControlWatermark::getSite)
-            .toList();
-    return addsBatches(floor)
-        && (!isFirstEpoch() || sites.size() > 1 || hasConsented(sites.getFirst()));
+        listSites().stream().filter(site -> getRequired(site).getBatchCount() > 0 || schedule.hasDeferredBatches(site)).toList();
+    return !isFirstEpoch()
+        || sites.size() > 1
+        || hasConsented(sites.getFirst())
+        || getState().parseRegister(LinkageRegisters.PLAN_KEY, ShufflerPlan.parser()).getWatermarksCount() > 0;
   }
 
   /**
