@@ -1,6 +1,5 @@
 package org.ruvale.shuffler.epoch;
 
-import org.ruvale.protocol.wire.ShufflerSiteStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -25,6 +24,7 @@ import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.protocol.wire.ShufflerPlan;
 import org.ruvale.protocol.wire.ShufflerRestoreFloor;
+import org.ruvale.protocol.wire.ShufflerSiteStatus;
 import org.ruvale.protocol.wire.ShufflerState;
 import org.ruvale.protocol.wire.SitePolicy;
 import org.ruvale.shuffler.ledger.Generation;

@@ -1,9 +1,9 @@
 package org.ruvale.control;
 
-import java.time.InstantSource;
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -80,8 +80,7 @@ public final class ControlNode implements RoleServer {
     context
         .rpcServer()
         .register(
-            new PeerService(member, clientService, systemClock),
-            PeerService.createAccessPolicy());
+            new PeerService(member, clientService, systemClock), PeerService.createAccessPolicy());
     context.metrics().gauge("ruvale.control.leader", member, self -> self.isLeader() ? 1 : 0);
     watches.start(state, member::isLeader, member::isReady);
     member.start();
@@ -172,7 +171,10 @@ public final class ControlNode implements RoleServer {
     }
     try {
       ControlLogEntry entry =
-          createOwnEntry(ControlRequest.newBuilder().setExpire(ControlEmpty.getDefaultInstance())).toBuilder().setTimeMillis(timeMillis.getAsLong()).build();
+          createOwnEntry(ControlRequest.newBuilder().setExpire(ControlEmpty.getDefaultInstance()))
+              .toBuilder()
+              .setTimeMillis(timeMillis.getAsLong())
+              .build();
       if (member.isLeader() && state.hasExpiredEntries(entry)) {
         member.submitCommand(entry).orTimeout(5, TimeUnit.SECONDS).join();
       }

@@ -1,6 +1,5 @@
 package org.ruvale.gateway.admission;
 
-import org.ruvale.protocol.wire.ControlResponse;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Stopwatch;
@@ -14,6 +13,7 @@ import org.ruvale.protocol.node.Backoff;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.wire.ControlAttempt;
 import org.ruvale.protocol.wire.ControlQuery;
+import org.ruvale.protocol.wire.ControlResponse;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

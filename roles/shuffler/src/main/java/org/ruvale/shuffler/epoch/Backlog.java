@@ -180,11 +180,17 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
       return false;
     }
     List<String> sites =
-        listSites().stream().filter(site -> getRequired(site).getBatchCount() > 0 || schedule.hasDeferredBatches(site)).toList();
+        listSites().stream()
+            .filter(
+                site -> getRequired(site).getBatchCount() > 0 || schedule.hasDeferredBatches(site))
+            .toList();
     return !isFirstEpoch()
         || sites.size() > 1
         || hasConsented(sites.getFirst())
-        || getState().parseRegister(LinkageRegisters.PLAN_KEY, ShufflerPlan.parser()).getWatermarksCount() > 0;
+        || getState()
+                .parseRegister(LinkageRegisters.PLAN_KEY, ShufflerPlan.parser())
+                .getWatermarksCount()
+            > 0;
   }
 
   /**
