@@ -49,10 +49,6 @@ public final class CodeListParser {
       "A, V and Z mark an excluded, suspected or former diagnosis, which queries would count as"
           + " present; leave out the code or the letter";
 
-  private static final String MISSING_PRINCIPAL_CAUSE =
-      "the first entry is missing, so queries would take the next code as the principal diagnosis;"
-          + " if it is, remove the missing entry, and otherwise put R69 (unknown cause) there";
-
   private CodeListParser() {}
 
   /**
@@ -67,7 +63,10 @@ public final class CodeListParser {
       int firstIndex = codes.size();
       for (String part : DIAGNOSIS_PARTS.split(entry)) {
         if (DIAGNOSIS.matcher(part).matches() && !DIAGNOSIS_RANGE.matcher(part).matches()) {
-          checkArgument(!isFirstMissing, MISSING_PRINCIPAL_CAUSE);
+          checkArgument(
+              !isFirstMissing,
+              "the first entry is missing, so queries would take the next code as the principal diagnosis;"
+                  + " if it is, remove the missing entry, and otherwise put R69 (unknown cause) there");
           codes.add(removeAttachedMarker(part));
         } else if (NullMarkers.isNull(part)) {
           isFirstMissing |= codes.isEmpty();
