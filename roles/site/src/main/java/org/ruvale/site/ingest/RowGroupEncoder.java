@@ -10,9 +10,9 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.encoding.DataQualityFlag;
 import org.ruvale.encoding.Encoder;
@@ -34,8 +34,12 @@ import org.ruvale.site.segment.RowGroup;
 final class RowGroupEncoder {
   private static final int MAX_RECORD_ID_CHARS = 256;
   private static final int MIN_BIRTH_YEAR = 1000;
-  private static final Set<String> TOTAL_LABELS =
-      Set.of("total", "total:", "totals", "subtotal", "grand total", "sum");
+
+  /** What English and German spreadsheets and report tools write before a row of totals. */
+  private static final Pattern TOTAL_LABEL =
+      Pattern.compile(
+          "(?i)((grand |sub)?totals?|sum|gesamt|(gesamt|zwischen|teil)?(summe|ergebnis))"
+              + ":?( \\(.*\\))?");
 
   private final RecordSchema schema;
   private final Header header;
@@ -295,8 +299,7 @@ final class RowGroupEncoder {
         recordId.length() <= MAX_RECORD_ID_CHARS,
         "expected at most %s characters",
         MAX_RECORD_ID_CHARS);
-    checkArgument(
-        !TOTAL_LABELS.contains(Ascii.toLowerCase(recordId)), "the line is a total; delete it");
+    checkArgument(!TOTAL_LABEL.matcher(recordId).matches(), "the line is a total; delete it");
     return NumericText.checkExact(recordId);
   }
 }

@@ -161,6 +161,17 @@ class FileFormatsTest {
     assertThat(error.cause()).contains(cause);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"Total", "Grand Total:", "Total (2 rows)", "Summe", "Gesamtergebnis"})
+  void rejectsARowOfTotals(String label) {
+    assertThat(listErrors("record_id,cost\nsum-1,3\ntotal_2,4\n%s,7\n".formatted(label)))
+        .singleElement()
+        .satisfies(error -> {
+          assertThat(error.line()).isEqualTo(4);
+          assertThat(error.cause()).contains("is a total");
+        });
+  }
+
   @Test
   void listsErrorsOfAllRowGroupsInLineOrder() {
     String rows =

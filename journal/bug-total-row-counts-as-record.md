@@ -1,0 +1,13 @@
+# A row of totals could count as a record
+
+**Found by** the independent test of the clients, in a dry run.
+
+**Symptom.** A last row labelled `Summe` or `Total (2 rows)` became one more person, with the sum as its values.
+
+**Cause.** Only six exact English labels were rejected.
+
+**Fix.** The German labels are rejected too, and each label with a remark in parentheses. A label in another language is a valid `record_id`, and still passes.
+
+**Test.** `FileFormatsTest.rejectsARowOfTotals`.
+
+**Cost.** None.
