@@ -6,9 +6,9 @@
 
 **Cause.** No epoch may have the copy of a row without the batch of its original.
 
-**Fix.** Ages in a deferred batch are corrected by the first file after its publication. Copies for a shared identity still wait, and
-over 2,000 copies can still defer their file: both need a batch of their own for the copies.
+**Attempt, reverted.** Ages in a deferred batch were left to the first file after its publication. That published false ages without a warning,
+which is worse than a delay that results show under `incomplete`.
 
-**Test.** `DefaultBirthDatesTest`.
+**Status.** Open, as a case of [copied rows that defer a file](bug-copied-rows-defer-a-file.md).
 
-**Cost.** Such a batch was published with those ages until that file. [Batches of copies](bug-copied-rows-defer-a-file.md) have replaced this fix.
+**Test.** `DefaultBirthDatesTest.correctsTheAgesOfADeferredBatchInABatchThatRequiresIt` checks the ages.

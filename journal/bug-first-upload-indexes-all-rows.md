@@ -16,7 +16,7 @@ So did the first one after a failover, since the other replica had indexed nothi
 | live heap, MB | 86 | 250 | 250 |
 
 The later uploads still recount all live rows in memory, for about 0.5 core-s for each million. That is within the 10 s at this size, and ran in a heap of 520 MB, so it is unchanged.
-By extrapolation it reaches 10 s at about 20M rows. An upload that [copies earlier rows](bug-copied-rows-defer-a-file.md) recounts two or three times.
+By extrapolation it reaches 10 s at about 20M rows.
 
 **Test.** `StoredRowIndexerTest`.
 

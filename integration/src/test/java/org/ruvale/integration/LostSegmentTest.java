@@ -131,7 +131,7 @@ class LostSegmentTest {
   }
 
   @Test
-  void fileDoesNotWaitForItsCopiesOfEarlierRowsAndRecreatesTheirSegment() throws Exception {
+  void fileAndItsCopiesOfEarlierRowsAreDeferredAndRecreatedAsOneBatch() throws Exception {
     var options =
         TestCluster.createOptions()
             .setSites(List.of(SITE, OTHER_SITE))
@@ -151,14 +151,16 @@ class LostSegmentTest {
       // With 40 patient numbers the name is a default, and the site copies 2,500 rows.
       Path file = writeUnidentifiedPatients(2500, 2520);
       CommandResult result = cluster.runCommand("ingest --json --site " + SITE + " " + file);
-      assertThat(result.exitStatus()).as(result.errorOutput()).isZero();
+      assertThat(result.exitStatus()).as(result.errorOutput()).isEqualTo(3);
       JsonNode receipt = result.parseOutput();
-      assertThat(receipt.path("status").asString()).isEqualTo("acknowledged");
-      assertThat(receipt.at("/quality/notes").toString()).contains("no longer link", "2500");
+      assertThat(receipt.path("deferred").asBoolean()).isTrue();
+      assertThat(receipt.at("/quality/notes").toString()).contains("no longer link");
+      // Without the file and its copies, the 20 earlier patients are one person.
+      assertThat(runQuery(QueryOptions.DEFAULT).at("/cells/0/count").asInt()).isEqualTo(2501);
 
       Set<Path> lostFiles =
           Set.copyOf(Sets.difference(listSegments(replicas.getFirst()), earlierFiles));
-      assertThat(lostFiles).hasSize(2);
+      assertThat(lostFiles).hasSize(1);
       cluster.local.stop(replicas);
       for (NodeProcess replica : replicas) {
         for (Path lostFile : lostFiles) {

@@ -57,9 +57,6 @@ import org.ruvale.storage.StoredFile;
 public final class BatchCommitter {
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(30);
 
-  /** An upload needs two. Concurrent uploads that undo each other's copies must still end. */
-  private static final int MAX_COPY_BATCH_COUNT = 8;
-
   private final String site;
   private final Supplier<NetworkConfig> network;
   private final SiteSecrets secrets;
@@ -135,11 +132,7 @@ public final class BatchCommitter {
     paddedIds.checkRows(batch.rows(), endRow);
     ChangeSet changes = findChanges(batch, endRow);
     checkWithdrawalsHaveRecords(changes, endRow);
-    return new BatchReceipt(
-        null,
-        BatchProgress.VALID,
-        false,
-        hasSchedule() ? changes.summarizeAfterCopies() : changes.summarizeBatch());
+    return new BatchReceipt(null, BatchProgress.VALID, false, changes.summarizeBatch());
   }
 
   /**
@@ -149,7 +142,6 @@ public final class BatchCommitter {
    */
   Outcome commitBatch(ParsedBatch batch, ByteString uploadDigest, @Nullable String idempotencyKey)
       throws IOException, InterruptedException {
-    int copyBatchCount = 0;
     while (true) {
       long endRow = catchUpWithLog();
       UploadId upload = identifyUpload(batch, uploadDigest, idempotencyKey);
@@ -161,16 +153,7 @@ public final class BatchCommitter {
       follower.checkBackupIsRecovered();
       paddedIds.checkRows(batch.rows(), endRow);
       ChangeSet changes = findChanges(batch, endRow);
-      if (hasSchedule() && copyBatchCount < MAX_COPY_BATCH_COUNT) {
-        Optional<CopyBatch> copies =
-            CopyBatch.findNextBatch(changes, uploadDigest, listWaitingSequences(endRow));
-        if (copies.isPresent()) {
-          copyBatchCount += commitCopies(batch, copies.get(), endRow) ? 1 : 0;
-          continue;
-        }
-      }
-      BatchSummary summary =
-          CopyBatch.addNotes(changes.summarizeBatch(), log, uploadDigest, endRow);
+      BatchSummary summary = changes.summarizeBatch();
       // The peer checks before it stores a copy, but two empty replicas accept any log.
       if (changes.getRowCount() == 0 || endRow == 0) {
         peerCheck.checkHistory();
@@ -183,11 +166,8 @@ public final class BatchCommitter {
         unchangedUploads.addUpload(batchId, uploadDigest, endRow, changes.countChanges());
         return new Outcome(batchId, findLastEntry(endRow), false, summary);
       }
-      ControlWatermark published =
-          NetworkState.getWatermark(control.getState().latestEpoch(), site);
       Optional<ControlBatch> entry =
-          appendEntry(
-              storeChanges(changes, batchId, uploadDigest, published), batch, changes, endRow);
+          appendEntry(storeChanges(changes, batchId, uploadDigest), batch, changes, endRow);
       if (entry.isPresent()) {
         Failpoints.hit("site.batch-committed");
         requireSameUpload(batchId, entry.get().getMetadata(), uploadDigest);
@@ -213,27 +193,12 @@ public final class BatchCommitter {
     }
   }
 
-  /** Returns false if a concurrent batch has made {@code copies} out of date. */
-  private boolean commitCopies(ParsedBatch batch, CopyBatch copies, long endRow)
-      throws IOException, InterruptedException {
-    String batchId =
-        secrets.computeBatchId(
-            "copies "
-                + HexFormat.of().formatHex(copies.metadata().toByteArray())
-                + " at "
-                + endRow);
-    // Recreating the segment needs every batch of an original, also one that is published by now.
-    ControlBatch.Builder entry =
-        storeChanges(
-            copies.changes(), batchId, copies.metadata(), ControlWatermark.getDefaultInstance());
-    return appendEntry(entry, batch, copies.changes(), endRow).isPresent();
-  }
-
-  /** Stores the segment of {@code changes}. Its entry requires no batch of {@code published}. */
+  /** Stores the segment of {@code changes}, and returns its uncommitted log entry. */
   private ControlBatch.Builder storeChanges(
-      ChangeSet changes, String batchId, ByteString metadata, ControlWatermark published)
+      ChangeSet changes, String batchId, ByteString uploadDigest)
       throws IOException, InterruptedException {
     StoredFile file = storeSegment(changes);
+    ControlWatermark published = NetworkState.getWatermark(control.getState().latestEpoch(), site);
     return ControlBatch.newBuilder()
         .setSite(site)
         .setIdempotencyKey(batchId)
@@ -242,7 +207,7 @@ public final class BatchCommitter {
         .addAllRequiredSequences(changes.listRequiredSequences(published))
         .setHasOnlyWithdrawals(changes.hasOnlyWithdrawals())
         .addAllOvertakenSequences(changes.listOvertakenSequences())
-        .setMetadata(metadata);
+        .setMetadata(uploadDigest);
   }
 
   private UploadId identifyUpload(
@@ -328,14 +293,10 @@ public final class BatchCommitter {
             "This replica lacks batch %s, committed at %s, and this upload does not recreate it. If its file is lost too, see `ruvale ingest --replace-lost-batch`"
                 .formatted(
                     entry.getIdempotencyKey(), Instant.ofEpochMilli(entry.getCommittedAtMillis())));
-    boolean isCopyBatch = CopyBatch.belongsToUpload(entry, uploadDigest);
-    if (!isCopyBatch && !entry.getMetadata().equals(uploadDigest)) {
+    if (!entry.getMetadata().equals(uploadDigest)) {
       throw refusal;
     }
     ChangeSet changes = findChanges(batch, entry.getFirstRow(), entry.getOvertakenSequencesList());
-    if (isCopyBatch) {
-      changes = CopyBatch.recreateChanges(changes, uploadDigest, entry);
-    }
     try (FileOutput segment = store.getLocalStore().create(Segment.FORMAT)) {
       changes.writeSegment(segment, threadCount);
       segment.commit(digest -> {
@@ -344,12 +305,6 @@ public final class BatchCommitter {
         }
         return SiteDirectory.getSegmentName(entry.getDigest());
       });
-    }
-    if (isCopyBatch) {
-      throw new RefusedException(
-          UNAVAILABLE,
-          "This upload has recreated batch %s, which precedes its own. Send it again"
-              .formatted(entry.getIdempotencyKey()));
     }
     return new Outcome(entry.getIdempotencyKey(), entry, true, changes.summarizeBatch());
   }
@@ -435,13 +390,7 @@ public final class BatchCommitter {
     Optional<ControlBatch> entry = control.findBatch(site, batchId);
     if (entry.isPresent()) {
       requireRows(entry.get().getFirstRow() + entry.get().getRowCount());
-      long firstRow = entry.get().getFirstRow();
-      BatchSummary summary =
-          CopyBatch.addNotes(
-              log.readSummary(log.getBatchOfRow(firstRow)),
-              log,
-              entry.get().getMetadata(),
-              firstRow);
+      BatchSummary summary = log.readSummary(log.getBatchOfRow(entry.get().getFirstRow()));
       return Optional.of(new Outcome(batchId, entry.get(), replayed, summary));
     }
     return unchangedUploads

@@ -10,12 +10,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.ruvale.protocol.control.NetworkState;
@@ -33,7 +29,10 @@ import org.ruvale.site.segment.RowGroup;
 import org.ruvale.site.segment.Segment;
 import org.ruvale.site.segment.SegmentFooter;
 
-/** The rows of a batch that change the site's records. Only these are stored. */
+/**
+ * The rows of a batch that change the site's records. Only these are stored. Each {@link
+ * AgeCorrection} depends on the file's rows, so both must be committed and published as one batch.
+ */
 final class ChangeSet {
   private static final int MAX_ROW_GROUP_BYTES = 2 << 20;
 
@@ -46,12 +45,6 @@ final class ChangeSet {
   private final IntArrayList changedIndexes = new IntArrayList();
 
   private final StoredVersions versions;
-
-  /** The file's rows that are stored again only for another age or shared identity. */
-  private final Int2ObjectMap<Version> outdatedVersions;
-
-  /** Whether this is the result of {@link #selectCopies}. */
-  private final boolean hasOnlyCopies;
 
   private final Multiset<Effect> effects = EnumMultiset.create(Effect.class);
   private final BatchStatistics errors = new BatchStatistics();
@@ -77,8 +70,6 @@ final class ChangeSet {
     this.versions = versions;
     rows = batch.rows();
     storedIds = new Int2ObjectOpenHashMap<>();
-    outdatedVersions = new Int2ObjectOpenHashMap<>();
-    hasOnlyCopies = false;
     defaultBirthDates = versions.getDefaultBirthDates();
     List<AgeCorrection> corrections = defaultBirthDates.getCorrections();
     int correctionIndex = 0;
@@ -95,9 +86,6 @@ final class ChangeSet {
       }
       Effect effect = classifyRow(hasWithdrawals && rows.getRow(index).isWithdrawal(), version);
       effects.add(effect);
-      if (version == Version.OUTDATED_AGE || version == Version.OUTDATED_IDENTITY) {
-        outdatedVersions.put(index, version);
-      }
       if ((effect != Effect.UNCHANGED && effect != Effect.UNKNOWN_WITHDRAWAL)
           || version == Version.OUTDATED_IDENTITY) {
         changedIndexes.add(index);
@@ -108,32 +96,6 @@ final class ChangeSet {
     }
     overtakenSequences = versions.listOvertakenSequences();
     errors.checkErrors();
-  }
-
-  private ChangeSet(ChangeSet changes, IntPredicate isSelected) {
-    batch = changes.batch;
-    versions = changes.versions;
-    rows = changes.rows;
-    storedIds = changes.storedIds;
-    outdatedVersions = changes.outdatedVersions;
-    hasOnlyCopies = true;
-    defaultBirthDates = changes.defaultBirthDates;
-    overtakenSequences = List.of();
-    changes.changedIndexes.intStream().filter(isSelected).forEach(changedIndexes::add);
-  }
-
-  /** Returns a batch of the rows that the site stores again, although the file changes none. */
-  ChangeSet selectCopies() {
-    return new ChangeSet(this, index -> index < 0 || outdatedVersions.containsKey(index));
-  }
-
-  /**
-   * Returns a batch of the copies that the file lacks, of rows in the batches {@code sequences}.
-   */
-  ChangeSet selectCopies(Collection<Long> sequences) {
-    Set<Long> selectedSequences = Set.copyOf(sequences);
-    return new ChangeSet(
-        this, index -> index < 0 && selectedSequences.contains(getCorrection(index).sequence()));
   }
 
   private static Effect classifyRow(boolean isWithdrawal, Version version) {
@@ -178,10 +140,9 @@ final class ChangeSet {
 
   /** Returns the batches that store unchanged rows, and that {@code published} lacks. */
   List<Long> listRequiredSequences(ControlWatermark published) {
-    boolean hasFileRows = changedIndexes.intStream().anyMatch(index -> index >= 0);
     // No epoch may have the copy of a row without the batch of its original.
     return Stream.concat(
-            versions.listRepeatedSequences().stream().filter(_ -> hasFileRows || !hasOnlyCopies),
+            versions.listRepeatedSequences().stream(),
             changedIndexes
                 .intStream()
                 .filter(index -> index < 0)
@@ -216,7 +177,7 @@ final class ChangeSet {
         effects.count(Effect.CORRECTED),
         effects.count(Effect.WITHDRAWN),
         effects.count(Effect.UNCHANGED),
-        hasOnlyCopies ? 0 : rows.getReplacedCount(),
+        rows.getReplacedCount(),
         effects.count(Effect.UNKNOWN_WITHDRAWAL));
   }
 
@@ -225,43 +186,7 @@ final class ChangeSet {
     return new BatchSummary(changes.countFileRows(), changes, summarizeQuality());
   }
 
-  /** Returns the file's summary if an earlier batch has the rows of {@link #selectCopies()}. */
-  BatchSummary summarizeAfterCopies() {
-    long count = Collections.frequency(outdatedVersions.values(), Version.OUTDATED_AGE);
-    RowChanges changes = countChanges();
-    return new BatchSummary(
-        changes.countFileRows(),
-        new RowChanges(
-            changes.added(),
-            changes.corrected() - count,
-            changes.withdrawn(),
-            changes.unchanged() + count,
-            changes.replacedInFile(),
-            changes.unknownWithdrawals()),
-        summarizeQuality());
-  }
-
   private QualitySummary summarizeQuality() {
-    if (hasOnlyCopies) {
-      long changedAgeCount =
-          changedIndexes
-              .intStream()
-              .filter(index ->
-                  index < 0
-                      ? getCorrection(index).changesAge()
-                      : outdatedVersions.get(index) == Version.OUTDATED_AGE)
-              .count();
-      return new QualitySummary(
-              0,
-              Map.of(),
-              Map.of(),
-              List.of(),
-              defaultBirthDates.listCorrectionNotes(changedAgeCount))
-          .withNotes(
-              List.of(
-                  "earlier records that the site stored again in a separate batch, which can be deferred: "
-                      + getRowCount()));
-    }
     RowChanges changes = countChanges();
     List<String> notes = new ArrayList<>(defaultBirthDates.getNotes());
     if (rows.getRowCount() == 0) {
@@ -329,7 +254,7 @@ final class ChangeSet {
     var correctionFlags = new CellBuffer();
     indexes.forEach((int index) -> {
       EncodedRow row = getRow(index);
-      correctionFlags.addValue(index < 0 || hasOnlyCopies ? 1 : RowGroup.NULL);
+      correctionFlags.addValue(index < 0 ? 1 : RowGroup.NULL);
       int offset = row.getContentOffset();
       if (storedIds.containsKey(index)) {
         buffers.getFirst().addText(storedIds.get(index));
@@ -361,6 +286,6 @@ final class ChangeSet {
   }
 
   private boolean hasCorrections() {
-    return hasOnlyCopies || !defaultBirthDates.getCorrections().isEmpty();
+    return !defaultBirthDates.getCorrections().isEmpty();
   }
 }

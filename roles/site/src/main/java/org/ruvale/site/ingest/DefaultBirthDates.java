@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 import org.ruvale.site.log.StoredBatch;
 import org.ruvale.site.segment.RowGroup;
 
@@ -43,19 +42,13 @@ final class DefaultBirthDates {
                 ("rows without an age, because implausibly many persons have their birth date: %d,"
                         + " the first on line %d")
                     .formatted(rowIndexes.cardinality(), line)));
-    notes.addAll(
-        listCorrectionNotes(corrections.stream().filter(AgeCorrection::changesAge).count()));
-  }
-
-  /** Returns the notes on stored rows, of which {@code changedAgeCount} get another age. */
-  List<String> listCorrectionNotes(long changedAgeCount) {
-    return Stream.concat(
-            Stream.of(
-                    "earlier records whose age follows a change of the site's default birth dates: "
-                        + changedAgeCount)
-                .filter(_ -> changedAgeCount > 0),
-            identities.listNotes().stream())
-        .toList();
+    long changedAgeCount = corrections.stream().filter(AgeCorrection::changesAge).count();
+    if (changedAgeCount > 0) {
+      notes.add(
+          "earlier records whose age follows a change of the site's default birth dates: "
+              + changedAgeCount);
+    }
+    notes.addAll(identities.listNotes());
   }
 
   boolean containsRow(int index) {

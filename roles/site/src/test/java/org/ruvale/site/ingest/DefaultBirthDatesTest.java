@@ -83,11 +83,8 @@ class DefaultBirthDatesTest {
   }
 
   /** Dates near the threshold, in random files that add, correct and withdraw records. */
-  @ParameterizedTest
-  @CsvSource({"false", "true"})
-  void agesAreThoseOfOneFileWithTheLiveRecords(boolean hasSchedule, @TempDir Path directory)
-      throws Exception {
-    site.hasSchedule = hasSchedule;
+  @Test
+  void agesAreThoseOfOneFileWithTheLiveRecords(@TempDir Path directory) throws Exception {
     var random = new Random(1);
     Map<String, Identity> records = new TreeMap<>();
     int correctingBatchCount = 0;
@@ -168,14 +165,13 @@ class DefaultBirthDatesTest {
   }
 
   @Test
-  void correctsTheAgesOfADeferredBatchWithoutWaitingForIt() throws Exception {
-    site.hasSchedule = true;
+  void correctsTheAgesOfADeferredBatchInABatchThatRequiresIt() throws Exception {
     ingestPersons(PERSONS.subList(DEFAULT_COUNT - 8, PERSON_COUNT));
     site.deferredSequences = List.of(0L);
     ingestPersons(PERSONS.subList(0, DEFAULT_COUNT - 8));
 
-    assertThat(site.listEntries().getLast().getRowCount()).isEqualTo(DEFAULT_COUNT - 8);
-    assertThat(site.listEntries().getLast().getRequiredSequencesList()).isEmpty();
+    assertThat(site.listEntries().getLast().getRowCount()).isEqualTo(DEFAULT_COUNT);
+    assertThat(site.listEntries().getLast().getRequiredSequencesList()).containsExactly(0L);
     assertThat(readLiveAges(site).values()).filteredOn(age -> age == NULL).hasSize(DEFAULT_COUNT);
   }
 

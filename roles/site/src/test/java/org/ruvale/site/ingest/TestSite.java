@@ -13,7 +13,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.ruvale.protocol.security.SecretKeys;
 import org.ruvale.protocol.sharing.StandbyLayout;
@@ -48,7 +47,6 @@ public final class TestSite {
   final RecordIndex index;
   final StoredRowIndexer indexer;
   boolean recordsLiveRowDigests = true;
-  boolean hasSchedule;
   List<Long> deferredSequences = List.of();
   private final SiteSecrets secrets;
   private final FileStore store;
@@ -105,22 +103,12 @@ public final class TestSite {
       recordLimit.checkRows(upload.batch().rows(), log.getRowCount());
       paddedIds.checkRows(upload.batch().rows(), log.getRowCount());
       ChangeSet changes = findChanges(upload.batch());
-      while (hasSchedule) {
-        Optional<CopyBatch> copies =
-            CopyBatch.findNextBatch(changes, upload.digest(), deferredSequences);
-        if (copies.isEmpty()) {
-          break;
-        }
-        appendBatch(copies.get().changes(), copies.get().metadata());
-        changes = findChanges(upload.batch());
+      if (changes.getRowCount() == 0) {
+        return changes.summarizeBatch();
       }
       long endRow = log.getRowCount();
-      if (changes.getRowCount() == 0) {
-        return CopyBatch.addNotes(changes.summarizeBatch(), log, upload.digest(), endRow);
-      }
       appendBatch(changes, upload.digest());
-      return CopyBatch.addNotes(
-          log.readSummary(log.getBatchOfRow(endRow)), log, upload.digest(), endRow);
+      return log.readSummary(log.getBatchOfRow(endRow));
     }
   }
 
