@@ -10,4 +10,7 @@
 
 **Test.** `LostSegmentTest.fileAndItsCopiesOfEarlierRowsAreDeferredAndRecreatedAsOneBatch`, `SharedIdentitiesTest.fileAndItsCopiesOfEarlierRowsAreOneBatch`.
 
+The original reproduction kills the replica at the upload's first log entry, and assumes that the file is uncommitted then. That entry is now the file's own,
+so the reproduction's order of commits is wrong. In the actual order, the files recreate all segments.
+
 **Cost.** [Copied rows can defer a file](bug-copied-rows-defer-a-file.md) again.
