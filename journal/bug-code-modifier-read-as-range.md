@@ -7,6 +7,7 @@
 **Cause.** Only a numeric pattern was suspected of being one code.
 
 **Fix.** A hyphen is refused before one or two characters that follow four or more, and in medications also between ends whose digits are at different positions.
+Its independent test found that a network description of 0.2.0 with such a pattern had become unreadable. Now only a query that uses the list is refused.
 
 **Test.** `CodePatternsTest.ambiguousNotationIsRefused`.
 

@@ -6,7 +6,8 @@
 
 **Cause.** Sites [drop or reject an attached marker](bug-attached-diagnosis-marker.md), and patterns kept it.
 
-**Fix.** Both use `DiagnosisMarker`, and a pattern with a marker is refused with the code to write instead. Dropping the G silently would also match `M79.6H`, which is another code in Sweden.
+**Fix.** Both use `DiagnosisMarker`, and a pattern that starts at a code with the marker G is refused with the code to write instead. Dropping the G silently would also match `M79.6H`, which is another code in Sweden.
+A first fix refused all markers, and its independent test showed that `M80.0A` is the prefix of valid codes.
 
 **Test.** `CodePatternsTest.ambiguousNotationIsRefused`.
 

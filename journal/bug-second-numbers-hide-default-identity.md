@@ -6,8 +6,9 @@
 
 **Cause.** A site that seemed to [number each visit](bug-namesakes-hide-default-identity.md) had no default identity at all.
 
-**Fix.** There, an identity still counts as a default if 32 of its rows have a sex and none has 80% of those.
+**Fix.** There, an identity still counts as a default if 32 of its rows have a sex and none has 80% of those, unless 80% of all have an address.
+A first fix ignored the address, and its independent test made 40 persons of one patient whose recorded sex changed.
 
-**Test.** `SharedIdentitiesTest.siteThatNumbersEachVisitDropsOnlyAnIdentityWithTwoSexes`.
+**Test.** `SharedIdentitiesTest.siteThatNumbersEachVisitDropsOnlyAnIdentityWithTwoSexesAndNoAddress`.
 
-**Cost.** None. With one sex or none, such rows equal those of a frequent patient, and stay one person.
+**Cost.** A patient with 32 visits, a changed sex and no address is split. With one sex or an address, such rows equal those of a frequent patient, and stay one person.

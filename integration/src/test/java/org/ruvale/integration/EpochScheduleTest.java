@@ -325,7 +325,7 @@ class EpochScheduleTest {
       // Each record is a person of its own.
       assertThat(result.findPath("count").asDouble())
           .as(result.toString())
-          .isCloseTo(before[0] + before[1] + 275, within(100.0));
+          .isCloseTo((double) (before[0] + before[1] + 275), within(100.0));
       String query = "{sites: [clinic, registry], measure: {type: count}, epsilon: 1}";
       assertThatThrownBy(() -> researcher.runQuery(query))
           .hasMessageContainingAll("site_without_data", "excluded");

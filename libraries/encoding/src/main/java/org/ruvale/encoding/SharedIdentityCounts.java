@@ -88,7 +88,7 @@ public final class SharedIdentityCounts {
 
   /**
    * Returns their {@link Entry#identityKey}s. At a site that numbers each visit, only two sexes
-   * show that the numbers are not one patient's.
+   * without an address show that the numbers are not one patient's.
    */
   public LongSet findSharedIdentities() {
     int[] bucketCounts = new int[identityKeys.size() / 2 + 1];
@@ -127,7 +127,8 @@ public final class SharedIdentityCounts {
         renumberedCount > 10 + 0.8 * repeatedCount
             && renumberedCount >= MIN_RENUMBERED_SHARE * sampledCount;
     if (numbersEachVisit) {
-      sharedKeys.removeIf((long key) -> !hasTwoSexes(groups.get(key)));
+      sharedKeys.removeIf((long key) -> 
+!hasTwoSexes(groups.get(key)) || countAddressedRows(groups.get(key)) >= MIN_CONSISTENT_SHARE * groups.get(key).size());
     }
     return sharedKeys;
   }
@@ -136,6 +137,10 @@ public final class SharedIdentityCounts {
     int[] sexCounts = countSexes(rows);
     int knownCount = Arrays.stream(sexCounts).sum();
     return knownCount >= MIN_PATIENT_IDS && Ints.max(sexCounts) < MIN_CONSISTENT_SHARE * knownCount;
+  }
+
+  private static long countAddressedRows(LongArrayList rows) {
+    return rows.longStream().filter(row -> (row & ADDRESS_MASK) != 0).count();
   }
 
   /** Returns the row count of each known sex. */
@@ -158,7 +163,7 @@ public final class SharedIdentityCounts {
     long consistentRowCount =
         Math.min(
             Ints.max(countSexes(rows)),
-            rows.longStream().filter(row -> (row & ADDRESS_MASK) != 0).count());
+            countAddressedRows(rows));
     return consistentRowCount < MIN_CONSISTENT_SHARE * rows.size()
         || addressCount >= Math.max(MIN_ADDRESS_COUNT, patientIdCount / 3);
   }

@@ -48,17 +48,17 @@ public final class CodePatterns {
    * @throws IllegalArgumentException if the pattern is malformed or ambiguous
    */
   public static CodeRange parsePattern(String pattern, String column) {
-    CodeRange range = parseNotation(pattern, column);
+    CodeRange range = parseNotation(pattern, column, true);
     if (isDiagnosis(column)) {
       checkUnmarked(range.first());
-      checkUnmarked(range.last());
     }
     return range;
   }
 
+  /** Sites drop only the marker G. Other letters can start a longer code, as in M80.0AXA. */
   private static void checkUnmarked(String prefix) {
-    String dottedPrefix = prefix.replaceFirst("^...", "$0.");
-    DiagnosisMarker.findMarker(dottedPrefix)
+    DiagnosisMarker.findMarker(prefix)
+        .filter(DiagnosisMarker::isConfirmed)
         .ifPresent(marker -> {
           throw new IllegalArgumentException(
               "no site stores '%s', since its last letters are an ICD-10-GM marker; write '%s'"
@@ -66,8 +66,12 @@ public final class CodePatterns {
         });
   }
 
-  /** As {@link #parsePattern}, but also accepts a pattern that no code of the column can match. */
-  static CodeRange parseNotation(String pattern, String column) {
+  /** Checks a pattern whose column is unknown. A query that uses it checks its readings. */
+  static void checkSyntax(String pattern) {
+    parseNotation(pattern, "diagnoses", false);
+  }
+
+  private static CodeRange parseNotation(String pattern, String column, boolean checksReadings) {
     String trimmed = DASH.replaceFrom(CharMatcher.whitespace().trimFrom(pattern), '-');
     String typed = WILDCARD.matcher(trimmed).replaceAll("");
     String text = OPS_CHAPTER.matcher(typed).replaceAll("$1");
@@ -85,11 +89,11 @@ public final class CodePatterns {
         pattern,
         first + last);
     checkArgument(
-        !canReplaceSuffix(first, last, column, UNPUNCTUATED_END.matcher(typed).matches()),
+        !checksReadings || !canReplaceSuffix(first, last, column, UNPUNCTUATED_END.matcher(typed).matches()),
         "the end of '%s' can be a prefix or an abbreviation; write both ends in full",
         pattern);
     checkArgument(
-        ends.size() == 1 || !canBeOneCode(first, last, column),
+        !checksReadings || ends.size() == 1 || !canBeOneCode(first, last, column),
         ONE_CODE_OR_RANGE,
         pattern,
         first + last);

@@ -43,7 +43,7 @@ public record DataDictionary(List<Column> columns, Map<String, List<String>> cod
     codeLists
         .values()
         .forEach(patterns ->
-            patterns.forEach(pattern -> CodePatterns.parseNotation(pattern, "diagnoses")));
+            patterns.forEach(CodePatterns::checkSyntax));
   }
 
   public DataDictionary(List<Column> columns) {

@@ -36,6 +36,9 @@ class CodePatternsTest {
     "diagnoses, I20.1-I25, I201-I25",
     "diagnoses, A00-B, A00-B",
     "diagnoses, I10.Z, I10Z",
+    "diagnoses, M80.0A, M800A",
+    "diagnoses, S06.30A, S0630A",
+    "diagnoses, I50.0-I50.9Z, I500-I509Z",
     "diagnoses, M06.9A, M069A",
     "diagnoses, M79.6H, M796H",
     "medications, A10A, A10A",
@@ -85,7 +88,6 @@ class CodePatternsTest {
     "diagnoses, M79.6G, write 'M796'",
     "principal_diagnosis, I10G, write 'I10'",
     "diagnoses, I50.0G-I50.9, write 'I500'",
-    "diagnoses, I50.9V, marker",
     "procedures, 4548-4, one code or a range",
     "medications, A10x, wildcard",
     "medications, 0002-3227, one code or a range",
@@ -98,8 +100,8 @@ class CodePatternsTest {
   }
 
   @Test
-  void networkCodeListMayHaveDrugCodesThatLookLikeMarkedDiagnoses() {
-    var lists = Map.of("drugs", List.of("N06A", "L01G", "V03V"));
+  void networkCodeListOfAnEarlierReleaseStaysReadable() {
+    var lists = Map.of("drugs", List.of("N06A", "L01G", "C09A-D", "27447-RT"));
     assertThat(new DataDictionary(DataDictionary.DEFAULT.columns(), lists).codeLists())
         .isEqualTo(lists);
   }

@@ -1,5 +1,6 @@
 package org.ruvale.control.state;
 
+import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.control.state.StateTestDriver.assertRefused;
 import static org.ruvale.control.state.StateTestDriver.createRequest;
@@ -517,6 +518,28 @@ class RestoreStateTest {
     driver.executeRequest("worker", lostRaise);
 
     assertThat(getProject().getSpent()).isEqualTo(getProject().getTotal());
+  }
+
+  @Test
+  void lateGrantBesideAReservationKeepsTheBudgetWithinItsTotal() {
+    driver.periodEpsilonCap = "";
+    ControlRequest.Builder lostRaise = createLostRaise();
+    driver.timeMillis++;
+    advancePhase(Phase.COLLECTING, false);
+    var advance =
+        ControlAdvanceRestore.newBuilder().setPhase(Phase.PUBLISHING).addSkippedNodes("worker");
+    driver.executeRequest(createRequest().setAdvanceRestore(advance));
+    advancePhase(Phase.FINISHED, false);
+    driver.executeRequest(createRequest().setExhaustBudget("study"));
+    var raise = ControlSetBudget.newBuilder().setProject("study").setTotal(createBudget("5", "0.9"));
+    driver.executeRequest(createRequest().setRaiseBudget(raise));
+    assertThat(admitQuery("running").getState()).isEqualTo(CONTROL_QUERY_RESERVED);
+
+    driver.executeRequest("worker", lostRaise);
+
+    assertThat(getProject().getReserved().getEpsilon()).isEqualTo("0");
+    assertThat(admitQuery("next").getRefusal().getCode())
+        .isEqualTo(ErrorCode.BUDGET_EXCEEDED.getText());
   }
 
   @Test

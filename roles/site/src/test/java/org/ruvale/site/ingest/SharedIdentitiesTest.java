@@ -99,13 +99,19 @@ class SharedIdentitiesTest {
   }
 
   @Test
-  void siteThatNumbersEachVisitDropsOnlyAnIdentityWithTwoSexes() throws Exception {
+  void siteThatNumbersEachVisitDropsOnlyAnIdentityWithTwoSexesAndNoAddress() throws Exception {
     ingestRows(0, 1000, row -> "p" + row + "," + createNames(row) + ",1950-03-04,,,");
     ingestRows(1000, 1100, row -> "p" + row + "," + createNames(row - 1000) + ",1950-03-04,,,");
     ingestRows(
         2000,
         2040,
         row -> "p" + row + ",Vera,Lind,1975-05-19," + (row % 10 == 0 ? "male" : "female") + ",,");
+    ingestRows(
+        2100,
+        2140,
+        row ->
+            "p%d,Kim,Berg,1981-02-11,%s,1 Elm Road,LS1"
+                .formatted(row, row < 2125 ? "female" : "male"));
     ingestRows(
         3000,
         3150,
