@@ -127,8 +127,10 @@ public final class SharedIdentityCounts {
         renumberedCount > 10 + 0.8 * repeatedCount
             && renumberedCount >= MIN_RENUMBERED_SHARE * sampledCount;
     if (numbersEachVisit) {
-      sharedKeys.removeIf((long key) -> 
-!hasTwoSexes(groups.get(key)) || countAddressedRows(groups.get(key)) >= MIN_CONSISTENT_SHARE * groups.get(key).size());
+      sharedKeys.removeIf((long key) ->
+          !hasTwoSexes(groups.get(key))
+              || countAddressedRows(groups.get(key))
+                  >= MIN_CONSISTENT_SHARE * groups.get(key).size());
     }
     return sharedKeys;
   }
@@ -160,10 +162,7 @@ public final class SharedIdentityCounts {
     if (addressCount >= (hasBirthYear ? 0.9 * patientIdCount : MIN_ADDRESS_COUNT)) {
       return false;
     }
-    long consistentRowCount =
-        Math.min(
-            Ints.max(countSexes(rows)),
-            countAddressedRows(rows));
+    long consistentRowCount = Math.min(Ints.max(countSexes(rows)), countAddressedRows(rows));
     return consistentRowCount < MIN_CONSISTENT_SHARE * rows.size()
         || addressCount >= Math.max(MIN_ADDRESS_COUNT, patientIdCount / 3);
   }

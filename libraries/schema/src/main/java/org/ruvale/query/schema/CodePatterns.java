@@ -89,7 +89,8 @@ public final class CodePatterns {
         pattern,
         first + last);
     checkArgument(
-        !checksReadings || !canReplaceSuffix(first, last, column, UNPUNCTUATED_END.matcher(typed).matches()),
+        !checksReadings
+            || !canReplaceSuffix(first, last, column, UNPUNCTUATED_END.matcher(typed).matches()),
         "the end of '%s' can be a prefix or an abbreviation; write both ends in full",
         pattern);
     checkArgument(

@@ -40,10 +40,7 @@ public record DataDictionary(List<Column> columns, Map<String, List<String>> cod
   public DataDictionary {
     columns = List.copyOf(columns);
     codeLists = ImmutableSortedMap.copyOf(Objects.requireNonNullElse(codeLists, Map.of()));
-    codeLists
-        .values()
-        .forEach(patterns ->
-            patterns.forEach(CodePatterns::checkSyntax));
+    codeLists.values().forEach(patterns -> patterns.forEach(CodePatterns::checkSyntax));
   }
 
   public DataDictionary(List<Column> columns) {

@@ -144,8 +144,25 @@ record ProjectCopies(Transaction transaction, ControlLogEntry entry, long logInd
             .findProject(name)
             .map(project -> Budget.fromMessage(project.getSpent()))
             .orElse(Budget.ZERO);
+    if (!cost.equals(Budget.ZERO) && hasReservations(name)) {
+      // A late charge can take the budget that running queries have reserved.
+      new Restore(transaction)
+          .refundReservations(
+              new QueryTable(transaction)
+                  .listOpenQueries().stream()
+                      .filter(query -> query.getProject().equals(name))
+                      .toList(),
+              entry.getTimeMillis());
+    }
     raiseTotal(name, spent.add(cost));
     projects.settleReservation(name, Budget.ZERO, cost);
+  }
+
+  private boolean hasReservations(String name) {
+    return new Projects(transaction)
+        .findProject(name)
+        .filter(project -> !Budget.fromMessage(project.getReserved()).equals(Budget.ZERO))
+        .isPresent();
   }
 
   /** Repeats a lost grant, whatever the period's cap. */

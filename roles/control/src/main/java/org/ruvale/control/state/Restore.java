@@ -63,7 +63,7 @@ record Restore(Transaction transaction) {
     switch (request.getPhase()) {
       case COLLECTING -> {
         // A backup may have been taken during an earlier restore, whose reports are outdated.
-        refundReservations(entry.getTimeMillis());
+        refundReservations(new QueryTable(transaction).listOpenQueries(), entry.getTimeMillis());
         new Epochs(transaction).reinstateExpiredEpochs();
         boolean repeated = restore.getPhase() != Phase.FINISHED;
         putRestore(
@@ -268,8 +268,9 @@ record Restore(Transaction transaction) {
   }
 
   /** A reservation of the backup may have been refunded, and its budget spent, since. */
-  private void refundReservations(long timeMillis) {
-    for (ControlQuery query : new QueryTable(transaction).listOpenQueries()) {
+  /** Refunds those of {@code queries} that are not debited. */
+  void refundReservations(List<ControlQuery> queries, long timeMillis) {
+    for (ControlQuery query : queries) {
       var refund =
           ControlRefundQuery.newBuilder()
               .setAttempt(

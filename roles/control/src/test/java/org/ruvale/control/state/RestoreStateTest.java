@@ -1,11 +1,11 @@
 package org.ruvale.control.state;
 
-import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.control.state.StateTestDriver.assertRefused;
 import static org.ruvale.control.state.StateTestDriver.createRequest;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_DEBITED;
 import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
+import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -531,7 +531,8 @@ class RestoreStateTest {
     driver.executeRequest(createRequest().setAdvanceRestore(advance));
     advancePhase(Phase.FINISHED, false);
     driver.executeRequest(createRequest().setExhaustBudget("study"));
-    var raise = ControlSetBudget.newBuilder().setProject("study").setTotal(createBudget("5", "0.9"));
+    var raise =
+        ControlSetBudget.newBuilder().setProject("study").setTotal(createBudget("5", "0.9"));
     driver.executeRequest(createRequest().setRaiseBudget(raise));
     assertThat(admitQuery("running").getState()).isEqualTo(CONTROL_QUERY_RESERVED);
 
