@@ -54,7 +54,7 @@ public final class QueryCircuit {
   private static final String PADDING_LABEL = "ruvale padding v1";
 
   /** 48 MiB. It bounds a batch's memory for any plan, and must be equal on the three parties. */
-  private static final long MAX_WORDS_PER_PASS = 6 << 20;
+  public static final long MAX_WORDS_PER_PASS = 6 << 20;
 
   /**
    * A chunk whose live persons are the selected ones.
@@ -111,6 +111,15 @@ public final class QueryCircuit {
     Plan.Selection selection = plan.selection();
     return selection != null
         && (long) wordCount * Long.SIZE > 2 * selection.capacityNoise().offset();
+  }
+
+  /** Returns the size of the units that the dense route retains of a chunk; 0 without unit fits. */
+  long countDenseUnitBytes(int slotCount, int wordCount) {
+    return 2L
+        * Long.BYTES
+        * tally.countRetainedPlanes()
+        * records.countUnits(slotCount)
+        * wordCount;
   }
 
   boolean hasSelection() {

@@ -37,6 +37,18 @@ public record RedundantCircuit(QueryCircuit circuit) {
     return EVALUATION_COUNT * circuit.getPartialLength();
   }
 
+  /** Returns the size of the units that {@link #evaluateJobs} returns for an uncompacted chunk. */
+  public long countDenseUnitBytes(int slotCount, int wordCount) {
+    return EVALUATION_COUNT * circuit.countDenseUnitBytes(slotCount, wordCount);
+  }
+
+  /**
+   * Returns the part of {@link #countDenseUnitBytes} that is certain before the capacities open.
+   */
+  public long countMinUnitBytes(int slotCount, int wordCount) {
+    return circuit.hasCapacity(wordCount) ? 0 : countDenseUnitBytes(slotCount, wordCount);
+  }
+
   /** See {@link QueryCircuit#selectPersons}. */
   public List<SelectedChunk> selectPersons(Party party, List<Chunk> chunks, int batchIndex) {
     List<SelectedChunk> first = circuit.selectPersons(party, chunks, batchIndex);
@@ -167,12 +179,13 @@ public record RedundantCircuit(QueryCircuit circuit) {
         first.wordCount());
   }
 
+  /** Returns a view, because {@code parts} may copy each element on access. */
   private static List<UnitPlanes> getUnitHalves(List<UnitPlanes> parts, int half) {
-    return parts.stream()
-        .map(units ->
+    return Lists.transform(
+        parts,
+        units ->
             new UnitPlanes(
                 Lists.partition(units.planes(), units.planes().size() / EVALUATION_COUNT).get(half),
-                units.wordCount()))
-        .toList();
+                units.wordCount()));
   }
 }

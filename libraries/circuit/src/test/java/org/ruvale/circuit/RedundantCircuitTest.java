@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.circuit.compact.Route;
 import org.ruvale.circuit.compact.Route.ShuffleStage;
+import org.ruvale.circuit.tally.UnitPlanes;
 import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.compact.FirstMemberCompaction;
 import org.ruvale.mpc.compact.GroupSchedule;
@@ -119,6 +120,57 @@ class RedundantCircuitTest {
                       party, totals, TestRuns.createKey(party.getIndex()), DIGEST);
                 }))
         .isInstanceOf(CorruptShareException.class);
+  }
+
+  @Test
+  void unitsOfAFitWithoutACapacityAreKnownBeforeTheDebit() {
+    assertMinUnitBytesAreRetained(640);
+  }
+
+  @ExpectedToFail(
+      value = "A cohort's size is secret until the debit",
+      withExceptions = AssertionError.class)
+  @Test
+  void unitsOfAFitWithACapacityAreKnownBeforeTheDebit() {
+    assertMinUnitBytesAreRetained(64_000);
+  }
+
+  private static void assertMinUnitBytesAreRetained(int personCount) {
+    Plan plan =
+        SampleQuery.compilePlan(
+            """
+            index: {select: all, limit: 2, where: "cost > 0"}
+            variables:
+              age: {aggregate: index, value: age}
+              died: {aggregate: index, value: record_type = 'death'}
+            measure:
+              type: logistic_regression
+              outcome: died
+              covariates: {age: {value: age, min: 0, max: 90}}
+            epsilon: 1
+            """);
+    TestBucket bucket =
+        TestBucket.generate(
+            new Random(1),
+            3,
+            personCount,
+            _ -> plan.columns().stream().mapToLong(x -> x.getRange().max()).toArray());
+
+    List<Long> retainedBytes =
+        new InMemoryNetwork()
+            .runParties(party -> {
+              var circuit = new RedundantCircuit(new QueryCircuit(plan, party.getIndex()));
+              List<Chunk> chunks = List.of(bucket.createChunk(plan, party.getIndex(), 1));
+              var jobs = TestRuns.planDenseJobs(party, circuit.circuit(), chunks);
+              return circuit.evaluateJobs(party, jobs, 0).units().stream()
+                  .mapToLong(UnitPlanes::countBytes)
+                  .sum();
+            });
+
+    var circuit = new RedundantCircuit(new QueryCircuit(plan, 0));
+    assertThat(retainedBytes.getFirst())
+        .isPositive()
+        .isEqualTo(circuit.countMinUnitBytes(3, personCount / Long.SIZE));
   }
 
   /** The single evaluation shows that the faults matter, and that the noise is unchanged. */

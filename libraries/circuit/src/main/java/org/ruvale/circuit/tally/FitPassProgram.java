@@ -2,6 +2,8 @@ package org.ruvale.circuit.tally;
 
 import java.util.BitSet;
 import java.util.List;
+import org.ruvale.circuit.QueryCircuit;
+import org.ruvale.circuit.RedundantCircuit;
 import org.ruvale.circuit.expression.ExpressionCompiler;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
@@ -20,6 +22,7 @@ public final class FitPassProgram {
   private final SharedCircuit circuit;
   private final TallyProgram tally;
   private final double sentBitsPerUnit;
+  private final long memoryBitsPerUnit;
   private final BitSet usedPlanes = new BitSet();
 
   /** Compiles {@code pass} for the units of the plan's tabulation {@code source}. */
@@ -43,11 +46,20 @@ public final class FitPassProgram {
     usedPlanes.set(0, fields.getPlaneCount());
     sentBitsPerUnit =
         (double) circuit.getSentBitsPerLane() + tally.estimateSentBitsPerUnit(usedPlanes);
+    memoryBitsPerUnit =
+        2L * RedundantCircuit.EVALUATION_COUNT * sourceFields.getPlaneCount()
+            + circuit.getMemoryBitsPerLane()
+            + tally.estimateMemoryBitsPerUnit(usedPlanes);
   }
 
-  /** Returns about what a party sends for {@code units}. */
-  public long estimateSentBytes(UnitPlanes units) {
-    return (long) (sentBitsPerUnit * units.wordCount() * Long.BYTES);
+  /** Returns about what a party sends for {@code wordCount} words of units. */
+  public long estimateSentBytes(int wordCount) {
+    return (long) (sentBitsPerUnit * wordCount * Long.BYTES);
+  }
+
+  /** Returns the most words of a part whose planes fit {@link QueryCircuit#MAX_WORDS_PER_PASS}. */
+  public int getMaxPartWords() {
+    return Math.clamp(QueryCircuit.MAX_WORDS_PER_PASS / memoryBitsPerUnit, 1, Integer.MAX_VALUE);
   }
 
   /** Returns additive shares modulo 2^64 of the pass's totals over {@code parts}. */

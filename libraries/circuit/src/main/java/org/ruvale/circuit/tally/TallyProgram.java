@@ -68,6 +68,11 @@ public final class TallyProgram {
     getCircuit(usedPlanes).addTotals(party, dealer, units, wordCount, pool, totals);
   }
 
+  /** Returns the number of planes of {@link #retainUnits}, or 0 if it retains nothing. */
+  public int countRetainedPlanes() {
+    return tabulation.listUnitFits().isEmpty() ? 0 : fields.getPlaneCount();
+  }
+
   /** Returns a copy of the inputs of {@link #addTotals} if a model fit needs them. */
   public Optional<UnitPlanes> retainUnits(
       BitSet usedPlanes, List<SharedPlane> units, int wordCount) {

@@ -1,6 +1,5 @@
 package org.ruvale.circuit.tally;
 
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,31 +18,27 @@ public record UnitPlanes(List<SharedPlane> planes, int wordCount) {
     return copy;
   }
 
-  /** Returns the same units in parts of {@code partWords} words, and a shorter last one. */
-  public static List<UnitPlanes> repartitionUnits(List<UnitPlanes> sources, int partWords) {
-    List<UnitPlanes> parts = new ArrayList<>();
-    int remainingWords = sources.stream().mapToInt(UnitPlanes::wordCount).sum();
-    int freeWords = 0;
+  /** Copies the words from {@code from} to {@code to} of the concatenation of {@code sources}. */
+  public static UnitPlanes copyWords(List<UnitPlanes> sources, int from, int to) {
+    UnitPlanes copy = allocatePlanes(sources.getFirst().planes.size(), to - from);
+    int offset = 0;
     for (UnitPlanes source : sources) {
-      for (int from = 0; from < source.wordCount; ) {
-        if (freeWords == 0) {
-          freeWords = Math.min(partWords, remainingWords);
-          remainingWords -= freeWords;
-          parts.add(allocatePlanes(source.planes.size(), freeWords));
-        }
-        UnitPlanes part = parts.getLast();
-        int length = Math.min(freeWords, source.wordCount - from);
-        for (int plane = 0; plane < part.planes.size(); plane++) {
-          source
-              .planes
-              .get(plane)
-              .copyTo(from, part.planes.get(plane), part.wordCount - freeWords, length);
-        }
-        from += length;
-        freeWords -= length;
+      int start = Math.max(from, offset);
+      int length = Math.min(to, offset + source.wordCount) - start;
+      for (int plane = 0; length > 0 && plane < copy.planes.size(); plane++) {
+        source
+            .planes
+            .get(plane)
+            .copyTo(start - offset, copy.planes.get(plane), start - from, length);
       }
+      offset += source.wordCount;
     }
-    return parts;
+    return copy;
+  }
+
+  /** Returns the size of both shares of all planes. */
+  public long countBytes() {
+    return 2L * Long.BYTES * planes.size() * wordCount;
   }
 
   private static UnitPlanes allocatePlanes(int planeCount, int wordCount) {

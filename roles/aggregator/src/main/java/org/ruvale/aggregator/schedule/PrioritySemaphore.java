@@ -36,7 +36,7 @@ public final class PrioritySemaphore {
     }
 
     /** Returns the part of a granted permit's weight that exceeds {@code maxWeight}. */
-    void reduceWeight(long maxWeight) {
+    public void reduceWeight(long maxWeight) {
       synchronized (PrioritySemaphore.this) {
         long excess = Math.max(0, weight - maxWeight);
         weight -= excess;

@@ -35,6 +35,9 @@ public final class Scheduler {
   /** The batches of the default window hold 18% of a heap of this size. */
   private static final double HEAP_BYTES_PER_WINDOW = 6.7e9;
 
+  /** They hold 36% of a heap of this size. A smaller heap runs fewer of them. */
+  private static final double MIN_HEAP_BYTES_PER_WINDOW = HEAP_BYTES_PER_WINDOW / 2;
+
   private final Supplier<LinkDelays> linkDelays;
   private final FairQueue queue;
   private final PrioritySemaphore memorySemaphore;
@@ -77,19 +80,23 @@ public final class Scheduler {
     return 2 * memoryBytes;
   }
 
-  /** Waits until a query that replicates {@code bytes} of shares may run, or its session fails. */
-  public PrioritySemaphore.Permit awaitMemory(long priority, long bytes, SessionLinks links) {
-    return awaitPermit(memorySemaphore.request(priority, getMemoryWeight(bytes)), links);
+  /**
+   * Waits until a query that replicates {@code bytes} of shares, and retains at most {@code
+   * unitBytes} for its fits, may run, or its session fails.
+   */
+  public PrioritySemaphore.Permit awaitMemory(
+      long priority, long bytes, long unitBytes, SessionLinks links) {
+    return awaitPermit(memorySemaphore.request(priority, getMemoryWeight(bytes, unitBytes)), links);
   }
 
   /** Frees the memory of the shares that other queries have cached while this one waited. */
-  public void reduceMemory(PrioritySemaphore.Permit permit, long bytes) {
-    permit.reduceWeight(getMemoryWeight(bytes));
+  public void reduceMemory(PrioritySemaphore.Permit permit, long bytes, long unitBytes) {
+    permit.reduceWeight(getMemoryWeight(bytes, unitBytes));
   }
 
   /** Row-order shares and staging buffers together are about as large as the replicated shares. */
-  private long getMemoryWeight(long bytes) {
-    return Math.max(2 * bytes, memoryBytes / MAX_RUNNING_QUERIES);
+  private long getMemoryWeight(long bytes, long unitBytes) {
+    return Math.max(2 * bytes + unitBytes, memoryBytes / MAX_RUNNING_QUERIES);
   }
 
   /**
@@ -99,7 +106,7 @@ public final class Scheduler {
    */
   public Supplier<PrioritySemaphore.Permit> requestBatch(
       FairQueue.Ticket ticket, long sentBytes, int shardCount, SessionLinks links) {
-    long weight = Math.clamp(sentBytes, MIN_BATCH_BYTES, FULL_BATCH_BYTES);
+    long weight = computeBatchWeight(sentBytes, Runtime.getRuntime().maxMemory());
     long windowWeight =
         (long)
             ((double) weight
@@ -111,6 +118,16 @@ public final class Scheduler {
     PrioritySemaphore.Permit permit = batchSemaphore.request(ticket.getPriority(), windowWeight);
     links.addEndListener(_ -> permit.close());
     return () -> awaitPermit(permit, links);
+  }
+
+  /**
+   * Returns a batch's part of the window. A batch's memory grows with {@code sentBytes}, so it
+   * weighs more if {@code heapBytes} is too small for a window of full batches.
+   */
+  static long computeBatchWeight(long sentBytes, long heapBytes) {
+    double heapFactor = Math.max(1, MIN_HEAP_BYTES_PER_WINDOW / (double) heapBytes);
+    return Math.max(
+        MIN_BATCH_BYTES, (long) (heapFactor * (double) Math.min(sentBytes, FULL_BATCH_BYTES)));
   }
 
   private PrioritySemaphore.Permit awaitBackgroundBatch(

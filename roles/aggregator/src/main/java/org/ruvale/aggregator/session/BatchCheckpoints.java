@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.ruvale.circuit.QueryCircuit.BatchResult;
+import org.ruvale.circuit.tally.UnitPlanes;
 
 /**
  * This worker's shares of recently finished batches. A rerun on the same triple skips their chunks,
@@ -80,12 +81,9 @@ public final class BatchCheckpoints {
   }
 
   private static int countBytes(BatchResult result) {
-    long unitWordCount =
-        result.units().stream()
-            .mapToLong(units -> 2L * units.planes().size() * units.wordCount())
-            .sum();
+    long unitBytes = result.units().stream().mapToLong(UnitPlanes::countBytes).sum();
     return Math.clamp(
-        OVERHEAD_BYTES + Long.BYTES * (result.totals().length + unitWordCount),
+        OVERHEAD_BYTES + (long) Long.BYTES * result.totals().length + unitBytes,
         0,
         Integer.MAX_VALUE);
   }

@@ -1,11 +1,14 @@
 package org.ruvale.aggregator.session;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.aggregator.link.PeerStream;
 import org.ruvale.aggregator.schedule.FairQueue;
@@ -36,10 +39,13 @@ final class FitStage {
   private final FairQueue.@Nullable Ticket ticket;
   private final List<PeerStream> shardStreams;
   private final boolean isFirstShard;
-  private final List<UnitPlanes> parts;
+  private final List<UnitPlanes> units;
+
+  /** The words from {@code from} to {@code to} of all units. */
+  private record Part(int from, int to) {}
 
   /**
-   * Prepares the units.
+   * Keeps {@code units} without a copy; each batch copies one part at a time.
    *
    * @param ticket null except on the leader. A pass holds the scheduler's permits only while its
    *     own shard computes, so shards that wait for each other cannot deadlock.
@@ -59,10 +65,7 @@ final class FitStage {
     this.shardStreams = shardStreams;
     plan = task.query().plan();
     isFirstShard = runner.assignment().shardIndex() == 0;
-    int wordCount = units.stream().mapToInt(UnitPlanes::wordCount).sum();
-    int partWords =
-        Math.clamp(Math.ceilDiv(wordCount, PREFERRED_LANE_COUNT), MIN_PART_WORDS, MAX_PART_WORDS);
-    parts = runner.compute(() -> UnitPlanes.repartitionUnits(units, partWords));
+    this.units = units;
   }
 
   /**
@@ -139,21 +142,40 @@ final class FitStage {
     FitPassProgram program =
         runner.compute(
             () -> new FitPassProgram(plan.tabulation(), pass, runner.assignment().partyIndex()));
-    long totalBytes = parts.stream().mapToLong(program::estimateSentBytes).sum();
+    List<Part> parts = listParts(program.getMaxPartWords());
+    ToLongFunction<Part> getSentBytes = part -> program.estimateSentBytes(part.to() - part.from());
+    long totalBytes = parts.stream().mapToLong(getSentBytes).sum();
     long batchBytes =
         Math.clamp(totalBytes / PREFERRED_LANE_COUNT, 1, Batches.chooseBatchBytes(totalBytes));
     PartialSums totals =
         new PartialSums(RedundantCircuit.EVALUATION_COUNT * pass.tabulation().getTotalCount());
     runner
         .runBatches(
-            Batches.packItems(parts, program::estimateSentBytes, batchBytes),
-            program::estimateSentBytes,
+            Batches.packItems(parts, getSentBytes, batchBytes),
+            getSentBytes,
             ticket,
             (party, batch, batchIndex) ->
-                RedundantCircuit.computeFitTotals(party, program, batchIndex, batch))
+                RedundantCircuit.computeFitTotals(
+                    party,
+                    program,
+                    batchIndex,
+                    Lists.transform(
+                        batch, part -> UnitPlanes.copyWords(units, part.from(), part.to()))))
         .forEach(totals::addSums);
     totals.collectAtFirstShard(isFirstShard, shardStreams, task);
     return totals.getSums();
+  }
+
+  private List<Part> listParts(int maxPartWords) {
+    int wordCount = units.stream().mapToInt(UnitPlanes::wordCount).sum();
+    int partWords =
+        Math.min(
+            maxPartWords,
+            Math.clamp(
+                Math.ceilDiv(wordCount, PREFERRED_LANE_COUNT), MIN_PART_WORDS, MAX_PART_WORDS));
+    return IntStream.iterate(0, from -> from < wordCount, from -> from + partWords)
+        .mapToObj(from -> new Part(from, Math.min(wordCount, from + partWords)))
+        .toList();
   }
 
   /** Returns the {@code length} words that shard 0 has {@code opened}, on every shard. */

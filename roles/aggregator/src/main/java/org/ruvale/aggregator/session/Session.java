@@ -58,6 +58,8 @@ final class Session {
   private final BatchRunner runner;
   private final RowExchange rowExchange;
   private final PhaseTimer timer;
+  private final UnitMemory unitMemory =
+      new UnitMemory(UnitMemory.computeMaxBytes(Runtime.getRuntime().maxMemory()));
 
   /** The gateway's side of a session. */
   interface Caller {
@@ -103,6 +105,11 @@ final class Session {
     // This also compiles the circuit, which the three workers thus do at the same time.
     InputPlan.Estimate estimate =
         runner.compute(() -> InputPlan.create(task, circuit, createInventory()).getEstimate(task));
+    unitMemory.checkSize(
+        task.chunks().stream()
+            .mapToLong(
+                x -> redundantCircuit.countMinUnitBytes(x.getSlotCount(), x.liveWords().length))
+            .sum());
     timer.endPhase("load");
     Agreement agreement = assignment.isLeader() ? leadHandshake(estimate) : followHandshake();
     timer.endPhase("queue");
@@ -120,7 +127,9 @@ final class Session {
     InputPlan plan =
         runner.compute(() -> InputPlan.create(remaining, circuit, agreement.inventory()));
     if (agreement.admission() != null) {
-      worker.scheduler().reduceMemory(agreement.admission().memory(), plan.missingBytes());
+      worker
+          .scheduler()
+          .reduceMemory(agreement.admission().memory(), plan.missingBytes(), countDenseUnitBytes());
     }
     List<SiteContribution> contributions = fetchMissingColumns(plan);
     timer.endPhase("fetch");
@@ -154,7 +163,10 @@ final class Session {
 
     if (agreement.admission() != null) {
       // Waiting for other shards while holding this could deadlock with their leaders' queues.
-      agreement.admission().memory().close();
+      agreement
+          .admission()
+          .memory()
+          .reduceWeight(assignment.triples().size() == 1 ? unitMemory.getRetainedBytes() : 0);
     }
     var _ = channel.awaitResult(forwarding);
     timer.endPhase("evaluate");
@@ -163,9 +175,20 @@ final class Session {
     try (FairQueue.Ticket ticket = agreement.getTicket()) {
       caller.sendOutput(finishShard(sums, coverage, units, ticket));
     }
+    units.clear();
+    if (agreement.admission() != null) {
+      agreement.admission().memory().close();
+    }
     timer.endPhase("release");
     timer.logIfSlow(task, plan, chunks);
     buildDerivations(chunks, agreement);
+  }
+
+  private long countDenseUnitBytes() {
+    return task.chunks().stream()
+        .mapToLong(
+            x -> redundantCircuit.countDenseUnitBytes(x.getSlotCount(), x.liveWords().length))
+        .sum();
   }
 
   /** The caches do not count, so a query that passes before its debit also passes in a rerun. */
@@ -196,7 +219,11 @@ final class Session {
                 new Admission(
                     ticket,
                     scheduler.awaitColumns(estimate.claimedColumns(), links),
-                    scheduler.awaitMemory(ticket.getPriority(), estimate.missingBytes(), links)));
+                    scheduler.awaitMemory(
+                        ticket.getPriority(),
+                        estimate.missingBytes(),
+                        countDenseUnitBytes(),
+                        links)));
     AggregatorHello choices =
         AggregatorHello.newBuilder()
             .setGeneration(Handshake.createGeneration())
@@ -322,6 +349,7 @@ final class Session {
     BatchResult result =
         redundantCircuit.evaluateJobs(
             party, batch.stream().map(PlannedChunk::job).toList(), batchIndex);
+    unitMemory.addUnits(result.units());
     Failpoints.corruptBit("aggregator.totals", result.totals());
     // The rerun of an attempt without shards is on another triple.
     if (task.request().getExecutionId() != 0 && assignment.triples().size() > 1) {

@@ -168,6 +168,18 @@ class SchedulingTest {
         .isEqualTo(expectedFactor);
   }
 
+  /** A full batch holds about 100 MB. */
+  @ParameterizedTest
+  @CsvSource({"448, 1", "1024, 3", "2048, 7", "4096, 12", "32768, 12"})
+  void smallHeapRunsFewerFullBatches(long heapMebibytes, int expectedBatchCount) {
+    long windowBytes = 12 * (16 << 20);
+
+    assertThat(windowBytes / Scheduler.computeBatchWeight(32 << 20, heapMebibytes << 20))
+        .isEqualTo(expectedBatchCount);
+    assertThat(windowBytes / Scheduler.computeBatchWeight(1 << 16, heapMebibytes << 20))
+        .isEqualTo(48);
+  }
+
   @Test
   void semaphoreReturnsAReducedWeightOnce() {
     PrioritySemaphore semaphore = new PrioritySemaphore(10);
