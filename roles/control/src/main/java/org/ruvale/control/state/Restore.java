@@ -268,7 +268,6 @@ record Restore(Transaction transaction) {
   }
 
   /** A reservation of the backup may have been refunded, and its budget spent, since. */
-  /** Refunds those of {@code queries} that are not debited. */
   void refundReservations(List<ControlQuery> queries, long timeMillis) {
     for (ControlQuery query : queries) {
       var refund =
