@@ -38,8 +38,8 @@ final class RowGroupEncoder {
   /** What English and German spreadsheets and report tools write before a row of totals. */
   private static final Pattern TOTAL_LABEL =
       Pattern.compile(
-          "(?i)((grand |sub)?totals?|sum|gesamt|(gesamt|zwischen|teil)?(summe|ergebnis))"
-              + ":?( \\(.*\\))?");
+          "(?i)((grand |sub[- ]?)?totals?|sum|(ins)?gesamt|(gesamt|zwischen|teil)?(summe|ergebnis))"
+              + ":?( ?\\(.*\\))?");
 
   private final RecordSchema schema;
   private final Header header;

@@ -162,7 +162,17 @@ class FileFormatsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Total", "Grand Total:", "Total (2 rows)", "Summe", "Gesamtergebnis"})
+  @ValueSource(
+      strings = {
+        "Total",
+        "Grand Total:",
+        "Total (2 rows)",
+        "Sub-total",
+        "Total(2)",
+        "Summe",
+        "Insgesamt",
+        "Gesamtergebnis"
+      })
   void rejectsARowOfTotals(String label) {
     assertThat(listErrors("record_id,cost\nsum-1,3\ntotal_2,4\n%s,7\n".formatted(label)))
         .singleElement()
