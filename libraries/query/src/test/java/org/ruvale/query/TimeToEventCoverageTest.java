@@ -2,6 +2,7 @@ package org.ruvale.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.query.TestQueries.compileMeasure;
+import static org.ruvale.query.TestQueries.formatWinsorized;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -572,16 +573,115 @@ class TimeToEventCoverageTest {
         .isGreaterThanOrEqualTo(0.9 * runCount);
   }
 
-  /** Returns the outcome of the exposure's coefficient in each design. */
-  private static List<Outcome> simulateCoxDesigns(
-      List<? extends CoxDesign> designs, String kind, int cohortSize, int runCount, Path directory)
+  /** The hazard rises, and the persons above the mean age are followed for at most 400 days. */
+  @ParameterizedTest
+  @ValueSource(doubles = {2, 5, 10})
+  void newtonCoxFitCoversASkewedNumberWithUnequalFollowUp(double epsilon, @TempDir Path directory)
+      throws Exception {
+    var design = new SkewedNumberDesign(1, 3, 1560, 7, 0.15, 400, 2500);
+
+    assertThat(simulateSkewedDesigns(List.of(design), epsilon, 20, directory))
+        .allMatch(x -> x.releasedCount >= 15)
+        .allMatch(Outcome::isNominal);
+  }
+
+  /** The allowance was developed on other seeds. */
+  @Test
+  void newtonCoxFitCoversInRandomDesignsWithASkewedNumber(@TempDir Path directory)
+      throws Exception {
+    List<SkewedNumberDesign> designs =
+        IntStream.range(9000, 9016).mapToObj(SkewedNumberDesign::drawDesign).toList();
+
+    List<Outcome> outcomes = simulateSkewedDesigns(designs, 5, 6, directory);
+
+    assertThat(outcomes.stream().filter(x -> !x.isNominal())).isEmpty();
+    assertThat(outcomes.stream().mapToDouble(x -> x.releasedCount).average().orElseThrow())
+        .isGreaterThanOrEqualTo(0.8 * 6);
+  }
+
+  @ExpectedToFail(
+      value = "The allowance is relative to a slope that is under half of the true one",
+      withExceptions = AssertionError.class)
+  @Test
+  void newtonCoxFitCoversIfNoiseHidesTheTailOfASkewedNumber(@TempDir Path directory)
+      throws Exception {
+    var design = new SkewedNumberDesign(15_000, 3.72, 1316, 6.49, 0.155, 520, 2500);
+
+    assertThat(simulateSkewedDesigns(List.of(design), 1, 30, directory))
+        .allMatch(Outcome::isNominal);
+  }
+
+  /** Winsorizes {@code age}, so that no allowance for clamping hides a bias. */
+  private static List<Outcome> simulateSkewedDesigns(
+      List<SkewedNumberDesign> designs, double epsilon, int runCount, Path directory)
+      throws Exception {
+    JsonNode values = fitDesignsInR(designs, directory);
+    CompiledQuery query =
+        compileMeasure(
+            ("{type: cox_regression, time: days, event: died, bins: [0, 1826],"
+                    + " covariates: {d1: d1, d2: d2, age: %s}}")
+                .formatted(formatWinsorized("age", 34, 91)),
+            epsilon);
+    return designs.parallelStream()
+        .flatMap(design -> {
+          List<Double> expected =
+              values
+                  .at("/%d/newton/values".formatted(design.seed()))
+                  .valueStream()
+                  .map(JsonNode::asDouble)
+                  .toList();
+          TestPopulation population = createPopulation(query, design.createPersons()::get);
+          return simulateCohorts(design.toString(), query, population, expected, 20_000, runCount)
+              .stream();
+        })
+        .toList();
+  }
+
+  /** The exposed are followed for at most 600 days, so their later cells have only noise. */
+  @Test
+  void coxTableIsOftenReleasedIfALevelHasNoFollowUpInLateIntervals(@TempDir Path directory)
+      throws Exception {
+    assertThat(simulateLateIntervals(directory))
+        .allMatch(x -> x.releasedCount >= 45)
+        .allMatch(Outcome::isNominal);
+  }
+
+  @ExpectedToFail(
+      value = "The noise of the late cells remains in the exposure of the earlier ones",
+      withExceptions = AssertionError.class)
+  @Test
+  void coxTableIsAlwaysReleasedIfALevelHasNoFollowUpInLateIntervals(@TempDir Path directory)
+      throws Exception {
+    assertThat(simulateLateIntervals(directory)).allMatch(x -> x.releasedCount >= 95);
+  }
+
+  private static List<Outcome> simulateLateIntervals(Path directory) throws Exception {
+    var design = new StrongEffectDesign(1, 3, 3020, 2.5, 0.5, 600, 2500, 1);
+    double expected = fitDesignsInR(List.of(design), directory).at("/1/table/values/0").asDouble();
+    CompiledQuery query =
+        compileMeasure(
+            "{type: cox_regression, time: days, event: died, bins: [0, 600, 3650],"
+                + " covariates: {d1: d1}}",
+            1);
+    TestPopulation population = createPopulation(query, design.createPersons()::get);
+    return simulateCohorts("Cox", query, population, List.of(expected), 20_000, 100);
+  }
+
+  private static JsonNode fitDesignsInR(List<? extends CoxDesign> designs, Path directory)
       throws Exception {
     var lines = new ArrayList<>(List.of(CSV_HEADER));
     for (CoxDesign design : designs) {
       String suffix = "," + design.listEdges().getLast();
       design.createPersons().forEach(x -> lines.add(design.seed() + "," + x.formatCsv() + suffix));
     }
-    JsonNode values = fitInR(lines, directory);
+    return fitInR(lines, directory);
+  }
+
+  /** Returns the outcome of the exposure's coefficient in each design. */
+  private static List<Outcome> simulateCoxDesigns(
+      List<? extends CoxDesign> designs, String kind, int cohortSize, int runCount, Path directory)
+      throws Exception {
+    JsonNode values = fitDesignsInR(designs, directory);
     return designs.parallelStream()
         .flatMap(design -> {
           CompiledQuery query =

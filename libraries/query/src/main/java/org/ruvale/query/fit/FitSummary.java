@@ -74,6 +74,18 @@ final class FitSummary {
   /** The assumed variance of a period's parameter; a noisier score leaves most of it unfitted. */
   private static final double PERIOD_VARIANCE = 0.015;
 
+  /** The relative standard error of a slope whose whole information is in a censored tail. */
+  private static final double MAX_TAIL_ATTENUATION = 0.6;
+
+  /** That allowance is full from this product of a number's and the log size's variances on. */
+  private static final double FULL_TAIL_TIME_SHARE = 0.1;
+
+  /** Scales that allowance if each step measures the information. */
+  private static final double MODEL_WEIGHT_TAIL_FACTOR = 0.4;
+
+  /** Scales it for the other covariates, which an attenuated slope leaves partly unadjusted. */
+  private static final double OTHER_SLOPE_TAIL_FACTOR = 0.2;
+
   private final ModelFit fit;
   private final List<Column> columns;
   private final Information information;
@@ -193,7 +205,9 @@ final class FitSummary {
                     variance
                         + square(
                             Math.max(
-                                    relativeBias,
+                                    Math.max(
+                                        relativeBias,
+                                        estimateTailAttenuation(column, slopes, baseline, method)),
                                     estimateCensoringAttenuation(column, slopes, baseline))
                                 * coefficient));
       }
@@ -541,6 +555,31 @@ final class FitSummary {
         * baseline.censoredShare()
         * periodError
         / (periodError + PERIOD_VARIANCE);
+  }
+
+  /**
+   * Returns the allowance for that bias from a number with a long tail. If the tail is censored
+   * early, it raises the life table's first hazards, which have too few events for a period of
+   * their own. So this bias remains where the periods have little noise.
+   */
+  private double estimateTailAttenuation(
+      int column, double[] slopes, BaselineHazard baseline, FitSchedule.Method method) {
+    double ownFactor = method == FitSchedule.Method.MODEL_WEIGHTS ? MODEL_WEIGHT_TAIL_FACTOR : 1;
+    double attenuation = 0;
+    for (int other = 0; other < fit.design().getCovariateCount(); other++) {
+      if (columns.get(other).isNumber()) {
+        double share =
+            square((slopes[other] + step.getEntry(other)) * spreads[other] / 2)
+                * baseline.logSizeVariance();
+        attenuation =
+            Math.max(
+                attenuation,
+                (other == column ? ownFactor : OTHER_SLOPE_TAIL_FACTOR)
+                    * Math.min(1, share / FULL_TAIL_TIME_SHARE)
+                    * square(information.computeTailShare(other)));
+      }
+    }
+    return MAX_TAIL_ATTENUATION * baseline.censoredShare() * attenuation;
   }
 
   private static double square(double value) {

@@ -58,8 +58,12 @@ final class Information {
   /** The change of each correlation in its latest update. */
   private final double[][] drifts;
 
+  /** Each column's variance in the first margins, minus one standard deviation of its noise. */
+  private final double[] minInitialVariances;
+
   private double totalWeight;
   private double marginVariance;
+  private boolean hasMargins;
   private boolean hasPairs;
 
   Information(List<Column> columns) {
@@ -71,6 +75,7 @@ final class Information {
     correlations = new double[size][size];
     noise = new double[size][size];
     drifts = new double[size][size];
+    minInitialVariances = new double[size];
   }
 
   double getTotalWeight() {
@@ -138,6 +143,9 @@ final class Information {
         squares[row] = totalWeight * means[row] * (1 - means[row]);
       }
       setEntry(row, row, squares[row], variance);
+      if (!hasMargins) {
+        minInitialVariances[row] = (squares[row] - Math.sqrt(variance)) / totalWeight;
+      }
       for (int column = 0; column < row; column++) {
         if (isSameTerm(row, column)) {
           setEntry(
@@ -148,6 +156,15 @@ final class Information {
         }
       }
     }
+    hasMargins = true;
+  }
+
+  /**
+   * Returns the share of the variance of {@code column} that the first margins, whose weights
+   * ignore the covariates, do not show. It is near 1 if few units in a long tail have many events.
+   */
+  double computeTailShare(int column) {
+    return Math.clamp(1 - minInitialVariances[column] * totalWeight / squares[column], 0, 1);
   }
 
   /** Returns the products of each column from {@code from} to {@code to} with the earlier terms. */

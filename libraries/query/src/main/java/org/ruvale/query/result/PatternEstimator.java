@@ -89,8 +89,8 @@ final class PatternEstimator {
             * Math.sqrt(Math.max(0, total.count) + released.getCountVariance(total.termCount));
     double emptyCount = measure.model() == Model.COX ? omitEmptyPatterns() : 0;
     double lateCount = omitUnfollowedIntervals();
-    boolean describesCohort =
-        emptyCount + lateCount + omitRareLevels() <= maxOmittedCount && !keptCells.isEmpty();
+    double omittedCount = emptyCount + lateCount + omitRareLevels();
+    boolean describesCohort = omittedCount <= maxOmittedCount && !keptCells.isEmpty();
     // Without the omitted levels, the difference from another count would give their few units.
     double count = countUnits(cells);
     cell.put("count", Math.round(count)).set("terms", RegressionFit.formatTerms(measure));
@@ -110,6 +110,17 @@ final class PatternEstimator {
       RegressionFit.writeNoFit(cell, ratioField, Estimates.COARSE_BINS);
       return;
     }
+    Optional<String> failure = tryWriteFit(cell, ratioField);
+    if (failure.isPresent()
+        && measure.model() == Model.COX
+        && omitUnfollowedCells(maxOmittedCount - omittedCount)) {
+      failure = tryWriteFit(cell, ratioField);
+    }
+    failure.ifPresent(reason -> RegressionFit.writeNoFit(cell, ratioField, reason));
+  }
+
+  /** Writes the fit of {@link #keptCells} to {@code cell}, or returns why there is none. */
+  private Optional<String> tryWriteFit(ObjectNode cell, String ratioField) {
     List<Column> columns = listColumns();
     var model =
         new GeneralizedLinearModel(
@@ -123,8 +134,7 @@ final class PatternEstimator {
         coefficients -> cox.map(x -> x.profileBaseline(coefficients)).orElse(model);
     Optional<Solution> solution = model.fitCoefficients(modelAt);
     if (solution.isEmpty()) {
-      RegressionFit.writeNoFit(cell, ratioField, Estimates.UNSTABLE_FIT);
-      return;
+      return Optional.of(Estimates.UNSTABLE_FIT);
     }
     double[] coefficients = solution.get().coefficients();
     double[] biases =
@@ -133,11 +143,42 @@ final class PatternEstimator {
         cox.map(x -> x.boundPeakBias(solution.get(), released.getCountVariance(1)))
             .orElse(Optional.of(new double[coefficients.length]));
     if (peakBiases.isEmpty()) {
-      RegressionFit.writeNoFit(cell, ratioField, Estimates.UNORDERED_CENSORINGS);
-      return;
+      return Optional.of(Estimates.UNORDERED_CENSORINGS);
     }
     summarizeFit(modelAt.apply(coefficients), solution.get(), columns, biases, peakBiases.get())
         .writeFit(cell, ratioField);
+    return Optional.empty();
+  }
+
+  /**
+   * Ends each pattern's follow-up at the first interval whose entrants the noise hides. A high
+   * relative risk multiplies the noise of such a cell, which can make its risk set negative.
+   *
+   * @return false, without a change, if no cell qualifies or their events exceed {@code
+   *     maxEventCount}
+   */
+  private boolean omitUnfollowedCells(double maxEventCount) {
+    int intervalCount = levelCounts[levelCounts.length - 1];
+    var members = new ArrayList<Cell>();
+    for (List<Cell> pattern : Lists.partition(cells, intervalCount)) {
+      IntStream.range(1, intervalCount)
+          .mapToObj(interval -> pattern.subList(interval, intervalCount))
+          .filter(later ->
+              countUnits(later)
+                  < MAX_EMPTY_DEVIATIONS
+                      * Math.sqrt(released.getCountVariance(4 * later.size() + 1)))
+          .findFirst()
+          .ifPresent(members::addAll);
+    }
+    members.removeIf(x -> !hasKeptLevels(x, levelCounts.length));
+    double eventCount = members.stream().mapToDouble(x -> x.countUnits(1)).sum();
+    double deviation = Math.sqrt(released.getCountVariance(2 * members.size()));
+    if (members.isEmpty() || eventCount - deviation > maxEventCount) {
+      return false;
+    }
+    emptyCells.addAll(members);
+    keptCells = cells.stream().filter(x -> hasKeptLevels(x, levelCounts.length)).toList();
+    return true;
   }
 
   /**
