@@ -9,3 +9,5 @@
 **Test.** `SchedulingTest.smallHeapRunsFewerFullBatches`. On a cluster with 1 GB, the query ended five workers before the fix, and was answered after it.
 
 **Cost.** A heap of 2 GB runs 7 full batches at a time, and one of 1 GB runs 3. That query took 43 s on newly started workers and a machine with a load near 100; 0.2.0 took 4 s on warm ones.
+
+**Still open.** The window follows the heap of the triple's first worker. With 4 GB there and 1 GB at the others, the independent test of this fix ended the others, in its one run. It has no test.

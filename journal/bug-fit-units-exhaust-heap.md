@@ -11,7 +11,7 @@
 - `UnitMemory` limits them to 60% of the heap beyond 256 MiB. Units of chunks without a capacity are checked before the debit, and all are counted as their batches finish.
 - [Fewer batches](bug-batches-exhaust-heap.md) run on a small heap.
 
-With a limit of 60% of the whole heap, 9 covariates were answered at 448 MB, but 30 still ended workers. The 256 MiB were then reserved, from a class histogram; that cluster run was not repeated.
+With a limit of 60% of the whole heap, 9 covariates were answered at 448 MB, but 30 still ended workers. The 256 MiB were then reserved, from a class histogram; with that reserve, the independent test of this fix saw the fit of 9 covariates debited and not answered at 448 MB, which is below the documented minimum of 2 GB.
 
 ## Still open
 

@@ -88,7 +88,7 @@ public final class SharedIdentityCounts {
 
   /**
    * Returns their {@link Entry#identityKey}s. At a site that numbers each visit, only two sexes
-   * without an address show that the numbers are not one patient's.
+   * with no address, or with many, show that the numbers are not one patient's.
    */
   public LongSet findSharedIdentities() {
     int[] bucketCounts = new int[identityKeys.size() / 2 + 1];
@@ -127,10 +127,8 @@ public final class SharedIdentityCounts {
         renumberedCount > 10 + 0.8 * repeatedCount
             && renumberedCount >= MIN_RENUMBERED_SHARE * sampledCount;
     if (numbersEachVisit) {
-      sharedKeys.removeIf((long key) ->
-          !hasTwoSexes(groups.get(key))
-              || countAddressedRows(groups.get(key))
-                  >= MIN_CONSISTENT_SHARE * groups.get(key).size());
+      sharedKeys.removeIf(
+          (long key) -> !hasTwoSexes(groups.get(key)) || hasFewAddresses(groups.get(key)));
     }
     return sharedKeys;
   }
@@ -139,6 +137,12 @@ public final class SharedIdentityCounts {
     int[] sexCounts = countSexes(rows);
     int knownCount = Arrays.stream(sexCounts).sum();
     return knownCount >= MIN_PATIENT_IDS && Ints.max(sexCounts) < MIN_CONSISTENT_SHARE * knownCount;
+  }
+
+  /** Returns whether most rows have an address, and those could be one person's. */
+  private static boolean hasFewAddresses(LongArrayList rows) {
+    return countAddressedRows(rows) >= MIN_CONSISTENT_SHARE * rows.size()
+        && countDistinct(rows, row -> row & ADDRESS_MASK) < MIN_ADDRESS_COUNT;
   }
 
   private static long countAddressedRows(LongArrayList rows) {

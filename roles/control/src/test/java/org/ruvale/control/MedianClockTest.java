@@ -8,8 +8,10 @@ import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MedianClockTest {
   private static final long START_MILLIS = 1_800_000_000_000L;
@@ -46,6 +48,17 @@ class MedianClockTest {
 
     clock.updateMedian(List.of(correct, correct, correct, unreachable));
     assertThat(clock.findMajorityTimeMillis()).hasValue(START_MILLIS);
+    assertThat(clock.millis()).isEqualTo(START_MILLIS);
+  }
+
+  @ExpectedToFail(
+      value = "With a bare majority of readings, the time starts at the highest",
+      withExceptions = AssertionError.class)
+  @Test
+  void correctsAnOwnClockThatIsAheadWithThreeOfFiveReadings() {
+    ownErrorMillis = Duration.ofDays(400).toMillis();
+    MedianClock clock = createClock();
+    clock.updateMedian(List.of(correct, correct, unreachable, unreachable));
     assertThat(clock.millis()).isEqualTo(START_MILLIS);
   }
 

@@ -129,6 +129,20 @@ class SharedIdentitiesTest {
   }
 
   @Test
+  void siteThatNumbersEachVisitDropsAnIdentityWithTwoSexesAndManyAddresses() throws Exception {
+    ingestRows(0, 1000, row -> "p" + row + "," + createNames(row) + ",1950-03-04,,,");
+    ingestRows(1000, 1100, row -> "p" + row + "," + createNames(row - 1000) + ",1950-03-04,,,");
+    ingestRows(
+        3000,
+        3150,
+        row ->
+            "p%d,Notfall,Aufnahme,1970-07-09,%s,%d Elm Road,LS%3$d"
+                .formatted(row, row % 2 == 0 ? "male" : "female", 1 + row % 60));
+
+    assertThat(readEncodedFamilyNames().values()).filteredOn(String::isEmpty).hasSize(150);
+  }
+
+  @Test
   void renumberedPatientIsEncodedDespiteTheSampleOfItsEarlierRows() throws Exception {
     ingestRows(0, 40, row -> "p" + row + ",Vera,Lind,1975-05-19,,,");
     NameCounts.Builder sample = NameCounts.builder(40);
