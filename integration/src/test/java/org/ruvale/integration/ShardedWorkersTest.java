@@ -144,7 +144,8 @@ class ShardedWorkersTest {
     cluster.local.start();
     cluster.local.getNode("aggregator-a-2").kill();
     cluster.local.getNode("aggregator-a-3").kill();
-    String query = createWideQuery(25);
+    // That is 46% of the query's shares. The worker's shard has 26% to 41%, by the layout's digest.
+    String query = createWideQuery(20);
     QueryOptions options = QueryOptions.DEFAULT.withTimeout(Duration.ofSeconds(10));
     try {
       assertThatThrownBy(() -> client.runQuery(query, options, _ -> {}))

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 
 /**
  * One triple's part of a query. Slices and sites are dealt to the triples by consecutive keys. The
- * parts are even, and adding or losing a triple moves only the keys of that triple.
+ * parts have equally many keys, and adding or losing a triple moves only the keys of that triple.
  *
  * @param tripleCount the triples in the gateway's network description
  * @param triplePositions for each shard of the query, the position of its triple among those

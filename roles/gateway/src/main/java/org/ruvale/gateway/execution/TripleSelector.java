@@ -98,9 +98,13 @@ final class TripleSelector {
         .toList();
   }
 
-  /** Returns whether an attempt on {@code triples} has shards as small as without any failure. */
-  synchronized boolean isWholeGroup(List<Triple> triples) {
-    return listHalvingCounts(triples).stream().allMatch(count -> count == 0)
+  /**
+   * Returns whether an attempt on {@code triples} has shards as small as without any failure.
+   *
+   * @param halvingCounts those that the attempt started with, as the speeds may have changed since
+   */
+  synchronized boolean isWholeGroup(List<Triple> triples, List<Integer> halvingCounts) {
+    return halvingCounts.stream().allMatch(count -> count == 0)
         && formGroups(formAlignedTriples(), _ -> false).stream()
             .anyMatch(group -> group.size() <= triples.size());
   }

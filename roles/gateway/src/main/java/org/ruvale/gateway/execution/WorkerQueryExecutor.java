@@ -173,12 +173,13 @@ public final class WorkerQueryExecutor implements QueryExecutor {
           sleepBeforeRetry(BACKOFF.firstDelay());
           continue;
         }
+        List<Integer> halvingCounts = selector.listHalvingCounts(triples);
         try {
-          return runAttempt(triples);
+          return runAttempt(triples, halvingCounts);
         } catch (Attempt.FailedException e) {
           // A call that ran into the deadline says nothing about its worker.
           checkActive();
-          recordFailure(triples, e.getFailure(), failureCount);
+          recordFailure(triples, halvingCounts, e.getFailure(), failureCount);
           awaitRetry(e.getFailure(), failureCount);
         }
       }
@@ -203,13 +204,13 @@ public final class WorkerQueryExecutor implements QueryExecutor {
       }
     }
 
-    private long[] runAttempt(List<Triple> triples) throws Attempt.FailedException {
+    private long[] runAttempt(List<Triple> triples, List<Integer> halvingCounts)
+        throws Attempt.FailedException {
       boolean completed = false;
       if (isDebited()) {
         extendAttemptDeadline();
       }
       try {
-        List<Integer> halvingCounts = selector.listHalvingCounts(triples);
         long[] output =
             new Attempt(
                     context.channels(),
@@ -266,7 +267,11 @@ public final class WorkerQueryExecutor implements QueryExecutor {
     }
 
     /** Throws if no other attempt should follow. */
-    private void recordFailure(List<Triple> triples, AggregatorFailure failure, int failureCount) {
+    private void recordFailure(
+        List<Triple> triples,
+        List<Integer> halvingCounts,
+        AggregatorFailure failure,
+        int failureCount) {
       if (!failure.equals(lastFailure)) {
         LOGGER.info("an attempt of query {} failed: {}", request.queryId(), failure.getMessage());
       }
@@ -283,7 +288,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
           }
         }
         case SHARD_TOO_LARGE -> {
-          if (!isDebited() && selector.isWholeGroup(triples)) {
+          if (!isDebited() && selector.isWholeGroup(triples, halvingCounts)) {
             throw new RefusedException(
                 ErrorCode.INVALID_QUERY, failure.getMessage() + "; use fewer values");
           }

@@ -35,9 +35,22 @@ class TripleSelectorTest {
 
   @Test
   void groupIsWholeOnlyWithAllOfItsTriples() {
-    assertThat(selector.isWholeGroup(acquireTriples())).isTrue();
+    List<Triple> all = acquireTriples();
+    assertThat(selector.isWholeGroup(all, selector.listHalvingCounts(all))).isTrue();
     workers.healths.put("b1", Health.DOWN);
-    assertThat(selector.isWholeGroup(acquireTriples())).isFalse();
+    List<Triple> remaining = acquireTriples();
+    assertThat(selector.isWholeGroup(remaining, selector.listHalvingCounts(remaining))).isFalse();
+  }
+
+  @Test
+  void attemptWithAHalvedShardIsNotWholeAfterItsTripleHasRecovered() {
+    List<Triple> all = acquireTriples();
+    var _ = sampleSpeeds(50, 30, 0.06, all);
+    List<Integer> halvingCounts = selector.listHalvingCounts(all);
+    var _ = sampleSpeeds(310, 50, 0.01, all);
+
+    assertThat(selector.listHalvingCounts(all)).containsOnly(0);
+    assertThat(selector.isWholeGroup(all, halvingCounts)).isFalse();
   }
 
   @Test
