@@ -1,5 +1,8 @@
 package org.ruvale.aggregator.session;
 
+import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.protocol.wire.ControlEpoch;
+import com.google.common.hash.Hasher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -37,6 +40,7 @@ final class ShareInventory {
     for (Derivation derivation : derivations) {
       itemDigests.add(Hashing.sha256().hashString("derivation " + derivation.getKey(), UTF_8));
     }
+    itemDigests.replaceAll(item -> addAbsentSites(item, task.epoch()));
     for (Slice slice : task.listSlices()) {
       firstIndexBySlice.put(slice, keys.size());
       itemDigests.forEach(
@@ -46,6 +50,18 @@ final class ShareInventory {
     for (int i = 0; i < keys.size(); i++) {
       entries.set(i, cache.findEntry(keys.get(i)));
     }
+  }
+
+  /**
+   * A segment can outlive a site's exclusion from the network. The site's rows in it are then not
+   * fetched, so those shares must not answer an epoch in which the rows are live.
+   */
+  private static HashCode addAbsentSites(HashCode item, ControlEpoch epoch) {
+    Hasher hasher = Hashing.sha256().newHasher().putBytes(item.asBytes());
+    epoch.getWatermarksList().stream()
+        .filter(ControlWatermark::getExcluded)
+        .forEach(site -> hasher.putString(site.getSite(), UTF_8).putByte((byte) 0));
+    return hasher.hash();
   }
 
   int getDerivationItem(int derivationIndex) {

@@ -28,7 +28,7 @@ import org.ruvale.protocol.layout.Segment;
 import org.ruvale.protocol.layout.SegmentFile;
 import org.ruvale.protocol.sharing.ColumnSharing;
 
-class PermutationTest {
+public class PermutationTest {
   private static final int[] SITE_ROW_COUNTS = {150_001, 70, 65_536};
   private static final int EXCLUDED_SITE = 2;
 
@@ -77,6 +77,12 @@ class PermutationTest {
 
     assertThatThrownBy(() -> slices.forEach(permutation::takePlanes))
         .isInstanceOf(CorruptShareException.class);
+  }
+
+  public static List<Chunk> createLayoutChunks() throws IOException {
+    return createLayout(List.of(createSegment(0, 20, new Random(1))), 64)
+        .loadShard(Shard.createHome(1, 0))
+        .chunks();
   }
 
   private static EpochLayout createLayout(List<MaskedSegment> segments, int maxSlotCount)
