@@ -4,10 +4,8 @@
 
 **Cause.** A triple ran twelve full batches on any heap, and each holds about 100 MB. Ten were inside `ParityCounter` at once.
 
-**Fix.** On a heap under 3.35 GB, a batch weighs more in the scheduler's window, so that the batches hold about 36% of the heap. Small batches keep their weight. The leader's heap decides, as it does for the columns.
+**Fix.** On a heap under 3.35 GB, a batch weighs more in the scheduler's window, so that the batches hold about 36% of the heap. Small batches keep their weight. [The smallest heap](bug-leader-heap-exhausts-followers.md) of the triple decides.
 
 **Test.** `SchedulingTest.smallHeapRunsFewerFullBatches`. On a cluster with 1 GB, the query ended five workers before the fix, and was answered after it.
 
 **Cost.** A heap of 2 GB runs 7 full batches at a time, and one of 1 GB runs 3. That query took 43 s on newly started workers and a machine with a load near 100; 0.2.0 took 4 s on warm ones.
-
-**Still open.** The window follows the heap of the triple's first worker. With 4 GB there and 1 GB at the others, the independent test of this fix ended the others, in its one run. It has no test.

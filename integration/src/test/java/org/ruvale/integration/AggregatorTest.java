@@ -1,5 +1,8 @@
 package org.ruvale.integration;
 
+import tools.jackson.databind.node.ObjectNode;
+import org.ruvale.protocol.config.ConfigFiles;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -79,9 +82,7 @@ class AggregatorTest {
                 .setNodeCount(Role.GATEWAY, 1)
                 .setNetworkSetting(Role.AGGREGATOR, "batch_slot_count", 2048));
     for (NodeProcess worker : cluster.local.getNodes(Role.AGGREGATOR)) {
-      worker.kill();
-      worker.start(
-          List.of(), List.of("-D" + Failpoints.DIRECTORY_PROPERTY + "=" + failpointDirectory));
+      restartWorker(worker, List.of());
     }
     cluster.local.start(cluster.local.getNodes(), Duration.ofMinutes(3), _ -> {});
     cluster.loadPopulation(20_000, 5);
@@ -218,6 +219,61 @@ class AggregatorTest {
       double coefficient = cells.requiredAt("/0/coefficients/1").doubleValue();
       assertThat(Arrays.stream(expected).mapToDouble(Double::longBitsToDouble))
           .anyMatch(value -> Math.abs(value / coefficient - 1) < 1e-8);
+    }
+  }
+
+  /** The second triple has 1% of its smallest heap, 2.7 MB, for the units of all fits. */
+  @Test
+  void fitsWhoseUnitsExceedAFollowersMemoryHaveTheSameOutput() throws Exception {
+    String query =
+        """
+        index: {select: all, limit: 8, where: cost IS NOT NULL}
+        variables:
+          cost: {aggregate: index, value: cost}
+          admitted: {aggregate: index, value: record_type = 'inpatient'}
+        epsilon: 100
+        measure:
+          type: logistic_regression
+          outcome: admitted
+          covariates:
+        """
+            + IntStream.range(0, 12)
+                .mapToObj(index ->
+                    "    cost%d: {value: cost, min: %d, max: %d}\n"
+                        .formatted(index, 300 * index, 300 * index + 1_000))
+                .collect(joining());
+    JsonNode result = client.runQuery(query).parseBody();
+    Function<List<List<NodeDescriptor>>, long[]> rerun =
+        shards ->
+            computeOutput(
+                createRequest(shards)
+                    .setExecutionId(3)
+                    .setQuery(query)
+                    .setQueryId(result.get("query_id").asString()),
+                shards);
+    List<NodeDescriptor> smallTriple = getTriple(1, 1, 1);
+    long[] expected = rerun.apply(List.of(smallTriple));
+    assertThat(sumWorkerMetric("ruvale_aggregator_recomputed_batches_total")).isZero();
+    Path configFile = getWorker(0, 1).getDirectory().getConfigFile();
+    String original = Files.readString(configFile);
+    try {
+      ObjectNode config = ConfigFiles.parseTree(original).asObject();
+      config.withObjectProperty("settings").put("query_memory_percent", 1);
+      ConfigFiles.write(configFile, config);
+      restartWorker(getWorker(0, 1), List.of());
+      restartWorker(getWorker(2, 1), List.of("env", "_JAVA_OPTIONS=-Xms256m -Xmx256m"));
+      cluster.local.start();
+
+      // The later attempts have checkpoints of the batches whose units were retained.
+      assertThat(rerun.apply(List.of(smallTriple))).isEqualTo(expected);
+      assertThat(sumWorkerMetric("ruvale_aggregator_recomputed_batches_total")).isPositive();
+      assertThat(rerun.apply(List.of(getTriple(0, 0, 0), smallTriple))).isEqualTo(expected);
+      assertThat(rerun.apply(List.of(smallTriple))).isEqualTo(expected);
+    } finally {
+      Files.writeString(configFile, original);
+      restartWorker(getWorker(0, 1), List.of());
+      restartWorker(getWorker(2, 1), List.of());
+      cluster.local.start();
     }
   }
 
@@ -410,6 +466,12 @@ class AggregatorTest {
         replica.resume();
       }
     }
+  }
+
+  private static void restartWorker(NodeProcess worker, List<String> commandPrefix) throws Exception {
+    worker.kill();
+    worker.start(
+        commandPrefix, List.of("-D" + Failpoints.DIRECTORY_PROPERTY + "=" + failpointDirectory));
   }
 
   private static String createCountQuery(String code) {

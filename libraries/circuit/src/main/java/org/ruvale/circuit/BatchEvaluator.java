@@ -1,5 +1,6 @@
 package org.ruvale.circuit;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.partitioningBy;
 
@@ -44,10 +45,24 @@ final class BatchEvaluator {
   private final long maxWordsPerPass;
   private final long[] totals;
   private final ShareChecksum checksum = new ShareChecksum();
-  private final List<UnitPlanes> retainedUnits = new ArrayList<>();
+  private final boolean computesTotals;
+  private final Consumer<UnitPlanes> unitConsumer;
   private int overflowCount;
 
-  BatchEvaluator(Party party, ProgramCache.Programs programs, int dealer, long maxWordsPerPass) {
+  /**
+   * Prepares one evaluation.
+   *
+   * @param unitConsumer gets each pass's units if the plan has unit fits; it may use {@code party}
+   */
+  BatchEvaluator(
+      Party party,
+      ProgramCache.Programs programs,
+      int dealer,
+      long maxWordsPerPass,
+      boolean computesTotals,
+      Consumer<UnitPlanes> unitConsumer) {
+    this.computesTotals = computesTotals;
+    this.unitConsumer = unitConsumer;
     this.party = party;
     this.records = programs.records();
     this.tally = programs.tally();
@@ -56,6 +71,7 @@ final class BatchEvaluator {
     totals = new long[tally.getResultLength()];
   }
 
+  /** Returns a result without units. */
   QueryCircuit.BatchResult evaluateJobs(List<ChunkJob> jobs) {
     List<ChunkJob> compacted = compactRecords(jobs);
     Multimaps.index(compacted, job -> records.getUsedPlanes(job.chunk().getShape()))
@@ -68,7 +84,7 @@ final class BatchEvaluator {
           tallyShuffledUnits(usedPlanes, requireNonNull(byUnitShuffle.get(true)));
         });
     checksum.verify(party);
-    return new QueryCircuit.BatchResult(totals, overflowCount, retainedUnits);
+    return new QueryCircuit.BatchResult(totals, overflowCount, List.of());
   }
 
   private List<ChunkJob> compactRecords(List<ChunkJob> jobs) {
@@ -147,8 +163,7 @@ final class BatchEvaluator {
       try (PlanePool pool = PlanePool.acquire()) {
         List<SharedPlane> units = allocatePlanes(usedPlanes, wordCount, pool);
         records.evaluate(party, inputs, usedPlanes, units, pool);
-        tally.addTotals(party, dealer, usedPlanes, units, wordCount, pool, totals);
-        tally.retainUnits(usedPlanes, units, wordCount).ifPresent(retainedUnits::add);
+        consumeUnits(usedPlanes, units, wordCount, pool);
         units.forEach(pool::release);
       }
     }
@@ -178,11 +193,18 @@ final class BatchEvaluator {
         for (int plane = 0; plane < pass.size(); plane++) {
           units.get(plane).copyTo(from, pass.get(plane), 0, length);
         }
-        tally.addTotals(party, dealer, usedPlanes, pass, length, pool, totals);
-        tally.retainUnits(usedPlanes, pass, length).ifPresent(retainedUnits::add);
+        consumeUnits(usedPlanes, pass, length, pool);
         pass.forEach(pool::release);
       }
     }
+  }
+
+  private void consumeUnits(
+      BitSet usedPlanes, List<SharedPlane> units, int wordCount, PlanePool pool) {
+    if (computesTotals) {
+      tally.addTotals(party, dealer, usedPlanes, units, wordCount, pool, totals);
+    }
+    tally.retainUnits(usedPlanes, units, wordCount).ifPresent(unitConsumer);
   }
 
   /** Returns each chunk's units, with one field for each of {@code usedPlanes}. */

@@ -1,5 +1,7 @@
 package org.ruvale.circuit;
 
+import org.ruvale.mpc.compact.ShuffleCompaction;
+import static java.util.Objects.requireNonNull;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.circuit.compact.Capacity;
 import org.ruvale.circuit.compact.Route;
@@ -14,6 +16,14 @@ import org.ruvale.mpc.compact.PlaneTable;
 public record ChunkJob(Chunk chunk, Route route, @Nullable Capacity capacity, long groupSeed) {
   public static ChunkJob createDense(Chunk chunk) {
     return new ChunkJob(chunk, Route.DENSE, null, 0);
+  }
+
+  /** Returns the words of persons after the route's compactions, unless one of them overflows. */
+  int countOutputWords() {
+    if (route.shuffleStage() != Route.ShuffleStage.NONE) {
+      return ShuffleCompaction.countOutputWords(requireNonNull(capacity).value());
+    }
+    return route.schedule() == null ? chunk.wordCount() : route.schedule().countOutputWords();
   }
 
   ChunkJob withTable(PlaneTable compacted) {

@@ -1,5 +1,7 @@
 package org.ruvale.circuit;
 
+import org.ruvale.circuit.tally.FitPassProgram;
+import java.util.function.Consumer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -120,6 +122,11 @@ public final class QueryCircuit {
         * tally.countRetainedPlanes()
         * records.countUnits(slotCount)
         * wordCount;
+  }
+
+  /** Returns the words of each unit plane of {@code job}, unless its compaction overflows. */
+  public int countUnitWords(ChunkJob job) {
+    return records.countUnits(job.chunk().slotCount()) * job.countOutputWords();
   }
 
   boolean hasSelection() {
@@ -251,8 +258,39 @@ public final class QueryCircuit {
 
   /** Cuts the batch into passes whose intermediate planes have about {@code maxWords} words. */
   BatchResult evaluateJobs(Party party, List<ChunkJob> jobs, int batchIndex, long maxWords) {
-    return new BatchEvaluator(party, programs, assignRoles(party, batchIndex), maxWords)
+    List<UnitPlanes> units = new ArrayList<>();
+    BatchResult result =
+        new BatchEvaluator(
+                party, programs, assignRoles(party, batchIndex), maxWords, true, units::add)
+            .evaluateJobs(jobs);
+    return new BatchResult(result.totals(), result.overflowCount(), units);
+  }
+
+  /** Like {@link #evaluateJobs}, but retains no units. */
+  BatchResult tallyJobs(Party party, List<ChunkJob> jobs, int batchIndex) {
+    int dealer = assignRoles(party, batchIndex);
+    return new BatchEvaluator(party, programs, dealer, MAX_WORDS_PER_PASS, true, _ -> {})
         .evaluateJobs(jobs);
+  }
+
+  /**
+   * Returns the totals of {@code program} over the units of {@code jobs}, and holds only one pass's
+   * units at a time. Like a rerun, it opens nothing that {@link #evaluateJobs} has not opened.
+   */
+  long[] recomputeFitTotals(
+      Party party, FitPassProgram program, List<ChunkJob> jobs, int batchIndex) {
+    int dealer = assignRoles(party, batchIndex);
+    long[] totals = new long[program.getResultLength()];
+    Consumer<UnitPlanes> addUnits =
+        units -> {
+          long[] shares =
+              program.computeTotals(party, dealer, units.viewParts(program.getMaxPartWords()));
+          Arrays.setAll(totals, index -> totals[index] + shares[index]);
+        };
+    var _ =
+        new BatchEvaluator(party, programs, dealer, MAX_WORDS_PER_PASS, false, addUnits)
+            .evaluateJobs(jobs);
+    return totals;
   }
 
   /**

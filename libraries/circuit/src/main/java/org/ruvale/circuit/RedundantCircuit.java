@@ -37,13 +37,17 @@ public record RedundantCircuit(QueryCircuit circuit) {
     return EVALUATION_COUNT * circuit.getPartialLength();
   }
 
-  /** Returns the size of the units that {@link #evaluateJobs} returns for an uncompacted chunk. */
-  public long countDenseUnitBytes(int slotCount, int wordCount) {
+  /** Returns the size of the units of {@link #evaluateJobs}, unless a compaction overflows. */
+  public long countUnitBytes(ChunkJob job) {
+    return countDenseUnitBytes(job.chunk().slotCount(), job.countOutputWords());
+  }
+
+  private long countDenseUnitBytes(int slotCount, int wordCount) {
     return EVALUATION_COUNT * circuit.countDenseUnitBytes(slotCount, wordCount);
   }
 
   /**
-   * Returns the part of {@link #countDenseUnitBytes} that is certain before the capacities open.
+   * Returns the size of a chunk's units that is certain before the capacities open.
    */
   public long countMinUnitBytes(int slotCount, int wordCount) {
     return circuit.hasCapacity(wordCount) ? 0 : countDenseUnitBytes(slotCount, wordCount);
@@ -85,7 +89,16 @@ public record RedundantCircuit(QueryCircuit circuit) {
   /** See {@link QueryCircuit#evaluateJobs}. The second evaluation has other roles. */
   public BatchResult evaluateJobs(Party party, List<ChunkJob> jobs, int batchIndex) {
     BatchResult first = circuit.evaluateJobs(party, jobs, batchIndex);
-    BatchResult second = circuit.evaluateJobs(party, jobs, batchIndex + 1);
+    return joinResults(party, first, circuit.evaluateJobs(party, jobs, batchIndex + 1));
+  }
+
+  /** Like {@link #evaluateJobs}, but without units; a fit then needs {@link #recomputeFitTotals}. */
+  public BatchResult tallyJobs(Party party, List<ChunkJob> jobs, int batchIndex) {
+    BatchResult first = circuit.tallyJobs(party, jobs, batchIndex);
+    return joinResults(party, first, circuit.tallyJobs(party, jobs, batchIndex + 1));
+  }
+
+  private static BatchResult joinResults(Party party, BatchResult first, BatchResult second) {
     verifyEqualSums(party, first.totals(), second.totals(), "a batch's totals");
     return new BatchResult(
         Longs.concat(first.totals(), second.totals()),
@@ -137,6 +150,14 @@ public record RedundantCircuit(QueryCircuit circuit) {
       totals[half] = program.computeTotals(party, dealer, getUnitHalves(parts, half));
     }
     return Longs.concat(totals);
+  }
+
+  /** Like {@link #computeFitTotals}, for the units of {@code jobs}, which it computes again. */
+  public long[] recomputeFitTotals(
+      Party party, FitPassProgram program, int batchIndex, List<ChunkJob> jobs) {
+    return Longs.concat(
+        circuit.recomputeFitTotals(party, program, jobs, batchIndex),
+        circuit.recomputeFitTotals(party, program, jobs, batchIndex + 1));
   }
 
   /** Opens the noisy statistics of a pass, given additive shares of its totals and its noise. */

@@ -1,5 +1,10 @@
 package org.ruvale.circuit;
 
+import org.ruvale.mpc.compact.GroupSchedule;
+import org.ruvale.circuit.compact.Route.ShuffleStage;
+import org.ruvale.circuit.compact.Route;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -73,6 +78,71 @@ class FitPassProgramTest {
         assertThat(totals).isEqualTo(WeightedRows.of(rows).computeTotals(pass));
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, NONE", "false, RECORDS", "false, UNITS", "true, NONE", "true, RECORDS", "true, UNITS"})
+  void recomputedUnitsOfEveryRouteGiveTheTotalsOfRetainedDenseUnits(boolean hasSchedule, ShuffleStage stage) {
+    Plan plan =
+        SampleQuery.compilePlan(
+            """
+            index: {select: all, limit: 2, where: "age > 50 AND sex = 'male'"}
+            variables:
+              age: {aggregate: index, value: age}
+              died: {aggregate: index, value: record_type = 'death'}
+            measure:
+              type: logistic_regression
+              outcome: died
+              covariates: {age: {value: age, min: 0, max: 90}}
+            epsilon: 1
+            """);
+    FitPass pass = recordPasses(plan, 1_000, new ArrayList<>()).getLast();
+    var random = new Random(1);
+    TestBucket bucket =
+        TestBucket.generate(
+            random,
+            3,
+            64_000,
+            _ -> createRecord(random).evaluateColumns(plan));
+
+    List<List<long[]>> shares =
+        new InMemoryNetwork()
+            .runParties(party -> {
+              var circuit = new RedundantCircuit(new QueryCircuit(plan, party.getIndex()));
+              var program = new FitPassProgram(plan.tabulation(), pass, party.getIndex());
+              List<Chunk> chunks = List.of(bucket.createChunk(plan, party.getIndex(), 1));
+              var dense =
+                  circuit.evaluateJobs(party, TestRuns.planDenseJobs(party, circuit.circuit(), chunks), 0);
+              List<ChunkJob> jobs =
+                  TestRuns.planJobs(
+                      party,
+                      circuit.circuit(),
+                      chunks,
+                      (chunk, capacity) -> {
+                        var schedule = GroupSchedule.listSchedules(capacity.value(), 1e-11).getFirst();
+                        return new ChunkJob(chunk, new Route(hasSchedule ? schedule : null, stage), capacity, 1);
+                      });
+              assertThat(jobs.getFirst().capacity()).isNotNull();
+              assertThat(circuit.evaluateJobs(party, jobs, 0).units().stream().mapToLong(UnitPlanes::countBytes).sum())
+                  .isEqualTo(circuit.countUnitBytes(jobs.getFirst()));
+              var tallied = circuit.tallyJobs(party, jobs, 1);
+              assertThat(tallied.units()).isEmpty();
+              return List.of(
+                  RedundantCircuit.computeFitTotals(party, program, 0, dense.units().stream().flatMap(x -> x.viewParts(300).stream()).toList()),
+                  circuit.recomputeFitTotals(party, program, 2, jobs),
+                  circuit.finishTotals(party, dense.totals()),
+                  circuit.finishTotals(party, tallied.totals()));
+            });
+
+    assertThat(Arrays.stream(addShares(shares, 0)).max().orElseThrow()).isPositive();
+    assertThat(addShares(shares, 1)).isEqualTo(addShares(shares, 0));
+    assertThat(addShares(shares, 3)).isEqualTo(addShares(shares, 2));
+  }
+
+  private static long[] addShares(List<List<long[]>> sharesByParty, int arrayIndex) {
+    long[] sums = new long[sharesByParty.getFirst().get(arrayIndex).length];
+    Arrays.setAll(sums, index -> sharesByParty.stream().mapToLong(x -> x.get(arrayIndex)[index]).sum());
+    return sums;
   }
 
   /** Fits random units that each occur {@code frequency} times, and adds them to {@code rows}. */

@@ -127,14 +127,6 @@ class RedundantCircuitTest {
     assertMinUnitBytesAreRetained(640);
   }
 
-  @ExpectedToFail(
-      value = "A cohort's size is secret until the debit",
-      withExceptions = AssertionError.class)
-  @Test
-  void unitsOfAFitWithACapacityAreKnownBeforeTheDebit() {
-    assertMinUnitBytesAreRetained(64_000);
-  }
-
   private static void assertMinUnitBytesAreRetained(int personCount) {
     Plan plan =
         SampleQuery.compilePlan(

@@ -62,9 +62,13 @@ public final class FitPassProgram {
     return Math.clamp(QueryCircuit.MAX_WORDS_PER_PASS / memoryBitsPerUnit, 1, Integer.MAX_VALUE);
   }
 
+  public int getResultLength() {
+    return tally.getResultLength();
+  }
+
   /** Returns additive shares modulo 2^64 of the pass's totals over {@code parts}. */
   public long[] computeTotals(Party party, int dealer, List<UnitPlanes> parts) {
-    long[] totals = new long[tally.getResultLength()];
+    long[] totals = new long[getResultLength()];
     ShareChecksum checksum = new ShareChecksum();
     for (UnitPlanes units : parts) {
       units.planes().forEach(plane -> checksum.addWords(plane, 0, units.wordCount()));

@@ -1,5 +1,7 @@
 package org.ruvale.circuit.tally;
 
+import java.util.stream.IntStream;
+import com.google.common.collect.Lists;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
@@ -34,6 +36,15 @@ public record UnitPlanes(List<SharedPlane> planes, int wordCount) {
       offset += source.wordCount;
     }
     return copy;
+  }
+
+  /** Returns parts of at most {@code maxWordCount} words. Each is copied when it is accessed. */
+  public List<UnitPlanes> viewParts(int maxWordCount) {
+    return Lists.transform(
+        IntStream.range(0, Math.ceilDiv(wordCount, maxWordCount))
+            .mapToObj(index -> index * maxWordCount)
+            .toList(),
+        from -> copyWords(List.of(this), from, from + Math.min(maxWordCount, wordCount - from)));
   }
 
   /** Returns the size of both shares of all planes. */

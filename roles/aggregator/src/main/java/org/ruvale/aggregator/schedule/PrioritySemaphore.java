@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.schedule;
 
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -72,6 +73,13 @@ public final class PrioritySemaphore {
     }
     grantWaiters();
     return permit;
+  }
+
+  /** Returns a granted permit if {@code weight} is free now, and never waits. */
+  synchronized Optional<Permit> tryAcquire(long weight) {
+    return waiters.isEmpty() && usedWeight + weight <= capacity
+        ? Optional.of(request(0, weight))
+        : Optional.empty();
   }
 
   private void release(Permit permit) {

@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.schedule;
 
+import java.util.Optional;
 import com.google.common.base.Ticker;
 import com.google.common.hash.HashCode;
 import java.time.Duration;
@@ -15,6 +16,8 @@ import org.ruvale.protocol.wire.AggregatorFailure.Kind;
  * Admits queries by memory and starts their batches by priority. Only the leader of a triple uses
  * it; the other two workers never queue, and follow its decisions. So the three operators cannot
  * fill their slots with different queries and wait for each other.
+ *
+ * <p>A {@code minHeapBytes} is the least heap of a session's three workers. All limits apply to it.
  */
 public final class Scheduler {
   private static final int MAX_RUNNING_QUERIES = 12;
@@ -41,7 +44,9 @@ public final class Scheduler {
   private final Supplier<LinkDelays> linkDelays;
   private final FairQueue queue;
   private final PrioritySemaphore memorySemaphore;
+  private final PrioritySemaphore unitSemaphore;
   private final PrioritySemaphore batchSemaphore;
+  private final long heapBytes = Runtime.getRuntime().maxMemory();
   private final long memoryBytes;
   private final PrioritySemaphore backgroundSemaphore;
 
@@ -53,6 +58,7 @@ public final class Scheduler {
     memoryBytes = AggregatorSettings.computeHeapBytes(settings.queryMemoryPercent());
     queue = new FairQueue(settings.maxQueuedQueries(), ticker);
     memorySemaphore = new PrioritySemaphore(memoryBytes);
+    unitSemaphore = new PrioritySemaphore(memoryBytes);
     long windowBytes = settings.maxConcurrentBatches() * FULL_BATCH_BYTES;
     batchSemaphore = new PrioritySemaphore(windowBytes);
     // The rest of the window is free for a query that arrives.
@@ -76,27 +82,46 @@ public final class Scheduler {
   }
 
   /** Returns the most bytes of shares that one query may replicate. */
-  public long getMaxQueryBytes() {
-    return 2 * memoryBytes;
+  public long getMaxQueryBytes(long minHeapBytes) {
+    return (long) (2 * (double) memoryBytes / computeHeapRatio(minHeapBytes));
   }
 
-  /**
-   * Waits until a query that replicates {@code bytes} of shares, and retains at most {@code
-   * unitBytes} for its fits, may run, or its session fails.
-   */
+  /** Waits until a query that replicates {@code bytes} of shares may run, or its session fails. */
   public PrioritySemaphore.Permit awaitMemory(
-      long priority, long bytes, long unitBytes, SessionLinks links) {
-    return awaitPermit(memorySemaphore.request(priority, getMemoryWeight(bytes, unitBytes)), links);
+      long priority, long bytes, long minHeapBytes, SessionLinks links) {
+    return awaitPermit(memorySemaphore.request(priority, getMemoryWeight(bytes, minHeapBytes)), links);
   }
 
   /** Frees the memory of the shares that other queries have cached while this one waited. */
-  public void reduceMemory(PrioritySemaphore.Permit permit, long bytes, long unitBytes) {
-    permit.reduceWeight(getMemoryWeight(bytes, unitBytes));
+  public void reduceMemory(PrioritySemaphore.Permit permit, long bytes, long minHeapBytes) {
+    permit.reduceWeight(getMemoryWeight(bytes, minHeapBytes));
+  }
+
+  /** Frees all of an evaluated query's memory but the {@code bytes} of shares that it retains. */
+  public void retainMemory(PrioritySemaphore.Permit permit, long bytes, long minHeapBytes) {
+    permit.reduceWeight(scaleBytes(bytes, minHeapBytes));
+  }
+
+  /**
+   * Reserves {@code bytes} for a fit's units, if they are free. A fit computes its other units
+   * again in each step, so it neither waits for this memory nor makes another query wait.
+   */
+  public Optional<PrioritySemaphore.Permit> tryReserveUnits(long bytes, long minHeapBytes) {
+    return unitSemaphore.tryAcquire(scaleBytes(bytes, minHeapBytes));
   }
 
   /** Row-order shares and staging buffers together are about as large as the replicated shares. */
-  private long getMemoryWeight(long bytes, long unitBytes) {
-    return Math.max(2 * bytes + unitBytes, memoryBytes / MAX_RUNNING_QUERIES);
+  long getMemoryWeight(long bytes, long minHeapBytes) {
+    return Math.max(scaleBytes(2 * bytes, minHeapBytes), memoryBytes / MAX_RUNNING_QUERIES);
+  }
+
+  /** Returns the same part of this worker's heap as {@code bytes} is of {@code minHeapBytes}. */
+  private long scaleBytes(long bytes, long minHeapBytes) {
+    return (long) ((double) bytes * computeHeapRatio(minHeapBytes));
+  }
+
+  private double computeHeapRatio(long minHeapBytes) {
+    return (double) heapBytes / (double) minHeapBytes;
   }
 
   /**
@@ -105,13 +130,13 @@ public final class Scheduler {
    * capacity between two of them.
    */
   public Supplier<PrioritySemaphore.Permit> requestBatch(
-      FairQueue.Ticket ticket, long sentBytes, int shardCount, SessionLinks links) {
-    long weight = computeBatchWeight(sentBytes, Runtime.getRuntime().maxMemory());
+      FairQueue.Ticket ticket, long sentBytes, int shardCount, long minHeapBytes, SessionLinks links) {
+    long weight = computeBatchWeight(sentBytes, minHeapBytes);
     long windowWeight =
         (long)
             ((double) weight
                 / computeWindowFactor(
-                    linkDelays.get(), shardCount, Runtime.getRuntime().maxMemory()));
+                    linkDelays.get(), shardCount, minHeapBytes));
     if (ticket.isBackground()) {
       return () -> awaitBackgroundBatch(ticket, weight, windowWeight, links);
     }

@@ -39,7 +39,7 @@ final class FitStage {
   private final FairQueue.@Nullable Ticket ticket;
   private final List<PeerStream> shardStreams;
   private final boolean isFirstShard;
-  private final List<UnitPlanes> units;
+  private final FitUnits units;
 
   /** The words from {@code from} to {@code to} of all units. */
   private record Part(int from, int to) {}
@@ -57,7 +57,7 @@ final class FitStage {
       BatchRunner runner,
       FairQueue.@Nullable Ticket ticket,
       List<PeerStream> shardStreams,
-      List<UnitPlanes> units) {
+      FitUnits units) {
     this.task = task;
     this.circuit = circuit;
     this.runner = runner;
@@ -160,14 +160,25 @@ final class FitStage {
                     program,
                     batchIndex,
                     Lists.transform(
-                        batch, part -> UnitPlanes.copyWords(units, part.from(), part.to()))))
+                        batch, part -> UnitPlanes.copyWords(units.retained(), part.from(), part.to()))))
+        .forEach(totals::addSums);
+    runner
+        .runBatches(
+            units.recomputedBatches(),
+            chunk ->
+                chunk.estimate().sentBytes()
+                    + program.estimateSentBytes(circuit.circuit().countUnitWords(chunk.job())),
+            ticket,
+            (party, batch, batchIndex) ->
+                circuit.recomputeFitTotals(
+                    party, program, batchIndex, Lists.transform(batch, PlannedChunk::job)))
         .forEach(totals::addSums);
     totals.collectAtFirstShard(isFirstShard, shardStreams, task);
     return totals.getSums();
   }
 
   private List<Part> listParts(int maxPartWords) {
-    int wordCount = units.stream().mapToInt(UnitPlanes::wordCount).sum();
+    int wordCount = units.retained().stream().mapToInt(UnitPlanes::wordCount).sum();
     int partWords =
         Math.min(
             maxPartWords,

@@ -1,5 +1,6 @@
 package org.ruvale.aggregator.session;
 
+import org.ruvale.circuit.ChunkJob;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
@@ -33,7 +34,6 @@ import org.ruvale.circuit.QueryCircuit.BatchResult;
 import org.ruvale.circuit.QueryCircuit.SelectedChunk;
 import org.ruvale.circuit.RedundantCircuit;
 import org.ruvale.circuit.compact.Capacity;
-import org.ruvale.circuit.tally.UnitPlanes;
 import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
@@ -58,8 +58,6 @@ final class Session {
   private final BatchRunner runner;
   private final RowExchange rowExchange;
   private final PhaseTimer timer;
-  private final UnitMemory unitMemory =
-      new UnitMemory(UnitMemory.computeMaxBytes(Runtime.getRuntime().maxMemory()));
 
   /** The gateway's side of a session. */
   interface Caller {
@@ -105,11 +103,7 @@ final class Session {
     // This also compiles the circuit, which the three workers thus do at the same time.
     InputPlan.Estimate estimate =
         runner.compute(() -> InputPlan.create(task, circuit, createInventory()).getEstimate(task));
-    unitMemory.checkSize(
-        task.chunks().stream()
-            .mapToLong(
-                x -> redundantCircuit.countMinUnitBytes(x.getSlotCount(), x.liveWords().length))
-            .sum());
+    channel.exchangeHeapSizes();
     timer.endPhase("load");
     Agreement agreement = assignment.isLeader() ? leadHandshake(estimate) : followHandshake();
     timer.endPhase("queue");
@@ -129,7 +123,7 @@ final class Session {
     if (agreement.admission() != null) {
       worker
           .scheduler()
-          .reduceMemory(agreement.admission().memory(), plan.missingBytes(), countDenseUnitBytes());
+          .reduceMemory(agreement.admission().memory(), plan.missingBytes(), channel.getMinHeapBytes());
     }
     List<SiteContribution> contributions = fetchMissingColumns(plan);
     timer.endPhase("fetch");
@@ -155,18 +149,22 @@ final class Session {
             .map(all -> runner.runLane(party -> planner.openCapacities(party, selected, all)))
             .orElse(List.of());
     List<PlannedChunk> chunks = runner.compute(() -> planner.planChunks(selected, capacities));
-    List<UnitPlanes> units = new ArrayList<>();
-    PartialSums sums = evaluateChunks(chunks, agreement, units);
+    List<List<PlannedChunk>> batches = packBatches(chunks);
+    FitUnits units = FitUnits.planUnits(runner, redundantCircuit, batches);
+    PartialSums sums = evaluateBatches(batches, agreement, units);
     ChunkCoverage coverage = new ChunkCoverage(task.layoutChunkCount());
     chunks.forEach(chunk -> coverage.addChunk(chunk.source().index()));
     agreement.checkpoints().forEach(reused -> reused.chunkIndexes().forEach(coverage::addChunk));
 
     if (agreement.admission() != null) {
-      // Waiting for other shards while holding this could deadlock with their leaders' queues.
-      agreement
-          .admission()
-          .memory()
-          .reduceWeight(assignment.triples().size() == 1 ? unitMemory.getRetainedBytes() : 0);
+      // A fit holds its columns during its steps. Every shard has its memory before the debit, so
+      // waiting for the other shards with this permit cannot deadlock.
+      worker
+          .scheduler()
+          .retainMemory(
+              agreement.admission().memory(),
+              task.query().plan().tabulation().fits().isEmpty() ? 0 : plan.missingBytes(),
+              channel.getMinHeapBytes());
     }
     var _ = channel.awaitResult(forwarding);
     timer.endPhase("evaluate");
@@ -175,7 +173,7 @@ final class Session {
     try (FairQueue.Ticket ticket = agreement.getTicket()) {
       caller.sendOutput(finishShard(sums, coverage, units, ticket));
     }
-    units.clear();
+    units.retained().clear();
     if (agreement.admission() != null) {
       agreement.admission().memory().close();
     }
@@ -184,16 +182,24 @@ final class Session {
     buildDerivations(chunks, agreement);
   }
 
-  private long countDenseUnitBytes() {
-    return task.chunks().stream()
-        .mapToLong(
-            x -> redundantCircuit.countDenseUnitBytes(x.getSlotCount(), x.liveWords().length))
-        .sum();
+  /** A fit with more units than a heap holds would compute nearly all again in each step. */
+  private void checkUnitSize() {
+    long unitBytes =
+        task.chunks().stream()
+            .mapToLong(
+                x -> redundantCircuit.countMinUnitBytes(x.getSlotCount(), x.liveWords().length))
+            .sum();
+    if (unitBytes > channel.getMinHeapBytes()) {
+      throw new SessionFailure(
+          Kind.SHARD_TOO_LARGE,
+          "The model's variables need more than %d MB on each available worker"
+              .formatted(channel.getMinHeapBytes() >> 20));
+    }
   }
 
   /** The caches do not count, so a query that passes before its debit also passes in a rerun. */
   private void checkShardSize() {
-    long maxBytes = worker.scheduler().getMaxQueryBytes();
+    long maxBytes = worker.scheduler().getMaxQueryBytes(channel.getMinHeapBytes());
     if (!runner.compute(() -> InputPlan.fitsWithoutCache(task, circuit, maxBytes))) {
       // The researcher reads this message, and the needed size would reveal the number of records.
       throw new SessionFailure(
@@ -205,6 +211,7 @@ final class Session {
 
   private Agreement leadHandshake(InputPlan.Estimate estimate) {
     checkShardSize();
+    checkUnitSize();
     FairQueue.Ticket ticket =
         worker
             .scheduler()
@@ -222,7 +229,7 @@ final class Session {
                     scheduler.awaitMemory(
                         ticket.getPriority(),
                         estimate.missingBytes(),
-                        countDenseUnitBytes(),
+channel.getMinHeapBytes(),
                         links)));
     AggregatorHello choices =
         AggregatorHello.newBuilder()
@@ -311,8 +318,7 @@ final class Session {
   }
 
   /** Only chunks with the same rounds form a batch, so that none waits for others' rounds. */
-  private PartialSums evaluateChunks(
-      List<PlannedChunk> chunks, Agreement agreement, List<UnitPlanes> retainedUnits) {
+  private List<List<PlannedChunk>> packBatches(List<PlannedChunk> chunks) {
     long batchBytes =
         Batches.chooseBatchBytes(chunks.stream().mapToLong(PlannedChunk::getCostBytes).sum());
     List<List<PlannedChunk>> batches = new ArrayList<>();
@@ -326,6 +332,11 @@ final class Session {
                   "ruvale.aggregator.chunks", "route", group.getFirst().job().route().getName())
               .increment(group.size());
         });
+    return batches;
+  }
+
+  private PartialSums evaluateBatches(
+      List<List<PlannedChunk>> batches, Agreement agreement, FitUnits units) {
     PartialSums sums = new PartialSums(redundantCircuit.getPartialLength());
     List<BatchResult> results =
         new ArrayList<>(
@@ -334,25 +345,27 @@ final class Session {
                 chunk -> chunk.estimate().sentBytes(),
                 agreement.getTicket(),
                 (party, batch, batchIndex) ->
-                    evaluateBatch(party, batch, batchIndex, agreement.choices().getGeneration())));
+                    evaluateBatch(party, batch, batchIndex, agreement.choices().getGeneration(), !units.isRecomputed(batch))));
     agreement.checkpoints().forEach(checkpoint -> results.add(checkpoint.result()));
     for (BatchResult result : results) {
       sums.addSums(result.totals());
-      retainedUnits.addAll(result.units());
+      units.retained().addAll(result.units());
       worker.metrics().counter("ruvale.aggregator.overflows").increment(result.overflowCount());
     }
     return sums;
   }
 
   private BatchResult evaluateBatch(
-      Party party, List<PlannedChunk> batch, int batchIndex, long generation) {
+      Party party, List<PlannedChunk> batch, int batchIndex, long generation, boolean retainsUnits) {
+    List<ChunkJob> jobs = batch.stream().map(PlannedChunk::job).toList();
     BatchResult result =
-        redundantCircuit.evaluateJobs(
-            party, batch.stream().map(PlannedChunk::job).toList(), batchIndex);
-    unitMemory.addUnits(result.units());
+        retainsUnits
+            ? redundantCircuit.evaluateJobs(party, jobs, batchIndex)
+            : redundantCircuit.tallyJobs(party, jobs, batchIndex);
     Failpoints.corruptBit("aggregator.totals", result.totals());
-    // The rerun of an attempt without shards is on another triple.
-    if (task.request().getExecutionId() != 0 && assignment.triples().size() > 1) {
+    // The rerun of an attempt without shards is on another triple. A rerun omits a checkpoint's
+    // chunks, so it could not compute their units again.
+    if (retainsUnits && task.request().getExecutionId() != 0 && assignment.triples().size() > 1) {
       long id =
           Hashing.sha256()
               .newHasher()
@@ -374,7 +387,7 @@ final class Session {
   private Optional<SharedPlane> finishShard(
       PartialSums sums,
       ChunkCoverage coverage,
-      List<UnitPlanes> units,
+      FitUnits units,
       FairQueue.@Nullable Ticket ticket) {
     if (assignment.shardIndex() != 0) {
       // Shard 0 would detect a corrupt checkpoint too, but only this triple can remove it.
@@ -409,15 +422,7 @@ final class Session {
   private void buildDerivations(List<PlannedChunk> chunks, Agreement agreement) {
     var builder =
         new DerivationBuilder(task, circuit.listDerivations(), chunks, agreement.inventory());
-    BitSet builds;
-    if (assignment.isLeader()) {
-      builds = builder.claimBuilds(worker.cachePolicy());
-      channel.getControlLink().broadcastMessage(builds.toByteArray());
-    } else {
-      builds =
-          BitSet.valueOf(
-              channel.getControlLink().getStream(assignment.getLeaderPeer()).receiveMessage());
-    }
+    BitSet builds = channel.shareLeaderChoice(() -> builder.claimBuilds(worker.cachePolicy()));
     List<CompletableFuture<Boolean>> runs = new ArrayList<>();
     for (List<Integer> laneBuilds : DerivationBuilder.partitionBuilds(builds)) {
       runs.add(

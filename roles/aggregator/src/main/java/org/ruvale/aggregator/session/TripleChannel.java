@@ -1,5 +1,8 @@
 package org.ruvale.aggregator.session;
 
+import java.util.function.Supplier;
+import java.util.BitSet;
+import com.google.common.primitives.Longs;
 import static java.util.Objects.requireNonNull;
 
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +25,7 @@ public final class TripleChannel {
   private @Nullable PairKeys keys;
   private int laneCount;
   private int keyCount;
+  private long minHeapBytes = Runtime.getRuntime().maxMemory();
 
   TripleChannel(Assignment assignment, SessionLinks links) {
     this.assignment = assignment;
@@ -32,6 +36,33 @@ public final class TripleChannel {
   /** Sets the session's fresh keys, which the workers exchange in their hellos. */
   void setKeys(PairKeys sessionKeys) {
     keys = sessionKeys;
+  }
+
+  /** Sends a follower's heap size to the leader, or receives both. It precedes the hellos. */
+  void exchangeHeapSizes() {
+    if (assignment.isLeader()) {
+      for (Peer peer : Peer.values()) {
+        long peerBytes = Longs.fromByteArray(controlLink.getStream(peer).receiveMessage());
+        minHeapBytes = Math.min(minHeapBytes, peerBytes);
+      }
+    } else {
+      controlLink.getStream(assignment.getLeaderPeer()).sendMessage(Longs.toByteArray(minHeapBytes));
+    }
+  }
+
+  /** Returns the least heap of the three workers. Only for the leader. */
+  long getMinHeapBytes() {
+    return minHeapBytes;
+  }
+
+  /** Returns the leader's {@code choice} on all three workers. */
+  BitSet shareLeaderChoice(Supplier<BitSet> choice) {
+    if (!assignment.isLeader()) {
+      return BitSet.valueOf(controlLink.getStream(assignment.getLeaderPeer()).receiveMessage());
+    }
+    BitSet bits = choice.get();
+    controlLink.broadcastMessage(bits.toByteArray());
+    return bits;
   }
 
   public int getPartyIndex() {

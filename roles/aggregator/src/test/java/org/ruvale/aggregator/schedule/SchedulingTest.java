@@ -1,5 +1,7 @@
 package org.ruvale.aggregator.schedule;
 
+import org.ruvale.aggregator.AggregatorSettings;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ticker;
@@ -178,6 +180,29 @@ class SchedulingTest {
         .isEqualTo(expectedBatchCount);
     assertThat(windowBytes / Scheduler.computeBatchWeight(1 << 16, heapMebibytes << 20))
         .isEqualTo(48);
+  }
+
+  @Test
+  void limitsFollowTheLeastHeapOfTheTriple() {
+    var scheduler = new Scheduler(AggregatorSettings.DEFAULT, Ticker.systemTicker(), null);
+    long heapBytes = Runtime.getRuntime().maxMemory();
+
+    assertThat(scheduler.getMaxQueryBytes(heapBytes / 4))
+        .isCloseTo(heapBytes / 4 * 34 / 100, withinPercentage(1));
+    assertThat(scheduler.getMemoryWeight(heapBytes / 100, heapBytes / 4))
+        .isCloseTo(heapBytes * 8 / 100, withinPercentage(1));
+  }
+
+  @Test
+  void unitsOfAllFitsTogetherStayWithinTheirPartOfTheLeastHeap() {
+    var scheduler = new Scheduler(AggregatorSettings.DEFAULT, Ticker.systemTicker(), null);
+    long minHeapBytes = Runtime.getRuntime().maxMemory() / 4;
+
+    assertThat(scheduler.tryReserveUnits(minHeapBytes / 5, minHeapBytes)).isEmpty();
+    var first = scheduler.tryReserveUnits(minHeapBytes / 10, minHeapBytes).orElseThrow();
+    assertThat(scheduler.tryReserveUnits(minHeapBytes / 10, minHeapBytes)).isEmpty();
+    first.close();
+    assertThat(scheduler.tryReserveUnits(minHeapBytes / 10, minHeapBytes)).isPresent();
   }
 
   @Test
