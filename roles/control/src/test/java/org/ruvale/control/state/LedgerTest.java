@@ -1,5 +1,6 @@
 package org.ruvale.control.state;
 
+import java.util.function.LongFunction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.control.state.StateTestDriver.assertRefused;
 import static org.ruvale.control.state.StateTestDriver.createRequest;
@@ -169,6 +170,27 @@ class LedgerTest {
       admitQuery("plan-" + plan, 0, "1e-6");
     }
     assertRefused(ErrorCode.BUDGET_EXCEEDED, () -> admitQuery("extra", 0, "1e-6"));
+  }
+
+  @Test
+  void unreleasedRefreshOfAStoredTextDoesNotHideItsResult() {
+    ControlAdmitQuery.Builder typed = createAdmission("I110", 0, "0.25");
+    typed.getQueryBuilder().setIdentityDigest(ControlDigests.hashQueryText("I11.0"));
+    ControlQuery released = admitQuery(typed);
+    debitQuery(released);
+    storeResult(released, "first");
+    driver.publishNextEpoch();
+    LongFunction<ControlQuery> admitStoredText =
+        epoch ->
+            admitQuery(
+                createAdmission("I110", epoch, "0.25")
+                    .addTextDigests(ControlDigests.hashQueryText("I110")));
+
+    ControlQuery refresh = admitStoredText.apply(2);
+    debitQuery(refresh);
+    cancelQuery(refresh);
+
+    assertThat(admitStoredText.apply(0).getId()).isEqualTo(released.getId());
   }
 
   @Test
