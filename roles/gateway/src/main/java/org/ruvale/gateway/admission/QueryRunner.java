@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
 public final class QueryRunner {
   private static final Logger LOG = LoggerFactory.getLogger(QueryRunner.class);
 
-  /** The least time for an adopted query, whatever the difference between the clocks. */
+  /** The least time for an adopted query, also after its deadline. */
   private static final Duration MIN_ADOPTED_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Duration DEBITED_TIMEOUT = Duration.ofMinutes(1);
@@ -119,12 +119,7 @@ public final class QueryRunner {
               .metrics()
               .counter("ruvale.gateway.adoptions", "from", own ? "self" : "peer")
               .increment();
-          Duration remaining =
-              Duration.ofMillis(query.getDeadlineMillis() - context.clock().millis());
-          return finishQuery(
-              query,
-              () -> recompileQuery(query),
-              Comparators.max(MIN_ADOPTED_TIMEOUT, Comparators.min(remaining, getTimeout(query))));
+          return finishQuery(query, () -> recompileQuery(query), computeAdoptedTimeout(query));
         });
   }
 
@@ -249,6 +244,12 @@ public final class QueryRunner {
 
   private static long getWeight(CompiledQuery compiled) {
     return 1 + compiled.estimatedGatesPerRecord();
+  }
+
+  /** Uses only control's times, since this gateway's clock can differ from control's. */
+  static Duration computeAdoptedTimeout(ControlQuery query) {
+    Duration remaining = Duration.ofMillis(query.getDeadlineMillis() - query.getAdoptedAtMillis());
+    return Comparators.max(MIN_ADOPTED_TIMEOUT, Comparators.min(remaining, getTimeout(query)));
   }
 
   private static Duration getTimeout(ControlQuery query) {
