@@ -1,7 +1,5 @@
 package org.ruvale.integration;
 
-import tools.jackson.databind.node.ObjectNode;
-import org.ruvale.protocol.config.ConfigFiles;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -39,6 +37,7 @@ import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.provision.NodeDirectory;
 import org.ruvale.protocol.admission.AdmittedPlans;
+import org.ruvale.protocol.config.ConfigFiles;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.config.NodeDescriptor;
 import org.ruvale.protocol.config.Role;
@@ -57,6 +56,7 @@ import org.ruvale.protocol.wire.StandbyStoreServiceGrpc;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.QueryCompiler;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The workers' guards, and the same answers from every triple, sharding and failure. */
 class AggregatorTest {
@@ -468,7 +468,8 @@ class AggregatorTest {
     }
   }
 
-  private static void restartWorker(NodeProcess worker, List<String> commandPrefix) throws Exception {
+  private static void restartWorker(NodeProcess worker, List<String> commandPrefix)
+      throws Exception {
     worker.kill();
     worker.start(
         commandPrefix, List.of("-D" + Failpoints.DIRECTORY_PROPERTY + "=" + failpointDirectory));

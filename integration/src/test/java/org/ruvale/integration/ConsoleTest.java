@@ -577,6 +577,27 @@ class ConsoleTest {
     assertThat(datasets.at("/2/pointRadius/2").asInt(0)).isPositive();
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, Busy", "1, 'Busy. The query may be debited; if so, repeating it is free'"})
+  void reportsAPossibleDebitIfAnOverloadFollowsALostRequest(int lostCount, String expected) {
+    Object message =
+        browser.driver.executeAsyncScript(
+            """
+            let [lostCount, done] = arguments;
+            const originalFetch = window.fetch;
+            const refusal = new Response('{"code": "overloaded", "detail": "Busy"}', {status: 429});
+            window.fetch = (path, request) =>
+              path !== "/stub" ? originalFetch(path, request)
+                : lostCount-- > 0 ? Promise.reject(new Error("lost")) : Promise.resolve(refusal);
+            import("/console/api.js")
+              .then(api => api.sendRequest("/stub", {body: "query"}))
+              .catch(error => done(error.message));
+            """,
+            lostCount);
+
+    assertThat(message).isEqualTo(expected);
+  }
+
   @Test
   void offersNoFreeRunOfAQueryThatIsOnlyReserved() {
     Object label =

@@ -1,11 +1,12 @@
 package org.ruvale.circuit;
 
-import org.ruvale.mpc.compact.ShuffleCompaction;
 import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 import org.ruvale.circuit.compact.Capacity;
 import org.ruvale.circuit.compact.Route;
 import org.ruvale.mpc.compact.PlaneTable;
+import org.ruvale.mpc.compact.ShuffleCompaction;
 
 /**
  * A selected chunk and how it is evaluated.

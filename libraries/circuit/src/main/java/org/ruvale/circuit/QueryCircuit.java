@@ -1,7 +1,5 @@
 package org.ruvale.circuit;
 
-import org.ruvale.circuit.tally.FitPassProgram;
-import java.util.function.Consumer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -17,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ruvale.circuit.compact.Capacity;
@@ -25,6 +24,7 @@ import org.ruvale.circuit.record.Derivation;
 import org.ruvale.circuit.record.RecordProgram;
 import org.ruvale.circuit.record.SelectionProgram;
 import org.ruvale.circuit.release.ReleaseProgram;
+import org.ruvale.circuit.tally.FitPassProgram;
 import org.ruvale.circuit.tally.TallyProgram;
 import org.ruvale.circuit.tally.UnitPlanes;
 import org.ruvale.mpc.compact.GroupSchedule;

@@ -46,9 +46,7 @@ public record RedundantCircuit(QueryCircuit circuit) {
     return EVALUATION_COUNT * circuit.countDenseUnitBytes(slotCount, wordCount);
   }
 
-  /**
-   * Returns the size of a chunk's units that is certain before the capacities open.
-   */
+  /** Returns the size of a chunk's units that is certain before the capacities open. */
   public long countMinUnitBytes(int slotCount, int wordCount) {
     return circuit.hasCapacity(wordCount) ? 0 : countDenseUnitBytes(slotCount, wordCount);
   }
@@ -92,7 +90,9 @@ public record RedundantCircuit(QueryCircuit circuit) {
     return joinResults(party, first, circuit.evaluateJobs(party, jobs, batchIndex + 1));
   }
 
-  /** Like {@link #evaluateJobs}, but without units; a fit then needs {@link #recomputeFitTotals}. */
+  /**
+   * Like {@link #evaluateJobs}, but without units; a fit then needs {@link #recomputeFitTotals}.
+   */
   public BatchResult tallyJobs(Party party, List<ChunkJob> jobs, int batchIndex) {
     BatchResult first = circuit.tallyJobs(party, jobs, batchIndex);
     return joinResults(party, first, circuit.tallyJobs(party, jobs, batchIndex + 1));

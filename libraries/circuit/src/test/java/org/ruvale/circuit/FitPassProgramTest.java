@@ -1,25 +1,25 @@
 package org.ruvale.circuit;
 
-import org.ruvale.mpc.compact.GroupSchedule;
-import org.ruvale.circuit.compact.Route.ShuffleStage;
-import org.ruvale.circuit.compact.Route;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ruvale.circuit.compact.Route;
+import org.ruvale.circuit.compact.Route.ShuffleStage;
 import org.ruvale.circuit.tally.FitPassProgram;
 import org.ruvale.circuit.tally.UnitFields;
 import org.ruvale.circuit.tally.UnitPlanes;
+import org.ruvale.mpc.compact.GroupSchedule;
 import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.query.expression.Expression;
@@ -81,8 +81,16 @@ class FitPassProgramTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, NONE", "false, RECORDS", "false, UNITS", "true, NONE", "true, RECORDS", "true, UNITS"})
-  void recomputedUnitsOfEveryRouteGiveTheTotalsOfRetainedDenseUnits(boolean hasSchedule, ShuffleStage stage) {
+  @CsvSource({
+    "false, NONE",
+    "false, RECORDS",
+    "false, UNITS",
+    "true, NONE",
+    "true, RECORDS",
+    "true, UNITS"
+  })
+  void recomputedUnitsOfEveryRouteGiveTheTotalsOfRetainedDenseUnits(
+      boolean hasSchedule, ShuffleStage stage) {
     Plan plan =
         SampleQuery.compilePlan(
             """
@@ -99,11 +107,7 @@ class FitPassProgramTest {
     FitPass pass = recordPasses(plan, 1_000, new ArrayList<>()).getLast();
     var random = new Random(1);
     TestBucket bucket =
-        TestBucket.generate(
-            random,
-            3,
-            64_000,
-            _ -> createRecord(random).evaluateColumns(plan));
+        TestBucket.generate(random, 3, 64_000, _ -> createRecord(random).evaluateColumns(plan));
 
     List<List<long[]>> shares =
         new InMemoryNetwork()
@@ -112,23 +116,33 @@ class FitPassProgramTest {
               var program = new FitPassProgram(plan.tabulation(), pass, party.getIndex());
               List<Chunk> chunks = List.of(bucket.createChunk(plan, party.getIndex(), 1));
               var dense =
-                  circuit.evaluateJobs(party, TestRuns.planDenseJobs(party, circuit.circuit(), chunks), 0);
+                  circuit.evaluateJobs(
+                      party, TestRuns.planDenseJobs(party, circuit.circuit(), chunks), 0);
               List<ChunkJob> jobs =
                   TestRuns.planJobs(
                       party,
                       circuit.circuit(),
                       chunks,
                       (chunk, capacity) -> {
-                        var schedule = GroupSchedule.listSchedules(capacity.value(), 1e-11).getFirst();
-                        return new ChunkJob(chunk, new Route(hasSchedule ? schedule : null, stage), capacity, 1);
+                        var schedule =
+                            GroupSchedule.listSchedules(capacity.value(), 1e-11).getFirst();
+                        return new ChunkJob(
+                            chunk, new Route(hasSchedule ? schedule : null, stage), capacity, 1);
                       });
               assertThat(jobs.getFirst().capacity()).isNotNull();
-              assertThat(circuit.evaluateJobs(party, jobs, 0).units().stream().mapToLong(UnitPlanes::countBytes).sum())
+              assertThat(
+                      circuit.evaluateJobs(party, jobs, 0).units().stream()
+                          .mapToLong(UnitPlanes::countBytes)
+                          .sum())
                   .isEqualTo(circuit.countUnitBytes(jobs.getFirst()));
               var tallied = circuit.tallyJobs(party, jobs, 1);
               assertThat(tallied.units()).isEmpty();
               return List.of(
-                  RedundantCircuit.computeFitTotals(party, program, 0, dense.units().stream().flatMap(x -> x.viewParts(300).stream()).toList()),
+                  RedundantCircuit.computeFitTotals(
+                      party,
+                      program,
+                      0,
+                      dense.units().stream().flatMap(x -> x.viewParts(300).stream()).toList()),
                   circuit.recomputeFitTotals(party, program, 2, jobs),
                   circuit.finishTotals(party, dense.totals()),
                   circuit.finishTotals(party, tallied.totals()));
@@ -141,7 +155,8 @@ class FitPassProgramTest {
 
   private static long[] addShares(List<List<long[]>> sharesByParty, int arrayIndex) {
     long[] sums = new long[sharesByParty.getFirst().get(arrayIndex).length];
-    Arrays.setAll(sums, index -> sharesByParty.stream().mapToLong(x -> x.get(arrayIndex)[index]).sum());
+    Arrays.setAll(
+        sums, index -> sharesByParty.stream().mapToLong(x -> x.get(arrayIndex)[index]).sum());
     return sums;
   }
 

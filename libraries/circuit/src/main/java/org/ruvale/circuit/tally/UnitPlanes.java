@@ -1,9 +1,9 @@
 package org.ruvale.circuit.tally;
 
-import java.util.stream.IntStream;
 import com.google.common.collect.Lists;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ruvale.mpc.party.SharedPlane;
 

@@ -1,9 +1,9 @@
 package org.ruvale.aggregator.schedule;
 
-import java.util.Optional;
 import com.google.common.base.Ticker;
 import com.google.common.hash.HashCode;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.ruvale.aggregator.AggregatorSettings;
@@ -89,7 +89,8 @@ public final class Scheduler {
   /** Waits until a query that replicates {@code bytes} of shares may run, or its session fails. */
   public PrioritySemaphore.Permit awaitMemory(
       long priority, long bytes, long minHeapBytes, SessionLinks links) {
-    return awaitPermit(memorySemaphore.request(priority, getMemoryWeight(bytes, minHeapBytes)), links);
+    return awaitPermit(
+        memorySemaphore.request(priority, getMemoryWeight(bytes, minHeapBytes)), links);
   }
 
   /** Frees the memory of the shares that other queries have cached while this one waited. */
@@ -130,13 +131,14 @@ public final class Scheduler {
    * capacity between two of them.
    */
   public Supplier<PrioritySemaphore.Permit> requestBatch(
-      FairQueue.Ticket ticket, long sentBytes, int shardCount, long minHeapBytes, SessionLinks links) {
+      FairQueue.Ticket ticket,
+      long sentBytes,
+      int shardCount,
+      long minHeapBytes,
+      SessionLinks links) {
     long weight = computeBatchWeight(sentBytes, minHeapBytes);
     long windowWeight =
-        (long)
-            ((double) weight
-                / computeWindowFactor(
-                    linkDelays.get(), shardCount, minHeapBytes));
+        (long) ((double) weight / computeWindowFactor(linkDelays.get(), shardCount, minHeapBytes));
     if (ticket.isBackground()) {
       return () -> awaitBackgroundBatch(ticket, weight, windowWeight, links);
     }

@@ -56,7 +56,12 @@ record BatchRunner(
                 .map(bytes ->
                     worker
                         .scheduler()
-                        .requestBatch(ticket, bytes, assignment.triples().size(), channel.getMinHeapBytes(), links))
+                        .requestBatch(
+                            ticket,
+                            bytes,
+                            assignment.triples().size(),
+                            channel.getMinHeapBytes(),
+                            links))
                 .toList();
     for (List<T> batch : batches) {
       int batchIndex = roles.assignIndex(sentBytes.get(runs.size()));

@@ -160,7 +160,8 @@ final class FitStage {
                     program,
                     batchIndex,
                     Lists.transform(
-                        batch, part -> UnitPlanes.copyWords(units.retained(), part.from(), part.to()))))
+                        batch,
+                        part -> UnitPlanes.copyWords(units.retained(), part.from(), part.to()))))
         .forEach(totals::addSums);
     runner
         .runBatches(

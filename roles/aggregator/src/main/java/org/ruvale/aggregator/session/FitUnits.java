@@ -24,7 +24,8 @@ record FitUnits(List<UnitPlanes> retained, List<List<PlannedChunk>> recomputedBa
       BatchRunner runner, RedundantCircuit circuit, List<List<PlannedChunk>> batches) {
     long[] unitBytes =
         batches.stream()
-            .mapToLong(batch -> batch.stream().mapToLong(x -> circuit.countUnitBytes(x.job())).sum())
+            .mapToLong(
+                batch -> batch.stream().mapToLong(x -> circuit.countUnitBytes(x.job())).sum())
             .toArray();
     BitSet recomputed =
         Arrays.stream(unitBytes).sum() == 0

@@ -1,6 +1,5 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.circuit.ChunkJob;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
@@ -29,6 +28,7 @@ import org.ruvale.aggregator.schedule.Scheduler;
 import org.ruvale.aggregator.schedule.ShardOrder;
 import org.ruvale.aggregator.session.BatchCheckpoints.Checkpoint;
 import org.ruvale.aggregator.session.CohortPlanner.Selected;
+import org.ruvale.circuit.ChunkJob;
 import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.QueryCircuit.BatchResult;
 import org.ruvale.circuit.QueryCircuit.SelectedChunk;
@@ -123,7 +123,8 @@ final class Session {
     if (agreement.admission() != null) {
       worker
           .scheduler()
-          .reduceMemory(agreement.admission().memory(), plan.missingBytes(), channel.getMinHeapBytes());
+          .reduceMemory(
+              agreement.admission().memory(), plan.missingBytes(), channel.getMinHeapBytes());
     }
     List<SiteContribution> contributions = fetchMissingColumns(plan);
     timer.endPhase("fetch");
@@ -229,7 +230,7 @@ final class Session {
                     scheduler.awaitMemory(
                         ticket.getPriority(),
                         estimate.missingBytes(),
-channel.getMinHeapBytes(),
+                        channel.getMinHeapBytes(),
                         links)));
     AggregatorHello choices =
         AggregatorHello.newBuilder()
@@ -345,7 +346,12 @@ channel.getMinHeapBytes(),
                 chunk -> chunk.estimate().sentBytes(),
                 agreement.getTicket(),
                 (party, batch, batchIndex) ->
-                    evaluateBatch(party, batch, batchIndex, agreement.choices().getGeneration(), !units.isRecomputed(batch))));
+                    evaluateBatch(
+                        party,
+                        batch,
+                        batchIndex,
+                        agreement.choices().getGeneration(),
+                        !units.isRecomputed(batch))));
     agreement.checkpoints().forEach(checkpoint -> results.add(checkpoint.result()));
     for (BatchResult result : results) {
       sums.addSums(result.totals());
@@ -356,7 +362,11 @@ channel.getMinHeapBytes(),
   }
 
   private BatchResult evaluateBatch(
-      Party party, List<PlannedChunk> batch, int batchIndex, long generation, boolean retainsUnits) {
+      Party party,
+      List<PlannedChunk> batch,
+      int batchIndex,
+      long generation,
+      boolean retainsUnits) {
     List<ChunkJob> jobs = batch.stream().map(PlannedChunk::job).toList();
     BatchResult result =
         retainsUnits
@@ -385,10 +395,7 @@ channel.getMinHeapBytes(),
 
   /** Shard 0 adds up all shards, and has the output. */
   private Optional<SharedPlane> finishShard(
-      PartialSums sums,
-      ChunkCoverage coverage,
-      FitUnits units,
-      FairQueue.@Nullable Ticket ticket) {
+      PartialSums sums, ChunkCoverage coverage, FitUnits units, FairQueue.@Nullable Ticket ticket) {
     if (assignment.shardIndex() != 0) {
       // Shard 0 would detect a corrupt checkpoint too, but only this triple can remove it.
       var _ =

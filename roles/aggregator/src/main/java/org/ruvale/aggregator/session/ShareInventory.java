@@ -1,12 +1,10 @@
 package org.ruvale.aggregator.session;
 
-import org.ruvale.protocol.wire.ControlWatermark;
-import org.ruvale.protocol.wire.ControlEpoch;
-import com.google.common.hash.Hasher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,6 +17,8 @@ import org.ruvale.aggregator.column.SliceShareCache.Entry;
 import org.ruvale.aggregator.layout.Slice;
 import org.ruvale.circuit.record.Derivation;
 import org.ruvale.mpc.party.SharedPlane;
+import org.ruvale.protocol.wire.ControlEpoch;
+import org.ruvale.protocol.wire.ControlWatermark;
 
 /**
  * The cached shares that one session can use. It references them, so an eviction does not affect

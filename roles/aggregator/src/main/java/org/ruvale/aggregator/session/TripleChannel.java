@@ -1,11 +1,11 @@
 package org.ruvale.aggregator.session;
 
-import java.util.function.Supplier;
-import java.util.BitSet;
-import com.google.common.primitives.Longs;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
+import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.aggregator.link.SessionLinks;
 import org.ruvale.aggregator.link.TripleLink;
@@ -46,7 +46,9 @@ public final class TripleChannel {
         minHeapBytes = Math.min(minHeapBytes, peerBytes);
       }
     } else {
-      controlLink.getStream(assignment.getLeaderPeer()).sendMessage(Longs.toByteArray(minHeapBytes));
+      controlLink
+          .getStream(assignment.getLeaderPeer())
+          .sendMessage(Longs.toByteArray(minHeapBytes));
     }
   }
 

@@ -1,8 +1,7 @@
 package org.ruvale.aggregator.schedule;
 
-import org.ruvale.aggregator.AggregatorSettings;
-import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.google.common.base.Ticker;
 import com.google.common.hash.HashCode;
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ruvale.aggregator.AggregatorSettings;
 import org.ruvale.aggregator.link.LinkDelays;
 
 @Timeout(value = 10, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)

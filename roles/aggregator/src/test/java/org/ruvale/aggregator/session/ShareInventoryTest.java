@@ -2,6 +2,7 @@ package org.ruvale.aggregator.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.HashCode;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
@@ -13,7 +14,6 @@ import org.ruvale.aggregator.layout.PermutationTest;
 import org.ruvale.aggregator.layout.Slice;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.ControlWatermark;
-import com.google.common.hash.HashCode;
 
 class ShareInventoryTest {
   private final SliceShareCache cache = new SliceShareCache(1 << 20);
@@ -23,23 +23,40 @@ class ShareInventoryTest {
     List<Chunk> chunks = PermutationTest.createLayoutChunks();
     Slice slice = chunks.getFirst().slices().getFirst();
 
-    createInventory(chunks, 2, "west").publishEntry(0, slice, new SliceShareCache.Entry(1, List.of()));
+    createInventory(chunks, 2, "west")
+        .publishEntry(0, slice, new SliceShareCache.Entry(1, List.of()));
 
     assertThat(createInventory(chunks, 1, "").hasPlanes(0, slice)).isFalse();
     assertThat(createInventory(chunks, 3, "west").hasPlanes(0, slice)).isTrue();
     assertThat(createInventory(chunks, 4, "north").hasPlanes(0, slice)).isFalse();
   }
 
-  private ShareInventory createInventory(List<Chunk> chunks, long epochNumber, String excludedSite) {
+  private ShareInventory createInventory(
+      List<Chunk> chunks, long epochNumber, String excludedSite) {
     var epoch = ControlEpoch.newBuilder().setNumber(epochNumber);
     for (String site : List.of("north", "west")) {
       epoch.addWatermarks(
-          ControlWatermark.newBuilder().setSite(site).setRowCount(9).setExcluded(site.equals(excludedSite)));
+          ControlWatermark.newBuilder()
+              .setSite(site)
+              .setRowCount(9)
+              .setExcluded(site.equals(excludedSite)));
     }
     List<Column> columns = List.of(new Column(null, HashCode.fromInt(1), 0));
     return new ShareInventory(
         cache,
-        new Task(null, null, epoch.build(), chunks, null, 1, 64, null, columns, null, new BitSet(), null),
+        new Task(
+            null,
+            null,
+            epoch.build(),
+            chunks,
+            null,
+            1,
+            64,
+            null,
+            columns,
+            null,
+            new BitSet(),
+            null),
         List.of());
   }
 }

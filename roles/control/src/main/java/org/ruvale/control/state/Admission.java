@@ -68,7 +68,9 @@ record Admission(Transaction transaction, ControlLogEntry entry, long logIndex) 
             .flatMap(digest -> queries.listByText(project.getName(), digest).stream())
             .sorted(Comparator.comparingLong(ControlQuery::getEpoch).reversed())
             .toList();
-    long epoch = selectEpoch(request, project, Stream.concat(submissions.stream(), equalTexts.stream()).toList());
+    long epoch =
+        selectEpoch(
+            request, project, Stream.concat(submissions.stream(), equalTexts.stream()).toList());
     Optional<ControlQuery> existing =
         Stream.of(submissions, equalTexts)
             .map(entries -> entries.stream().filter(query -> query.getEpoch() == epoch).toList())

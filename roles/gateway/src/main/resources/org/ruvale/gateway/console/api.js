@@ -49,6 +49,7 @@ export async function sendRequest(
     "Idempotency-Key": crypto.randomUUID(),
     Prefer: `wait=${WAIT_SECONDS}`,
   });
+  let hasAbandonedCopy = false;
   do {
     const response = await fetchResponse(path, timeoutMilliseconds, {
       method,
@@ -59,17 +60,28 @@ export async function sendRequest(
     const isAnswered = response !== null && !GATEWAY_FAILURE_CODES.includes(problem?.code);
     getElement("connection").hidden = isAnswered;
     if (isAnswered && problem) {
-      throw new RefusalError(problem);
+      throw new RefusalError(hasAbandonedCopy ? addPossibleDebit(problem) : problem);
     }
     if (isAnswered) {
       return response;
     }
+    hasAbandonedCopy = true;
     const delaySeconds = Number(response?.headers.get("Retry-After")) || RETRY_DELAY_SECONDS;
     await new Promise((resolve) => setTimeout(resolve, 1000 * delaySeconds));
   } while (canRetry());
   throw new Error(
     "The connection failed and the query was edited, so the earlier text was not sent again. It may be debited; if so, repeating it is free. History shows whether it ran.",
   );
+}
+
+/** The ledger has no entry of an `overloaded` refusal, so it would admit a late copy of the request. */
+function addPossibleDebit(problem) {
+  return problem.code === "overloaded" && !("debited" in problem)
+    ? {
+        ...problem,
+        detail: `${problem.detail}. The query may be debited; if so, repeating it is free`,
+      }
+    : problem;
 }
 
 /** Rejects on a network error, a timeout, and an error page that is not a problem document. */

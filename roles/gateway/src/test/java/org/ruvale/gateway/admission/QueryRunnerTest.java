@@ -10,7 +10,8 @@ class QueryRunnerTest {
   /** Control's clock is in 1970, so this machine's is far ahead of it. */
   @ParameterizedTest
   @CsvSource({"110000, 50", "159500, 2", "170000, 2", "0, 60"})
-  void adoptedQueryHasTheRestOfItsTimeoutByControlsClock(long adoptedAtMillis, long expectedSeconds) {
+  void adoptedQueryHasTheRestOfItsTimeoutByControlsClock(
+      long adoptedAtMillis, long expectedSeconds) {
     ControlQuery query =
         ControlQuery.newBuilder()
             .setSubmittedAtMillis(100_000)
