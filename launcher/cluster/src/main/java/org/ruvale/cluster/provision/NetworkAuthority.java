@@ -1,5 +1,8 @@
 package org.ruvale.cluster.provision;
 
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.TreeSet;
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
@@ -134,7 +137,7 @@ public record NetworkAuthority(Path directory) {
     editNetwork(editor -> editor.addAuthority(pem));
   }
 
-  /** Stops trusting the old CA key, unless a node has no certificate from the new one yet. */
+  /** Stops trusting the old CA key, unless a member has no certificate from the new one yet. */
   public void retireAuthority() throws IOException {
     NetworkConfig network = readNetwork();
     X500Principal issuer =
@@ -151,7 +154,35 @@ public record NetworkAuthority(Path directory) {
       throw new ConfigException(
           "these nodes have no certificate from the new authority yet: " + unrenewedNodes);
     }
+    List<String> unrenewedAdministrators = listUnrenewedAdministrators(network, issuer);
+    if (!unrenewedAdministrators.isEmpty()) {
+      throw new ConfigException(
+          "these administrators have no certificate from the new authority yet: %s. Admit their renewals, or run `ruvale network revoke` on their certificates"
+              .formatted(unrenewedAdministrators));
+    }
     editNetwork(NetworkEditor::retireOldAuthority);
+  }
+
+  /** Returns the administrators who have a usable certificate, but none from {@code issuer}. */
+  private List<String> listUnrenewedAdministrators(NetworkConfig network, X500Principal issuer)
+      throws IOException {
+    Set<X500Principal> trustedIssuers =
+        PemFiles.parseCertificates(network.caCertificate()).stream()
+            .map(X509Certificate::getSubjectX500Principal)
+            .collect(Collectors.toSet());
+    Set<String> names = new TreeSet<>();
+    Set<String> renewedNames = new HashSet<>();
+    for (X509Certificate certificate : listIssuedCertificates()) {
+      Principal member = Principal.fromCertificate(certificate);
+      if (member.role() == Role.ADMIN
+          && trustedIssuers.contains(certificate.getIssuerX500Principal())
+          && !network.isRevoked(certificate)
+          && certificate.getNotAfter().toInstant().isAfter(Instant.now())) {
+        (certificate.getIssuerX500Principal().equals(issuer) ? renewedNames : names).add(member.name());
+      }
+    }
+    names.removeAll(renewedNames);
+    return List.copyOf(names);
   }
 
   /**

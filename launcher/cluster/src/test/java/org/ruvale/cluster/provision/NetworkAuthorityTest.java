@@ -102,6 +102,26 @@ class NetworkAuthorityTest {
   }
 
   @Test
+  void retiresTheOldAuthorityOnlyOnceEachAdministratorIsRenewedOrRevoked() throws Exception {
+    admitRequests(new OrganizationDirectory(directory.resolve("portal")).prepareMembers("portal", List.of(), "ada"));
+    admitRequests(new OrganizationDirectory(directory.resolve("log")).prepareMembers("log", List.of(), "bob"));
+    authority.rotateAuthority();
+    installIssuedFiles();
+    for (OrganizationDirectory organization : organizations) {
+      authority.admitMembers(
+          RequestFile.readRequests(organization.requestRenewals()).stream()
+              .filter(request -> !request.name().equals("bob"))
+              .toList(),
+          CertificateAuthority.DEFAULT_VALIDITY);
+    }
+
+    assertThatThrownBy(authority::retireAuthority).hasMessageContaining("yet: [bob]");
+
+    authority.revokeKey(PemFiles.readCertificate(authority.getIssuedDirectory().resolve("bob.pem")));
+    authority.retireAuthority();
+  }
+
+  @Test
   void certificatesOfARemovedNodeStayRefusedAfterAnotherGetsItsName() throws Exception {
     X509Certificate removedCertificate = loadIdentity("north").getCertificate();
     Path requestFile = directory.resolve("north/north-1/request.yaml");
