@@ -1,5 +1,7 @@
 package org.ruvale.control.state;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.UInt64Value;
@@ -21,6 +23,7 @@ import org.ruvale.protocol.wire.ControlUpdate;
 public final class ControlState implements AutoCloseable {
   public static final int FORMAT_VERSION = 3;
 
+  private static final Logger LOG = LoggerFactory.getLogger(ControlState.class);
   private static final String POSITION_KEY = "position";
   private static final String FORMAT_KEY = "format-version";
   private static final String CHECKPOINT_KEY = "checkpoint-index";
@@ -129,6 +132,17 @@ public final class ControlState implements AutoCloseable {
     } catch (ControlException refusal) {
       transaction = beginTransaction();
       response = ControlResponse.newBuilder().setError(refusal.getError());
+    } catch (UncheckedIOException | UnsupportedOperationException e) {
+      // Other members can apply the entry, so this one must stop.
+      throw e;
+    } catch (RuntimeException e) {
+      // The entry and the state decide the exception, so it would stop every member at every start.
+      String message =
+          "Control cannot apply the %s command at log index %d, and has discarded all its changes"
+              .formatted(request.getOperationCase(), logIndex);
+      LOG.error(message, e);
+      transaction = beginTransaction();
+      response = ControlResponse.newBuilder().setError(ErrorCode.INTERNAL_ERROR.createError(message));
     }
     if (earlier.isEmpty()) {
       transaction.putRecentMessage("response-slot/", logIndex, responseKey, response.build());
