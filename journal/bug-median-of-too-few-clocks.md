@@ -13,5 +13,4 @@ in that range, and starts at its upper end, because an entry that is dated too e
 
 **Cost.** With a bare majority up, one clock that is behind delays expiry. One that is ahead at a member's first reading dates entries ahead, so those expire late.
 
-**Still open.** A member that starts with few readings takes the highest time that they allow. With two of five clocks ahead and one member down, the independent test of
-this fix got `period_epsilon_cap` granted twice, in its one run. `MedianClockTest.correctsAnOwnClockThatIsAheadWithThreeOfFiveReadings` is expected to fail.
+Those entries also [ended a grant's period early](bug-clocks-ahead-reopen-grant-cap.md).

@@ -1,6 +1,8 @@
 package org.ruvale.integration;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -25,8 +27,10 @@ import org.ruvale.protocol.config.Role;
 import org.ruvale.protocol.control.Budget;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlDigests;
+import org.ruvale.protocol.control.ControlException;
 import org.ruvale.protocol.control.Credentials;
 import org.ruvale.protocol.control.QueryId;
+import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.node.Node;
 import org.ruvale.protocol.node.NodeContext;
 import org.ruvale.protocol.node.RoleServer;
@@ -55,7 +59,10 @@ class ControlClockTest {
   void initializeCluster(@TempDir Path directory) throws Exception {
     cluster =
         LocalCluster.initialize(
-            directory, TestCluster.createOptions().setNodeCount(Role.CONTROL, MEMBER_COUNT));
+            directory,
+            TestCluster.createOptions()
+                .setNodeCount(Role.CONTROL, MEMBER_COUNT)
+                .setPeriodEpsilonCap(BigDecimal.ONE));
   }
 
   @AfterEach
@@ -87,6 +94,33 @@ class ControlClockTest {
 
     setClockOffsetDays(_ -> 2);
     TestCluster.waitUntil("epoch 1 has expired", TIMEOUT, () -> shuffler.listEpochs().size() == 1);
+  }
+
+  @Test
+  void minorityOfClocksAheadEndsNoGrantPeriodAndNoMixDelay() throws Exception {
+    startMembers();
+    AdminClient admin = new AdminClient(cluster.getProfile());
+    resources.add(admin);
+    Budget budget = new Budget(BigDecimal.ONE, new BigDecimal("1e-6"));
+    admin.getProjects().createProject("first", budget);
+
+    setClockOffsetDays(index -> index < 2 ? 4000 : 0);
+    nodes.removeLast().close();
+    // Each member's first reading has two correct clocks and two that are ahead, or a subset.
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.remove(0).close();
+      startMember(index);
+      waitUntilMembersAreReady();
+    }
+
+    assertThatThrownBy(() -> admin.getProjects().createProject("second", budget))
+        .isInstanceOfSatisfying(
+            ControlException.class,
+            refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.GRANT_CAP_EXCEEDED));
+    ControlClient shuffler = connectAs("shuffler-1");
+    shuffler.acquireLease(Duration.ofSeconds(1));
+    assertThat(shuffler.getMajorityTimeMillis())
+        .isCloseTo(System.currentTimeMillis(), within(TIMEOUT.toMillis()));
   }
 
   @Test
@@ -132,9 +166,17 @@ class ControlClockTest {
 
   private void startMembers() throws Exception {
     for (int index = 0; index < MEMBER_COUNT; index++) {
-      InstantSource clock = createClock(index);
-      startNode("control-" + (index + 1), context -> TestControlNodes.createMember(context, clock));
+      startMember(index);
     }
+    waitUntilMembersAreReady();
+  }
+
+  private void startMember(int index) throws IOException {
+    InstantSource clock = createClock(index);
+    startNode("control-" + (index + 1), context -> TestControlNodes.createMember(context, clock));
+  }
+
+  private void waitUntilMembersAreReady() throws Exception {
     TestCluster.waitUntil(
         "all members are ready", TIMEOUT, () -> nodes.stream().allMatch(Node::isReady));
   }

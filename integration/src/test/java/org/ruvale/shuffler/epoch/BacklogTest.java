@@ -10,6 +10,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.cluster.ClusterOptions;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.protocol.config.NetworkConfig;
@@ -88,7 +90,7 @@ class BacklogTest {
   @Test
   void firstEpochAfterARestoreHasTheRecoveredBatchesOfALoneSite() {
     ControlWatermark north = createWatermark("north", 100);
-    var acknowledgement = createAcknowledgement("south", 1000);
+    var acknowledgement = createAcknowledgement("south", 1000, 0);
     assertThat(
             createBacklog(createRestoredState(north).addRegisters(acknowledgement))
                 .isBelowRestoreFloor())
@@ -113,18 +115,46 @@ class BacklogTest {
     var state = ControlUpdate.newBuilder().setLatestEpoch(epoch);
     assertThat(createBacklog(state).changesExcludedRows()).isFalse();
 
-    state.addRegisters(createAcknowledgement("south", 1000));
-    assertThat(createBacklog(state).changesExcludedRows()).isTrue();
-
-    state.setRegisters(0, createAcknowledgement("south", 3000));
-    assertThat(createBacklog(state).changesExcludedRows()).isFalse();
+    // Another shuffler has acknowledged the batch, with a clock that can be behind or ahead.
+    state.addRegistersBuilder();
+    for (long timeMillis : List.of(1000L, 3000L)) {
+      state.setRegisters(0, createAcknowledgement("south", timeMillis, 0));
+      assertThat(createBacklog(state).changesExcludedRows()).isTrue();
+      state.setRegisters(0, createAcknowledgement("south", timeMillis, 1));
+      assertThat(createBacklog(state).changesExcludedRows()).isFalse();
+    }
   }
 
-  private static ControlRegister createAcknowledgement(String site, long timeMillis) {
+  @ParameterizedTest
+  @ValueSource(longs = {-400, 0, 400})
+  void mixDelayEndsByControlsTime(long clockErrorDays) {
+    long committedMillis = Duration.ofDays(1000).toMillis();
+    long delayMillis = Duration.ofDays(7).toMillis();
+    var policy = SitePolicy.newBuilder().setMixDelayMillis(delayMillis).build();
+    var state =
+        ControlUpdate.newBuilder()
+            .addHeads(createWatermark("north", 100))
+            .addRegisters(createRegister(SitePolicies.getRegisterKey("north"), policy));
+    var batch = ControlBatch.newBuilder().setCommittedAtMillis(committedMillis).build();
+
+    for (long ageMillis : List.of(delayMillis - 1, delayMillis)) {
+      var backlog =
+          new Backlog(
+              new EpochSchedule(network, NetworkState.EMPTY.applyUpdate(state.build())),
+              new UnpublishedBatches((_, _) -> List.of(batch)),
+              committedMillis + ageMillis + Duration.ofDays(clockErrorDays).toMillis(),
+              committedMillis + ageMillis);
+      assertThat(backlog.hasConsented("north")).isEqualTo(ageMillis == delayMillis);
+    }
+  }
+
+  private static ControlRegister createAcknowledgement(
+      String site, long timeMillis, long latestEpoch) {
     var status =
         ShufflerSiteStatus.newBuilder()
             .setAcknowledgedBatchCount(1)
-            .setAcknowledgedAtMillis(timeMillis);
+            .setAcknowledgedAtMillis(timeMillis)
+            .setAcknowledgedAfterEpoch(latestEpoch);
     return createRegister(EpochSchedule.REGISTER_PREFIX + site, status.build());
   }
 
@@ -139,6 +169,7 @@ class BacklogTest {
     return new Backlog(
         new EpochSchedule(network, NetworkState.EMPTY.applyUpdate(state.build())),
         new UnpublishedBatches((_, _) -> List.of(ControlBatch.getDefaultInstance())),
+        Duration.ofDays(1).toMillis(),
         Duration.ofDays(1).toMillis());
   }
 

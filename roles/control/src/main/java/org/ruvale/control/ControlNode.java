@@ -2,11 +2,13 @@ package org.ruvale.control;
 
 import com.google.common.base.Ticker;
 import com.google.protobuf.ByteString;
+import io.grpc.Status;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -28,6 +30,7 @@ import org.ruvale.protocol.wire.ControlEmpty;
 import org.ruvale.protocol.wire.ControlLogEntry;
 import org.ruvale.protocol.wire.ControlRegister;
 import org.ruvale.protocol.wire.ControlRequest;
+import org.ruvale.protocol.wire.ControlRequest.OperationCase;
 import org.ruvale.protocol.wire.ControlWriteRegisters;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +40,14 @@ public final class ControlNode implements RoleServer {
   private static final Logger LOG = LoggerFactory.getLogger(ControlNode.class);
 
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(1);
+
+  /** The commands whose effect a wrong clock would change irreversibly. */
+  private static final Set<OperationCase> TIMED_COMMANDS =
+      Set.of(
+          OperationCase.CREATE_PROJECT,
+          OperationCase.RAISE_BUDGET,
+          OperationCase.PIN_EPOCH,
+          OperationCase.ADVANCE_RESTORE);
 
   private final NodeContext context;
   private final WatchStreams watches = new WatchStreams();
@@ -125,12 +136,19 @@ public final class ControlNode implements RoleServer {
 
   /** Adds the clock and configuration, on which members may differ, to a command. */
   private ControlLogEntry createEntry(Principal caller, ControlRequest request) {
+    OptionalLong majorityTimeMillis = clock.findMajorityTimeMillis();
+    if (majorityTimeMillis.isEmpty() && TIMED_COMMANDS.contains(request.getOperationCase())) {
+      throw Status.UNAVAILABLE
+          .withDescription("The leader has not read the clocks of a majority of the members yet")
+          .asRuntimeException();
+    }
     ControlLogEntry.Builder entry =
         ControlLogEntry.newBuilder()
             .setFormatVersion(ControlState.FORMAT_VERSION)
             .setRequest(request)
             .setCallerName(caller.name())
             .setTimeMillis(clock.millis());
+    majorityTimeMillis.ifPresent(entry::setMajorityTimeMillis);
     PrivacyLimits privacy = context.network().privacy();
     if (privacy.periodEpsilonCap() != null) {
       entry

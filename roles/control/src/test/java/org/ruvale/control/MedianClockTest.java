@@ -5,13 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Ticker;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Random;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MedianClockTest {
   private static final long START_MILLIS = 1_800_000_000_000L;
@@ -51,15 +53,35 @@ class MedianClockTest {
     assertThat(clock.millis()).isEqualTo(START_MILLIS);
   }
 
-  @ExpectedToFail(
-      value = "With a bare majority of readings, the time starts at the highest",
-      withExceptions = AssertionError.class)
+  /**
+   * One reading that is ahead of two others is a wrong clock beside two correct ones, or the
+   * reverse. No single time is correct in both cases, so the two times must enclose it.
+   */
   @Test
-  void correctsAnOwnClockThatIsAheadWithThreeOfFiveReadings() {
-    ownErrorMillis = Duration.ofDays(400).toMillis();
-    MedianClock clock = createClock();
-    clock.updateMedian(List.of(correct, correct, unreachable, unreachable));
-    assertThat(clock.millis()).isEqualTo(START_MILLIS);
+  void enclosesTheCorrectTimeWithEveryMinorityOfWrongClocks() {
+    Random random = new Random(1);
+    for (int run = 0; run < 500; run++) {
+      List<Long> errorsMillis = new ArrayList<>(List.of(0L, 0L, 0L));
+      random
+          .longs(2, -400, 400)
+          .forEach(days -> errorsMillis.add(Duration.ofDays(days).toMillis()));
+      Collections.shuffle(errorsMillis, random);
+      ownErrorMillis = errorsMillis.removeFirst();
+      MedianClock clock = createClock();
+      for (int update = 0; update < 5; update++) {
+        clock.updateMedian(
+            errorsMillis.stream()
+                .<Supplier<OptionalLong>>map(errorMillis ->
+                    random.nextInt(3) == 0
+                        ? unreachable
+                        : () -> OptionalLong.of(START_MILLIS + errorMillis))
+                .toList());
+        clock
+            .findMajorityTimeMillis()
+            .ifPresent(majorityMillis ->
+                assertThat(START_MILLIS).isBetween(majorityMillis, clock.millis()));
+      }
+    }
   }
 
   @ParameterizedTest

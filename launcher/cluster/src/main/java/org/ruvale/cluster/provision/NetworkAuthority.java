@@ -1,8 +1,5 @@
 package org.ruvale.cluster.provision;
 
-import java.time.Instant;
-import java.util.HashSet;
-import java.util.TreeSet;
 import com.google.common.collect.Iterables;
 import com.google.common.io.MoreFiles;
 import java.io.IOException;
@@ -11,12 +8,15 @@ import java.nio.file.Path;
 import java.security.PublicKey;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -178,7 +178,8 @@ public record NetworkAuthority(Path directory) {
           && trustedIssuers.contains(certificate.getIssuerX500Principal())
           && !network.isRevoked(certificate)
           && certificate.getNotAfter().toInstant().isAfter(Instant.now())) {
-        (certificate.getIssuerX500Principal().equals(issuer) ? renewedNames : names).add(member.name());
+        (certificate.getIssuerX500Principal().equals(issuer) ? renewedNames : names)
+            .add(member.name());
       }
     }
     names.removeAll(renewedNames);

@@ -103,8 +103,12 @@ class NetworkAuthorityTest {
 
   @Test
   void retiresTheOldAuthorityOnlyOnceEachAdministratorIsRenewedOrRevoked() throws Exception {
-    admitRequests(new OrganizationDirectory(directory.resolve("portal")).prepareMembers("portal", List.of(), "ada"));
-    admitRequests(new OrganizationDirectory(directory.resolve("log")).prepareMembers("log", List.of(), "bob"));
+    admitRequests(
+        new OrganizationDirectory(directory.resolve("portal"))
+            .prepareMembers("portal", List.of(), "ada"));
+    admitRequests(
+        new OrganizationDirectory(directory.resolve("log"))
+            .prepareMembers("log", List.of(), "bob"));
     authority.rotateAuthority();
     installIssuedFiles();
     for (OrganizationDirectory organization : organizations) {
@@ -117,7 +121,8 @@ class NetworkAuthorityTest {
 
     assertThatThrownBy(authority::retireAuthority).hasMessageContaining("yet: [bob]");
 
-    authority.revokeKey(PemFiles.readCertificate(authority.getIssuedDirectory().resolve("bob.pem")));
+    authority.revokeKey(
+        PemFiles.readCertificate(authority.getIssuedDirectory().resolve("bob.pem")));
     authority.retireAuthority();
   }
 

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -64,6 +65,9 @@ public final class ControlClient implements AutoCloseable {
   private final ScheduledExecutorService flusher =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("control-position").factory());
+
+  /** Control's majority time minus the monotonic time. */
+  private volatile OptionalLong majorityOffsetMillis = OptionalLong.empty();
 
   /**
    * Creates a client without connecting.
@@ -186,7 +190,27 @@ public final class ControlClient implements AutoCloseable {
    */
   public ControlLease acquireLease(Duration duration) {
     var acquire = ControlAcquireLease.newBuilder().setDurationMillis(duration.toMillis());
-    return executeRequest(createRequest().setAcquireLease(acquire)).getLease();
+    ControlResponse response = executeRequest(createRequest().setAcquireLease(acquire));
+    if (response.hasMajorityTimeMillis()) {
+      majorityOffsetMillis =
+          OptionalLong.of(response.getMajorityTimeMillis() - readMonotonicMillis());
+    }
+    return response.getLease();
+  }
+
+  /**
+   * Returns a time that the clocks of a majority of control's members have reached, or 0 if no
+   * response to {@link #acquireLease} has had one. This node's system clock has no effect on it.
+   */
+  public long getMajorityTimeMillis() {
+    return majorityOffsetMillis.stream()
+        .map(offset -> offset + readMonotonicMillis())
+        .findAny()
+        .orElse(0);
+  }
+
+  private static long readMonotonicMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
   /**

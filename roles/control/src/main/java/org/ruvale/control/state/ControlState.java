@@ -1,7 +1,5 @@
 package org.ruvale.control.state;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.UInt64Value;
@@ -18,6 +16,8 @@ import org.ruvale.protocol.wire.ControlPosition;
 import org.ruvale.protocol.wire.ControlRequest;
 import org.ruvale.protocol.wire.ControlResponse;
 import org.ruvale.protocol.wire.ControlUpdate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The replicated state: applies each log entry once and deterministically, and answers reads. */
 public final class ControlState implements AutoCloseable {
@@ -142,7 +142,8 @@ public final class ControlState implements AutoCloseable {
               .formatted(request.getOperationCase(), logIndex);
       LOG.error(message, e);
       transaction = beginTransaction();
-      response = ControlResponse.newBuilder().setError(ErrorCode.INTERNAL_ERROR.createError(message));
+      response =
+          ControlResponse.newBuilder().setError(ErrorCode.INTERNAL_ERROR.createError(message));
     }
     if (earlier.isEmpty()) {
       transaction.putRecentMessage("response-slot/", logIndex, responseKey, response.build());

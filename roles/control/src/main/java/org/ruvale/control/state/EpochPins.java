@@ -25,6 +25,7 @@ record EpochPins(Transaction transaction) {
         "days is %d; this network allows 1 to %d, since a pinned epoch keeps withdrawn records",
         request.getDays(),
         entry.getMaxPinDays());
+    EntryTimes.checkClocksAgree(entry);
     ControlEpochPin.Builder pin =
         ControlEpochPin.newBuilder()
             .setEpoch(request.getEpoch())

@@ -39,9 +39,13 @@ record Operations(Transaction transaction) {
       case COMMIT_BATCH ->
           response.addBatches(
               new BatchLog(transaction).commitBatch(request.getCommitBatch(), time));
-      case ACQUIRE_LEASE ->
-          response.setLease(
-              lease.acquireLease(caller, request.getAcquireLease().getDurationMillis(), time));
+      case ACQUIRE_LEASE -> {
+        if (entry.hasMajorityTimeMillis()) {
+          response.setMajorityTimeMillis(entry.getMajorityTimeMillis());
+        }
+        yield response.setLease(
+            lease.acquireLease(caller, request.getAcquireLease().getDurationMillis(), time));
+      }
       case PUBLISH_EPOCH -> {
         ControlPublishEpoch publish = request.getPublishEpoch();
         lease.checkToken(caller, publish.getLeaseToken());
@@ -106,7 +110,8 @@ record Operations(Transaction transaction) {
         restore.dropRemovedReplicas(entry, logIndex);
         yield response;
       }
-      default -> throw new IllegalStateException("Unknown command " + request.getOperationCase());
+      default ->
+          throw new UnsupportedOperationException("Unknown command " + request.getOperationCase());
     };
   }
 

@@ -169,7 +169,8 @@ record Projects(Transaction transaction) {
       BigDecimal granted =
           transaction.scanMessages("grant/", ControlProject.parser()).stream()
               .filter(earlier ->
-                  entry.getTimeMillis() - earlier.getCreatedAtMillis() < entry.getPeriodMillis())
+                  EntryTimes.getMajorityTimeMillis(entry) - earlier.getCreatedAtMillis()
+                      < entry.getPeriodMillis())
               .map(earlier -> Budget.fromMessage(earlier.getTotal()).epsilon())
               .reduce(BigDecimal.ZERO, BigDecimal::add);
       Checks.checkState(
@@ -180,6 +181,7 @@ record Projects(Transaction transaction) {
           granted,
           Duration.ofMillis(entry.getPeriodMillis()).toDays(),
           cap);
+      EntryTimes.checkClocksAgree(entry);
     }
     // One recovered entry can raise a budget twice.
     String key = "grant/" + Transaction.formatAscending(logIndex);

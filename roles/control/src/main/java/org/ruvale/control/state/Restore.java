@@ -110,7 +110,9 @@ record Restore(Transaction transaction) {
         // Only a recovered pin proves that the shufflers still have a reinstated epoch.
         // Entries of earlier releases lack the retention settings.
         if (entry.getMaxRetainedEpochs() > 0) {
-          new Ledger(transaction).expireEntries(entry);
+          new Ledger(transaction)
+              .expireEntries(
+                  entry.toBuilder().setTimeMillis(EntryTimes.getMajorityTimeMillis(entry)).build());
         }
       }
       case FINISHED, UNRECOGNIZED -> {

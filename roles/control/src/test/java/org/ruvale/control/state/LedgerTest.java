@@ -487,6 +487,34 @@ class LedgerTest {
   }
 
   @Test
+  void periodOfAGrantEndsByTheMajorityTime() {
+    driver.periodEpsilonCap = "1";
+    var create = createRequest().setCreateProject(setBudget("q", "1"));
+    driver.timeMillis += Duration.ofDays(1).toMillis();
+    driver.majorityLagMillis = 1;
+    assertRefused(ErrorCode.GRANT_CAP_EXCEEDED, () -> driver.executeRequest(create));
+    driver.timeMillis++;
+    driver.executeRequest(createRequest().setCreateProject(setBudget("q", "1")));
+  }
+
+  @Test
+  void startsNoPinAndNoGrantPeriodWhileTheClocksDisagree() {
+    driver.periodEpsilonCap = "3";
+    var pin = ControlPinEpoch.newBuilder().setProject("p").setEpoch(1).setDays(10);
+    driver.majorityLagMillis = Duration.ofDays(400).toMillis();
+    driver.timeMillis += driver.majorityLagMillis;
+    assertRefused(
+        ErrorCode.CONFLICT, () -> driver.executeRequest(createRequest().setPinEpoch(pin)));
+    assertRefused(
+        ErrorCode.CONFLICT,
+        () -> driver.executeRequest(createRequest().setRaiseBudget(setBudget("p", "2"))));
+
+    driver.majorityLagMillis = Duration.ofHours(1).toMillis();
+    driver.executeRequest(createRequest().setPinEpoch(pin));
+    driver.executeRequest(createRequest().setRaiseBudget(setBudget("p", "2")));
+  }
+
+  @Test
   void malformedAmountsAreRefused() {
     for (String epsilon :
         List.of("", "-1", "0", "NaN", "1e999999999", "1e-999999999", "100e2147483647")) {

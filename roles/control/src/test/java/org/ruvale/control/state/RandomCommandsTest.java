@@ -73,10 +73,16 @@ class RandomCommandsTest {
     random = new Random(seed);
     Set<OperationCase> applied = EnumSet.noneOf(OperationCase.class);
     for (int step = 0; step < STEP_COUNT; step++) {
-      driver.timeMillis += random.nextInt(100) == 0 ? random.nextLong(-Duration.ofDays(1).toMillis(), Duration.ofDays(4).toMillis()) : 10;
+      driver.timeMillis +=
+          random.nextInt(100) == 0
+              ? random.nextLong(-Duration.ofDays(1).toMillis(), Duration.ofDays(4).toMillis())
+              : 10;
       driver.describedNodes = NODES.subList(random.nextInt(20) == 0 ? 1 : 0, NODES.size());
       ControlRequest.Builder request = createCommand();
-      String caller = request.hasPublishEpoch() || request.hasWriteRegisters() || request.hasAcquireLease() ? "shuffler" : selectValue(NODES);
+      String caller =
+          request.hasPublishEpoch() || request.hasWriteRegisters() || request.hasAcquireLease()
+              ? "shuffler"
+              : selectValue(NODES);
       try {
         queries.addAll(driver.executeRequest(caller, request).getQueriesList());
         applied.add(request.getOperationCase());
@@ -93,20 +99,25 @@ class RandomCommandsTest {
     String maxEpsilon = "9".repeat(60);
     var budget = ControlBudget.newBuilder().setEpsilon(maxEpsilon).setDelta("0").build();
     driver.executeRequest(
-        createRequest().setCreateProject(ControlSetBudget.newBuilder().setProject("p").setTotal(budget)));
+        createRequest()
+            .setCreateProject(ControlSetBudget.newBuilder().setProject("p").setTotal(budget)));
     driver.executeRequest(createRequest().setExhaustBudget("p"));
     driver.executeRequest(
-        createRequest().setAdvanceRestore(ControlAdvanceRestore.newBuilder().setPhase(Phase.COLLECTING)));
+        createRequest()
+            .setAdvanceRestore(ControlAdvanceRestore.newBuilder().setPhase(Phase.COLLECTING)));
     var before = driver.getNetwork();
     // The recovered debit raises `spent` beyond the digits of a budget.
     var lost = LedgerJournalEntry.newBuilder();
     lost.getQueryBuilder().setId("lost").setProject("p").setCost(budget);
 
-    assertRefused(ErrorCode.INTERNAL_ERROR, () -> driver.executeRequest(createRequest().setRecoverQuery(lost)));
+    assertRefused(
+        ErrorCode.INTERNAL_ERROR,
+        () -> driver.executeRequest(createRequest().setRecoverQuery(lost)));
 
     assertThat(driver.getNetwork()).isEqualTo(before);
     assertThat(driver.state.getView().position().getIndex()).isEqualTo(driver.logIndex);
-    assertRefused(ErrorCode.NOT_FOUND, () -> driver.executeRequest(createRequest().setGetQuery("lost")));
+    assertRefused(
+        ErrorCode.NOT_FOUND, () -> driver.executeRequest(createRequest().setGetQuery("lost")));
     assertThat(driver.commitBatch("a", 0, "next").getRowCount()).isPositive();
   }
 
@@ -123,7 +134,10 @@ class RandomCommandsTest {
               .map(open -> Budget.fromMessage(open.getCost()))
               .reduce(Budget.ZERO, Budget::add);
       assertThat(Budget.fromMessage(stored.getReserved())).isEqualTo(reserved);
-      assertThat(reserved.add(Budget.fromMessage(stored.getSpent())).exceeds(Budget.fromMessage(stored.getTotal())))
+      assertThat(
+              reserved
+                  .add(Budget.fromMessage(stored.getSpent()))
+                  .exceeds(Budget.fromMessage(stored.getTotal())))
           .as("%s", stored)
           .isFalse();
     }
@@ -134,7 +148,11 @@ class RandomCommandsTest {
     site = selectValue(List.of("a", "b"));
     query = selectValue(queries.subList(Math.max(0, queries.size() - 8), queries.size()));
     ControlRequest.Builder request = createRequest();
-    FieldDescriptor command = random.nextInt(4) > 0 ? selectValue(COMMANDS) : ControlRequest.getDescriptor().findFieldByName(selectValue(List.of("admit_query", "recover_query")));
+    FieldDescriptor command =
+        random.nextInt(4) > 0
+            ? selectValue(COMMANDS)
+            : ControlRequest.getDescriptor()
+                .findFieldByName(selectValue(List.of("admit_query", "recover_query")));
     request.setField(command, createValue(request, command));
     // Most steps run outside a restore, in which no query is admitted.
     if (request.getAdvanceRestore().getPhase() == Phase.COLLECTING && random.nextInt(8) > 0) {
@@ -145,7 +163,10 @@ class RandomCommandsTest {
       return createCommand();
     }
     if (request.hasAdvanceRestore()) {
-      request.getAdvanceRestoreBuilder().clearDescribedNodes().addAllDescribedNodes(driver.describedNodes);
+      request
+          .getAdvanceRestoreBuilder()
+          .clearDescribedNodes()
+          .addAllDescribedNodes(driver.describedNodes);
     }
     if (request.hasPublishEpoch() && random.nextInt(4) > 0) {
       var epoch = request.getPublishEpochBuilder().getEpochBuilder().clearWatermarks();
@@ -170,7 +191,8 @@ class RandomCommandsTest {
 
   private static boolean isOftenAbsent(FieldDescriptor field) {
     return field.getContainingType().equals(LedgerJournalEntry.getDescriptor())
-        || Set.of("epoch", "request_digest", "row_count", "discarded_row_count").contains(field.getName());
+        || Set.of("epoch", "request_digest", "row_count", "discarded_row_count")
+            .contains(field.getName());
   }
 
   private Object createValue(Message.Builder parent, FieldDescriptor field) {
@@ -179,7 +201,10 @@ class RandomCommandsTest {
       case ENUM -> selectValue(field.getEnumType().getValues());
       case BOOLEAN -> random.nextInt(8) == 0;
       case INT -> random.nextInt(-1, 4);
-      case LONG -> random.nextInt(100) == 0 ? selectValue(List.of(-1L, Long.MIN_VALUE, Long.MAX_VALUE >> 1)) : createNumber(field);
+      case LONG ->
+          random.nextInt(100) == 0
+              ? selectValue(List.of(-1L, Long.MIN_VALUE, Long.MAX_VALUE >> 1))
+              : createNumber(field);
       case STRING -> createText(field);
       case BYTE_STRING -> createBytes(field);
       case FLOAT, DOUBLE -> throw new IllegalArgumentException(field.getFullName());
@@ -192,10 +217,18 @@ class RandomCommandsTest {
       case "attempt" -> query.getAttempt();
       case "lease_token" -> network.lease().getToken();
       case "sequence", "batch_count" -> network.getHead(site).getBatchCount() - random.nextInt(2);
-      case "epoch", "number", "published_epoch" -> network.latestEpoch().getNumber() + random.nextInt(-3, 3);
-      case "version" -> network.findRegister("linkage/site/" + site).map(register -> register.getVersion()).orElse(0L);
+      case "epoch", "number", "published_epoch" ->
+          network.latestEpoch().getNumber() + random.nextInt(-3, 3);
+      case "version" ->
+          network
+              .findRegister("linkage/site/" + site)
+              .map(register -> register.getVersion())
+              .orElse(0L);
       case "timeout_millis", "duration_millis" -> random.nextLong(60_000);
-      default -> field.getName().endsWith("_millis") ? driver.timeMillis + random.nextInt(-9999, 9999) : random.nextInt(4);
+      default ->
+          field.getName().endsWith("_millis")
+              ? driver.timeMillis + random.nextInt(-9999, 9999)
+              : random.nextInt(4);
     };
   }
 
@@ -208,7 +241,10 @@ class RandomCommandsTest {
       case "id" -> random.nextBoolean() ? query.getId() : "lost-" + random.nextInt(99);
       case "epsilon" -> random.nextBoolean() ? "0.5" : Long.toString(random.nextLong(3 * scale));
       case "delta" -> random.nextInt(4) > 0 ? "0" : random.nextLong(scale) + "e-9";
-      case "key" -> field.getContainingType().getOptions().getMapEntry() ? selectValue(NODES) : "linkage/site/" + site;
+      case "key" ->
+          field.getContainingType().getOptions().getMapEntry()
+              ? selectValue(NODES)
+              : "linkage/site/" + site;
       case "skipped_nodes" -> selectValue(NODES);
       case "id_or_member" -> "token-" + random.nextInt(20);
       default -> "text-" + random.nextInt(999);
@@ -218,7 +254,12 @@ class RandomCommandsTest {
   private ByteString createBytes(FieldDescriptor field) {
     return switch (field.getName()) {
       case "token_hash" -> ByteString.copyFromUtf8("%32s".formatted(project));
-      case "value" -> ShufflerSiteStatus.newBuilder().setAcknowledgedBatchCount(random.nextLong(driver.getNetwork().getHead(site).getBatchCount() + 1)).build().toByteString();
+      case "value" ->
+          ShufflerSiteStatus.newBuilder()
+              .setAcknowledgedBatchCount(
+                  random.nextLong(driver.getNetwork().getHead(site).getBatchCount() + 1))
+              .build()
+              .toByteString();
       default -> ByteString.copyFromUtf8("bytes-" + random.nextInt(99));
     };
   }

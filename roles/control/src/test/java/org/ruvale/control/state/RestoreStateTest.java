@@ -490,6 +490,20 @@ class RestoreStateTest {
   }
 
   @Test
+  void endOfTheCollectionExpiresEpochsByTheMajorityTime() {
+    driver.publishEmptyEpoch();
+    advancePhase(Phase.COLLECTING, false);
+    driver.majorityLagMillis = Duration.ofDays(2).toMillis();
+    driver.timeMillis += driver.majorityLagMillis;
+
+    finishRestore(false);
+
+    assertThat(driver.getNetwork().retainedEpochs())
+        .map(epoch -> epoch.value())
+        .containsExactly(1L, 2L);
+  }
+
+  @Test
   void lateCopyDoesNotReopenABudgetThatTheRestoreExhausted() {
     advancePhase(Phase.COLLECTING, false);
     var advance =

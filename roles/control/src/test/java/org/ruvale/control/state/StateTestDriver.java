@@ -31,6 +31,7 @@ import org.ruvale.protocol.wire.ControlWriteRegisters;
 final class StateTestDriver implements AutoCloseable {
   final ControlState state;
   long timeMillis = 1_000_000;
+  long majorityLagMillis;
   long proposer = 1;
   long logIndex;
   String periodEpsilonCap = "";
@@ -68,6 +69,7 @@ final class StateTestDriver implements AutoCloseable {
             .setCallerName(caller)
             .setProposer(proposer)
             .setTimeMillis(timeMillis)
+            .setMajorityTimeMillis(timeMillis - majorityLagMillis)
             .setPeriodEpsilonCap(periodEpsilonCap)
             .setPeriodMillis(Duration.ofDays(1).toMillis())
             .setEpochRetentionMillis(Duration.ofHours(1).toMillis())

@@ -84,7 +84,9 @@ final class Acknowledger implements AutoCloseable {
                       && result.end().getDeferredList().equals(acknowledged.getDeferredList()));
       if (stored.isPresent()) {
         if (backlog.schedule().countWaitingBatches(site) == 0) {
-          status.setAcknowledgedAtMillis(backlog.nowMillis());
+          status
+              .setAcknowledgedAtMillis(backlog.nowMillis())
+              .setAcknowledgedAfterEpoch(backlog.getState().latestEpoch().getNumber());
           backlog.schedule().findStoredPostponement().ifPresent(status::setPostponement);
         }
         status

@@ -26,8 +26,14 @@ import org.ruvale.protocol.wire.SitePolicy;
 import org.ruvale.shuffler.mix.RowRange;
 import org.ruvale.shuffler.mix.StoredCiphertexts;
 
-/** The batches that are in no epoch, in one state of control. Lists are by site index. */
-record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMillis) {
+/**
+ * The batches that are in no epoch, in one state of control. Lists are by site index.
+ *
+ * @param nowMillis this node's time, for the schedule
+ * @param controlTimeMillis control's majority time, for comparisons with the batches' commit times
+ */
+record Backlog(
+    EpochSchedule schedule, UnpublishedBatches batches, long nowMillis, long controlTimeMillis) {
   List<String> listSites() {
     return schedule.network().sites();
   }
@@ -80,8 +86,8 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
     String site = published.getSite();
     return published.getExcluded()
         && schedule.countWaitingBatches(site) > 0
-        && schedule.getStatus(site).getAcknowledgedAtMillis()
-            <= getState().latestEpoch().getCutAtMillis();
+        && schedule.getStatus(site).getAcknowledgedAfterEpoch()
+            < getState().latestEpoch().getNumber();
   }
 
   /** Returns whether each of {@code watermarks} is excluded exactly if the next epoch's is. */
@@ -234,7 +240,7 @@ record Backlog(EpochSchedule schedule, UnpublishedBatches batches, long nowMilli
         || (policy.hasMixDelayMillis()
             && listBatches(site, 0, getState().getHead(site).getBatchCount()).stream()
                 .anyMatch(batch ->
-                    Math.max(0, nowMillis - batch.getCommittedAtMillis())
+                    Math.max(0, controlTimeMillis - batch.getCommittedAtMillis())
                         >= policy.getMixDelayMillis()));
   }
 

@@ -53,7 +53,11 @@ public record ShufflerContext(
   }
 
   Backlog createBacklog(NetworkState state) {
-    return new Backlog(new EpochSchedule(node.network(), state), batches, node.clock().millis());
+    return new Backlog(
+        new EpochSchedule(node.network(), state),
+        batches,
+        node.clock().millis(),
+        control.getMajorityTimeMillis());
   }
 
   /** Opens the ciphertexts of the batches that {@code listBatches} returns for each site. */
