@@ -98,6 +98,18 @@ class CanonicalQueryTest {
         .isEqualTo(isEqual);
   }
 
+  /** The gateway finds a paid query by this identity if the compiler refuses it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"470-RT", "M17-R", "27447-LTRT", "A10BA-A11"})
+  void refusedRangeKeepsItsIdentityOfVersion2(String pattern) {
+    String document = "code_lists: {c: [%1$s]}\ncohort: has_code(procedures, c, '%1$s')";
+
+    assertThat(CanonicalQuery.read(document.formatted(pattern), SETTINGS).version2Text())
+        .isEqualTo(
+            "{\"code_lists\":{\"c\":[\"%1$s\"]},\"cohort\":\"has_code(procedures, c, '%1$s')\"}",
+            pattern);
+  }
+
   @Test
   void titleAndEpochAreNotPartOfTheIdentity() {
     CanonicalQuery query = CanonicalQuery.read(COUNT + "title: Table 1\nepoch: 4", SETTINGS);

@@ -35,10 +35,14 @@ public final class CodePatterns {
   /** A numeric range whose start has a chapter or a dot, and whose end has none, as in 5-55-56. */
   private static final Pattern UNPUNCTUATED_END = Pattern.compile("\\d+[-.][\\d.]+\\s*-\\s*\\d+");
 
+  /** A range that ends in an ICD-10 category, as in I509-J12, in a column of any name. */
+  private static final Pattern RANGE_TO_CATEGORY = Pattern.compile("[A-Z]\\d{3}-[A-Z]\\d{2}");
+
   private static final int DIAGNOSIS_CATEGORY_LENGTH = 3;
 
   private static final String ONE_CODE_OR_RANGE =
-      "'%s' can be one code or a range; write the code as '%s', or list the range's prefixes";
+      "'%s' can be one code or a range; write the code as '%s', or write both ends in full, with"
+          + " the same format and length";
 
   private CodePatterns() {}
 
@@ -89,12 +93,7 @@ public final class CodePatterns {
         pattern,
         first + last);
     checkArgument(
-        !checksReadings
-            || !canReplaceSuffix(first, last, column, UNPUNCTUATED_END.matcher(typed).matches()),
-        "the end of '%s' can be a prefix or an abbreviation; write both ends in full",
-        pattern);
-    checkArgument(
-        !checksReadings || ends.size() == 1 || !canBeOneCode(first, last, column),
+        !checksReadings || hasSameFormat(first, last, typed, column),
         ONE_CODE_OR_RANGE,
         pattern,
         first + last);
@@ -105,31 +104,26 @@ public final class CodePatterns {
   }
 
   /**
-   * Returns whether {@code last} can be a modifier, as in 27447-RT, or the rest of a drug's code,
-   * as in A10-BA02: all ATC codes have their digits at the same positions.
+   * Returns whether {@code last} is a full code in the format of {@code first}, which makes the pair
+   * a range. Any other end can be a modifier (27447-RT), an abbreviation (C09A-D) or the rest of one
+   * code (A02B-C01).
+   *
+   * @param typed the pattern with its punctuation
    */
-  private static boolean canBeOneCode(String first, String last, String column) {
-    return (last.length() <= 2 && first.length() > DIAGNOSIS_CATEGORY_LENGTH)
-        || (column.equals("medications")
-            && IntStream.range(0, Math.min(first.length(), last.length()))
-                .anyMatch(index ->
-                    Character.isDigit(first.charAt(index))
-                        != Character.isDigit(last.charAt(index))));
-  }
-
-  /** Returns whether {@code last} can mean the last characters of {@code first}, as in C09A-D. */
-  private static boolean canReplaceSuffix(
-      String first, String last, String column, boolean omitsPunctuation) {
-    int omittedCount = first.length() - last.length();
-    if (omittedCount <= 0
-        || (isDiagnosis(column) && last.length() >= DIAGNOSIS_CATEGORY_LENGTH)
-        || (omittedCount == 1 && !omitsPunctuation && first.charAt(0) == last.charAt(0))) {
-      return false;
-    }
-    return IntStream.range(0, last.length())
-        .allMatch(index ->
-            Character.isDigit(last.charAt(index))
-                == Character.isDigit(first.charAt(omittedCount + index)));
+  private static boolean hasSameFormat(String first, String last, String typed, String column) {
+    boolean isFull =
+        isDiagnosis(column) || RANGE_TO_CATEGORY.matcher(first + "-" + last).matches()
+            ? last.length() >= Math.min(first.length(), DIAGNOSIS_CATEGORY_LENGTH)
+            : last.length() >= first.length() && !UNPUNCTUATED_END.matcher(typed).matches();
+    // A later position can have a letter or a digit in ICD-10 (O00-O9A) and its PCS (0SR9-0SRB).
+    boolean isAlphanumeric =
+        isDiagnosis(column)
+            || (first.charAt(0) == last.charAt(0) && first.length() == last.length());
+    return isFull
+        && IntStream.range(0, Math.min(first.length(), last.length()))
+            .limit(isAlphanumeric ? 2 : CodeRange.MAX_CODE_LENGTH)
+            .allMatch(index ->
+                Character.isDigit(first.charAt(index)) == Character.isDigit(last.charAt(index)));
   }
 
   /** Returns whether an x of {@code pattern} can be a wildcard or a character of the code. */

@@ -1,5 +1,7 @@
 package org.ruvale.query.schema;
 
+import com.google.common.collect.Lists;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.ruvale.query.schema.CodePatterns.parsePattern;
@@ -34,7 +36,18 @@ class CodePatternsTest {
     "diagnoses, X60-X84, X60-X84",
     "diagnoses, T36.0X1A, T360X1A",
     "diagnoses, I20.1-I25, I201-I25",
-    "diagnoses, A00-B, A00-B",
+    "diagnoses, A-B, A-B",
+    "diagnoses, O00-O9A, O00-O9A",
+    "diagnoses, C00-D3A, C00-D3A",
+    "diagnoses, C00-D48.9, C00-D489",
+    "diagnoses, I50.9-J12, I509-J12",
+    "cause_of_death, J11.9-J18, J119-J18",
+    "diagnoses, S72.001A-S72.92XS, S72001A-S7292XS",
+    "procedures, 0SR9019-0SRB0KZ, 0SR9019-0SRB0KZ",
+    "procedures, 8-980-8-98f, 8980-898F",
+    "procedures, J0120-Q9999, J0120-Q9999",
+    "procedures, 0001U-0100U, 0001U-0100U",
+    "medications, A10-B01AA, A10-B01AA",
     "diagnoses, I10.Z, I10Z",
     "diagnoses, M80.0A, M800A",
     "diagnoses, S06.30A, S0630A",
@@ -42,8 +55,8 @@ class CodePatternsTest {
     "diagnoses, M06.9A, M069A",
     "diagnoses, M79.6H, M796H",
     "medications, A10A, A10A",
-    "medications, A10BA-A11, A10BA-A11",
-    "procedures, 5-820-5-83, 5820-583",
+    "medications, A10BA-A11ZZ, A10BA-A11ZZ",
+    "procedures, 5-82-5-83, 582-583",
     "medications, L01X, L01X",
     "medications, l01xx, L01XX",
     "medications, A10*, A10",
@@ -71,6 +84,9 @@ class CodePatternsTest {
     "medications, B01AA-B, write both ends in full",
     "medications, B01AA-F, write both ends in full",
     "procedures, 5-820-829, write both ends in full",
+    "medications, A10BA-A11, write both ends in full",
+    "procedures, 5-820-5-83, write both ends in full",
+    "procedures, 5-82-829, write both ends in full",
     "procedures, 5-55-56, write both ends in full",
     "procedures, 11.1-19, write both ends in full",
     "procedures, 33510-536, write both ends in full",
@@ -79,6 +95,12 @@ class CodePatternsTest {
     "procedures, 5-820.x, wildcard",
     "procedures, 5-82x, wildcard",
     "procedures, 27447-RT, one code or a range",
+    "procedures, 470-RT, one code or a range",
+    "procedures, 27447-RT50, one code or a range",
+    "procedures, 27447-LTRT, one code or a range",
+    "diagnoses, M17-R, one code or a range",
+    "diagnoses, A00-B, one code or a range",
+    "medications, A02B-C01, one code or a range",
     "procedures, J1885-JW, one code or a range",
     "procedures, 0001U-QW, one code or a range",
     "procedures, 5-820.00-R, one code or a range",
@@ -97,6 +119,31 @@ class CodePatternsTest {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> parsePattern(pattern, column))
         .withMessageContaining(expectedMessage);
+  }
+
+  /** The suffixes are sides, and one or two CPT or HCPCS modifiers. */
+  @ParameterizedTest
+  @CsvSource({
+    "procedures, 470 27447 20610 81.54 J1885 G0260 0001U 5-820.00 0SRC0J9",
+    "diagnoses, M17 M17.1 M17.11 715 715.16 S72.001A"
+  })
+  void noCodeWithModifiersIsARange(String column, String codes) {
+    List<String> modifiers = List.of("", "R", "L", "RT", "LT", "TC", "JW", "XS");
+    List<String> procedureModifiers = List.of("25", "50", "59", "T5", "F1");
+    var acceptedPatterns = new TreeSet<String>();
+    for (String code : codes.split(" ", -1)) {
+      List<String> suffixes =
+          column.equals("procedures") && code.length() > 3
+              ? Stream.concat(modifiers.stream(), procedureModifiers.stream()).toList()
+              : modifiers;
+      for (List<String> pair : Lists.cartesianProduct(suffixes, suffixes)) {
+        String suffix = String.join("", pair);
+        if (!suffix.isEmpty() && tryParsePattern(code + "-" + suffix, column).isPresent()) {
+          acceptedPatterns.add(code + "-" + suffix);
+        }
+      }
+    }
+    assertThat(acceptedPatterns).isEmpty();
   }
 
   @Test
