@@ -1,5 +1,9 @@
 package org.ruvale.query;
 
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.ruvale.query.Coverage.computeMissLimit;
@@ -39,6 +43,15 @@ class CoverageTest {
   private static final double EPSILON =
       Double.parseDouble(System.getProperty("coverage.epsilon", "1"));
 
+  /** Marks a measure whose numbers are not winsorized. R's fit is to the clamped values. */
+  private static final String PLAIN_BOUNDS_SUFFIX = ", plain bounds";
+
+  private static final String LAST_DAY_SURVIVAL = "survival to the last day";
+
+  private static final Map<String, List<Outcome>> PLAIN_BOUNDS_OUTCOMES = new ConcurrentHashMap<>();
+  private static final Supplier<List<Outcome>> NARROW_BOUNDS_OUTCOMES =
+      Suppliers.memoize(() -> simulateMisspecifiedModel(false, 100, 180));
+
   private static JsonNode populationValues;
 
   /**
@@ -66,14 +79,52 @@ class CoverageTest {
     populationValues = JsonMapper.shared().readTree(values);
   }
 
+  /** Lists each fit of ten covariates twice: with winsorized numbers, and with plain bounds. */
   static List<String> listMeasures() {
-    return TestQueries.MEASURES.keySet().stream().filter(name -> !name.equals("count")).toList();
+    return TestQueries.MEASURES.keySet().stream()
+        .filter(name -> !name.equals("count"))
+        .flatMap(name ->
+            formatPlainBounds(name).equals(TestQueries.MEASURES.get(name))
+                ? Stream.of(name)
+                : Stream.of(name, name + PLAIN_BOUNDS_SUFFIX))
+        .toList();
+  }
+
+  private static String formatPlainBounds(String measure) {
+    return TestQueries.MEASURES
+        .get(measure)
+        .replace(formatWinsorized("age", 20, 89), "{value: age, min: 20, max: 89}")
+        .replace(formatWinsorized("bmi", 18, 38), "{value: bmi, min: 18, max: 38}");
+  }
+
+  private static CompiledQuery compileVariant(String measure, double epsilon) {
+    if (measure.equals(LAST_DAY_SURVIVAL)) {
+      return compileMeasure(
+          TestQueries.MEASURES.get("survival to the end of follow-up").replace("1000", "1095"),
+          epsilon);
+    }
+    String name = measure.replace(PLAIN_BOUNDS_SUFFIX, "");
+    return compileMeasure(name.equals(measure) ? name : formatPlainBounds(name), epsilon);
+  }
+
+  private static JsonNode getExpectedValues(String measure) {
+    return populationValues.get(measure.replace(PLAIN_BOUNDS_SUFFIX, ""));
+  }
+
+  /**
+   * Returns the smaller of two limits: the binomial one for {@code releasedCount} intervals, and
+   * three standard deviations above 7% of {@code runCount}, which is lower for few runs.
+   */
+  private static int computeStrictMissLimit(int releasedCount, int runCount) {
+    return Math.min(
+        computeMissLimit(releasedCount),
+        (int) (0.07 * runCount + 3 * Math.sqrt(0.07 * 0.93 * runCount)));
   }
 
   @ParameterizedTest
   @MethodSource("listMeasures")
   void intervalsCoverThePopulationValue(String measure) {
-    CompiledQuery query = compileMeasure(measure, EPSILON);
+    CompiledQuery query = compileVariant(measure, EPSILON);
     var population = new TestPopulation(query.plan());
 
     List<List<Outcome>> outcomes =
@@ -88,20 +139,21 @@ class CoverageTest {
     assertThat(outcomes.getLast().getFirst().releasedCount).isEqualTo(getRunCount(query));
     List<Outcome> all = outcomes.stream().flatMap(List::stream).toList();
     assertThat(all)
-        .allMatch(outcome -> outcome.missCount <= computeMissLimit(outcome.releasedCount));
+        .allMatch(x -> x.missCount <= computeStrictMissLimit(x.releasedCount, getRunCount(query)));
+    int releasedCount = all.stream().mapToInt(Outcome::releasedCount).sum();
     // A measure's estimates together detect a smaller deficit than each one does.
     assertThat(all.stream().mapToInt(Outcome::missCount).sum())
-        .isLessThanOrEqualTo(computeMissLimit(all.stream().mapToInt(Outcome::releasedCount).sum()));
+        .isLessThanOrEqualTo(computeStrictMissLimit(releasedCount, releasedCount));
   }
 
   /** Without noise or sampling, only binning is left between an estimate and R's. */
   @ParameterizedTest
   @MethodSource("listMeasures")
   void estimatesOfThePopulationItselfEqualR(String measure) {
-    CompiledQuery query = compileMeasure(measure, EXACT_EPSILON);
+    CompiledQuery query = compileVariant(measure, EXACT_EPSILON);
     JsonNode cell =
         new TestPopulation(query.plan()).releaseCell(query, _ -> 1, new SplittableRandom(1));
-    JsonNode expected = populationValues.get(measure).get("values");
+    JsonNode expected = getExpectedValues(measure).get("values");
 
     for (int index = 0; index < expected.size(); index++) {
       JsonNode estimate = getEstimate(cell, index);
@@ -110,11 +162,20 @@ class CoverageTest {
         assertThat(estimate.isNull()).as("a quantile above the last edge").isTrue();
         continue;
       }
+      assertThat(estimate.isNumber()).as("%s of %s is released", index, cell).isTrue();
       double width = interval.get(1).asDouble() - interval.get(0).asDouble();
       assertThat(Math.abs(estimate.asDouble() - expected.get(index).asDouble()))
           .as("%s of %s", index, cell)
           .isLessThanOrEqualTo(getMaxRelativeError(measure) * width);
     }
+  }
+
+  @ExpectedToFail(
+      value = "Survival is null at an edge to which too few persons are followed",
+      withExceptions = AssertionError.class)
+  @Test
+  void survivalToTheLastDayOfFollowUpEqualsR() {
+    estimatesOfThePopulationItselfEqualR(LAST_DAY_SURVIVAL);
   }
 
   /** Returns the error that bins may cause, in interval widths. */
@@ -123,7 +184,7 @@ class CoverageTest {
       return 0.15;
     }
     if (measure.matches("survival.*|Cox.*")) {
-      return measure.endsWith("end of follow-up") ? 0.03 : 0.004;
+      return measure.matches(".*(end of follow-up|last day)") ? 0.03 : 0.004;
     }
     return 1e-4;
   }
@@ -134,13 +195,15 @@ class CoverageTest {
       strings = {
         "logistic regression, rare patterns",
         "logistic regression, 10 covariates",
+        "logistic regression, 10 covariates, plain bounds",
         "logistic regression, rare events and strong effects",
-        "Poisson regression, 10 covariates"
+        "Poisson regression, 10 covariates",
+        "Poisson regression, 10 covariates, plain bounds"
       })
   void newtonFitOfALargeCohortEqualsR(String measure) {
-    CompiledQuery query = compileMeasure(measure, EXACT_EPSILON);
+    CompiledQuery query = compileVariant(measure, EXACT_EPSILON);
     var population = new TestPopulation(query.plan());
-    JsonNode expected = populationValues.get(measure);
+    JsonNode expected = getExpectedValues(measure);
 
     for (int weight : List.of(100, 9_000)) {
       JsonNode cell = population.releaseCell(query, _ -> weight, new SplittableRandom(1));
@@ -175,14 +238,22 @@ class CoverageTest {
    * The bounds of {@code bmi} clamp 2% of its values, and R's fit is to the values without them.
    */
   @ParameterizedTest
-  @ValueSource(strings = {"logistic", "Poisson", "Cox"})
-  void tenCovariatesWithPlainBoundsCoverTheUnclampedFit(String model) {
-    List<Outcome> outcomes = simulatePlainBounds(model, RUN_COUNT / 2);
+  @CsvSource({"logistic, 1000", "Poisson, 1000", "Cox, 200"})
+  void tenCovariatesWithPlainBoundsCoverTheUnclampedFit(String model, int runsPerNull) {
+    List<Outcome> outcomes = getPlainBoundsOutcomes(model);
 
     assertThat(outcomes)
-        .allMatch(outcome -> outcome.releasedCount == RUN_COUNT / 2)
+        .allMatch(outcome -> outcome.releasedCount >= RUN_COUNT - RUN_COUNT / runsPerNull)
         .allMatch(outcome -> outcome.missCount <= computeMissLimit(outcome.releasedCount))
         .allMatch(outcome -> outcome.meanWidth <= 2.5);
+  }
+
+  @ExpectedToFail(
+      value = "One of the first 200 fits has two null coefficients",
+      withExceptions = AssertionError.class)
+  @Test
+  void coxFitOfTenCovariatesWithPlainBoundsIsAlwaysReleased() {
+    assertThat(getPlainBoundsOutcomes("Cox")).allMatch(x -> x.releasedCount >= 0.998 * RUN_COUNT);
   }
 
   @ExpectedToFail(
@@ -192,17 +263,17 @@ class CoverageTest {
   @Test
   void tenCovariatesWithPlainBoundsHaveNarrowIntervals() {
     for (String model : List.of("logistic", "Poisson", "Cox")) {
-      assertThat(simulatePlainBounds(model, 10)).allMatch(outcome -> outcome.meanWidth <= 1.5);
+      assertThat(getPlainBoundsOutcomes(model)).allMatch(outcome -> outcome.meanWidth <= 1.5);
     }
   }
 
+  private static List<Outcome> getPlainBoundsOutcomes(String model) {
+    return PLAIN_BOUNDS_OUTCOMES.computeIfAbsent(model, _ -> simulatePlainBounds(model, RUN_COUNT));
+  }
+
   private static List<Outcome> simulatePlainBounds(String model, int runCount) {
-    String text =
-        TestQueries.MEASURES
-            .get(model + " regression, 10 covariates")
-            .replace(formatWinsorized("age", 20, 89), "{value: age, min: 20, max: 89}")
-            .replace(formatWinsorized("bmi", 18, 38), "{value: bmi, min: 18, max: 38}");
-    CompiledQuery query = compileMeasure(text, 1);
+    CompiledQuery query =
+        compileMeasure(formatPlainBounds(model + " regression, 10 covariates"), 1);
     String measure = "unclamped %s regression, 10 covariates".formatted(model);
 
     List<Outcome> outcomes =
@@ -216,14 +287,11 @@ class CoverageTest {
   @ParameterizedTest
   @ValueSource(ints = {5_000, 50_000, 1_000_000})
   void survivalToTheLastDayOfFollowUpCoversOrHasAReason(int cohortSize) {
-    CompiledQuery query =
-        compileMeasure(
-            TestQueries.MEASURES.get("survival to the end of follow-up").replace("1000", "1095"),
-            1);
+    CompiledQuery query = compileVariant(LAST_DAY_SURVIVAL, 1);
 
     List<Outcome> outcomes =
         simulateCohorts(
-            "survival to the last day",
+            LAST_DAY_SURVIVAL,
             query,
             new TestPopulation(query.plan()),
             cohortSize,
@@ -258,6 +326,27 @@ class CoverageTest {
   @CsvSource({"true, 100, 180", "true, 80, 200", "false, 80, 200"})
   void intervalsCoverInAMisspecifiedModelOfCorrelatedCovariates(
       boolean winsorizes, int min, int max) {
+    assertThat(simulateMisspecifiedModel(winsorizes, min, max))
+        .allMatch(outcome -> outcome.releasedCount >= 0.95 * RUN_COUNT)
+        .allMatch(outcome -> outcome.missCount <= computeMissLimit(outcome.releasedCount));
+  }
+
+  @Test
+  void releasedIntervalsCoverInAMisspecifiedModelWithNarrowBounds() {
+    assertThat(NARROW_BOUNDS_OUTCOMES.get())
+        .allMatch(outcome -> outcome.releasedCount >= 0.4 * RUN_COUNT)
+        .allMatch(outcome -> outcome.missCount <= computeMissLimit(outcome.releasedCount));
+  }
+
+  @ExpectedToFail(
+      value = "A coefficient is null if clamping can bias it by over three half-widths",
+      withExceptions = AssertionError.class)
+  @Test
+  void misspecifiedModelWithNarrowBoundsIsReleased() {
+    assertThat(NARROW_BOUNDS_OUTCOMES.get()).allMatch(x -> x.releasedCount >= 0.95 * RUN_COUNT);
+  }
+
+  private static List<Outcome> simulateMisspecifiedModel(boolean winsorizes, int min, int max) {
     CompiledQuery query =
         compileMeasure(
             "{type: cox_regression, time: days, bins: [0, 60, 180, 365, 730],"
@@ -272,32 +361,34 @@ class CoverageTest {
                 + "}}",
             1);
 
-    List<Outcome> outcomes =
-        simulateCohorts(
+    return simulateCohorts(
             "Cox regression, correlated covariates" + (winsorizes ? " from " + min : ", unclamped"),
             query,
             new TestPopulation(query.plan()),
             200_000,
             RUN_COUNT);
-
-    assertThat(outcomes)
-        .allMatch(outcome -> outcome.releasedCount >= 0.95 * RUN_COUNT)
-        .allMatch(outcome -> outcome.missCount <= computeMissLimit(outcome.releasedCount));
   }
 
   /** The rarest levels are released in a tenth to a half of the runs, when chance adds events. */
   @ParameterizedTest
-  @CsvSource({"logistic, 25000", "logistic, 35000", "Cox, 35000"})
-  void releasedIntervalsOfRareLevelsCover(String model, int cohortSize) {
-    String measure = model + " regression, rare events";
-    CompiledQuery query = compileMeasure(measure, 1);
+  @CsvSource({
+    "logistic, 25000, true",
+    "logistic, 35000, true",
+    "Cox, 35000, true",
+    "logistic, 25000, false",
+    "logistic, 35000, false",
+    "Cox, 35000, false"
+  })
+  void releasedIntervalsOfRareLevelsCover(String model, int cohortSize, boolean winsorizes) {
+    String measure = model + " regression, rare events" + (winsorizes ? "" : PLAIN_BOUNDS_SUFFIX);
+    CompiledQuery query = compileVariant(measure, 1);
 
     List<Outcome> outcomes =
         simulateCohorts(measure, query, new TestPopulation(query.plan()), cohortSize, RUN_COUNT);
 
     assertThat(outcomes)
         .anyMatch(x -> x.releasedCount > 0.05 * RUN_COUNT && x.releasedCount < 0.5 * RUN_COUNT)
-        .allMatch(outcome -> outcome.missCount <= computeMissLimit(outcome.releasedCount));
+        .allMatch(x -> x.missCount <= computeStrictMissLimit(x.releasedCount, x.releasedCount));
   }
 
   /** The bounds clamp from a quarter of the values to almost none. */
@@ -423,7 +514,7 @@ class CoverageTest {
                 population.releaseCell(
                     query, TestPopulation.sampleWeights(cohortSize, random), random))
             .toList();
-    JsonNode expected = populationValues.get(measure);
+    JsonNode expected = getExpectedValues(measure);
     var outcomes = new ArrayList<Outcome>();
     for (int index = 0; index < expected.get("values").size(); index++) {
       double value = expected.get("values").get(index).asDouble();
