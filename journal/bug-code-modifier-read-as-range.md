@@ -17,3 +17,4 @@ Its independent test found that a network description of 0.2.0 with such a patte
 says what a range is, and replaces those for modifiers and abbreviations. The end is at least as long as the start (in diagnoses, a category suffices), and has its letters and digits
 at the same positions. `noCodeWithModifiersIsARange` tries 15 codes with all pairs of up to 12 modifiers. The rule also refuses `A00-B`, `A10BA-A11` and `5-820-5-83`, which have the shapes of `M17-R`,
 `A02B-C01` and `20610-2550`. A suffix that is itself a code of the same format, as in `470-505`, cannot be told from a range.
+On a cluster that was upgraded from 0.2.0, retries of five paid queries with such patterns returned their stored bytes without a debit.

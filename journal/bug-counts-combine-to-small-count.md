@@ -40,8 +40,6 @@ events up to each edge are now a set of their own (`eventsOfSeveralIntervalsAreC
 **Completion.** The independent test of this fix ran two curves that share their counts. A sum of one life table's counts then had no noise terms left, and the paid query failed.
 Such sums could also withhold both curves by a chance equality. Sums of one measure's counts are now left to its own thresholds (`curvesThatShareTheirCountsHaveAResult`).
 
-**Attempt for the digits.** A prototype rounded a mean to the power of ten below a fifth of its interval's half-width, wherever `missing` is null. For 4,000 persons, 0.2504378284 became 0.25, which costs no accuracy
-that matters. The standard deviation and the interval still gave the denominator, so every estimate of every measure needs it. That is possible, but ends the equality with SQL for each nullable value of a study,
-also without any null, and the oracle needs a tolerance for each of those fields. It is not built.
+**The digits.** [Rounding the estimates failed](bug-digits-give-missing-count.md).
 
 **Two means.** No rule within one study can fix this. The same two means in two queries, each with half of the epsilon, have the same noise and give the same difference.

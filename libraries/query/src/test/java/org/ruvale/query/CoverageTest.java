@@ -1,9 +1,5 @@
 package org.ruvale.query;
 
-import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.ruvale.query.Coverage.computeMissLimit;
@@ -11,14 +7,18 @@ import static org.ruvale.query.TestQueries.EXACT_EPSILON;
 import static org.ruvale.query.TestQueries.compileMeasure;
 import static org.ruvale.query.TestQueries.formatWinsorized;
 
+import com.google.common.base.Suppliers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -291,15 +291,37 @@ class CoverageTest {
 
     List<Outcome> outcomes =
         simulateCohorts(
-            LAST_DAY_SURVIVAL,
-            query,
-            new TestPopulation(query.plan()),
-            cohortSize,
-            RUN_COUNT);
+            LAST_DAY_SURVIVAL, query, new TestPopulation(query.plan()), cohortSize, RUN_COUNT);
 
     assertThat(outcomes.getFirst().releasedCount)
         .isGreaterThanOrEqualTo(cohortSize < 50_000 ? RUN_COUNT * 95 / 100 : RUN_COUNT);
     assertThat(outcomes).allMatch(x -> x.missCount <= computeMissLimit(x.releasedCount));
+  }
+
+  /** The bounds of {@code bmi} clamp too few values to be certain of, in most cohorts. */
+  @Test
+  void intervalThatClampingWidensSeveralfoldHasANote() {
+    CompiledQuery query = compileVariant("logistic regression, 10 covariates, plain bounds", 1);
+    var population = new TestPopulation(query.plan());
+    var random = new SplittableRandom(1);
+    int wideCount = 0;
+
+    for (int run = 0; run < 10; run++) {
+      JsonNode cell =
+          population.releaseCell(query, TestPopulation.sampleWeights(50_000, random), random);
+
+      for (int index = 0; index < cell.get("coefficients").size(); index++) {
+        double halfWidth =
+            getInterval(cell, index).get(1).asDouble() - getEstimate(cell, index).asDouble();
+        if (halfWidth > 2 * 1.96 * cell.get("standard_errors").get(index).asDouble()) {
+          assertThat(cell.path("note").asString(""))
+              .as("%s", cell)
+              .contains("confidence_intervals");
+          wideCount++;
+        }
+      }
+    }
+    assertThat(wideCount).isPositive();
   }
 
   /** Almost every unit is at the lower bound of {@code x}, so its coefficient is null. */
@@ -362,11 +384,11 @@ class CoverageTest {
             1);
 
     return simulateCohorts(
-            "Cox regression, correlated covariates" + (winsorizes ? " from " + min : ", unclamped"),
-            query,
-            new TestPopulation(query.plan()),
-            200_000,
-            RUN_COUNT);
+        "Cox regression, correlated covariates" + (winsorizes ? " from " + min : ", unclamped"),
+        query,
+        new TestPopulation(query.plan()),
+        200_000,
+        RUN_COUNT);
   }
 
   /** The rarest levels are released in a tenth to a half of the runs, when chance adds events. */

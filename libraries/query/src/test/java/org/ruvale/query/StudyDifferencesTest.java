@@ -275,6 +275,23 @@ class StudyDifferencesTest {
         .isEmpty();
   }
 
+  @ExpectedToFail(
+      value = "The events and the survival determine the persons at risk",
+      withExceptions = AssertionError.class)
+  @Test
+  void roundedSurvivalDoesNotGiveASmallMissingCount() {
+    JsonNode interval =
+        releaseExactly(
+                "cohort: id < 500\nmeasures: {n: {type: count}, a: {type: survival, event: id < 403,"
+                    + " time: CASE WHEN age <> 0 OR id > 200 THEN CASE WHEN id < 403 THEN 0 ELSE 1 END"
+                    + " END, bins: [0, 1]}}")
+            .at("/a/0/intervals/0");
+    double survival = Math.round(1000 * interval.path("survival").asDouble(0)) / 1000.0;
+
+    long denominator = Math.round(interval.path("events").asInt(0) / (1 - survival));
+    assertThat(interval.path("at_risk").asInt(0) - denominator).isNotEqualTo(3);
+  }
+
   /** With an event of many terms, no truth table shows that a life table's counts add up. */
   @Test
   void curvesThatShareTheirCountsHaveAResult() {

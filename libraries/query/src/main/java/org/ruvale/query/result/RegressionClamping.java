@@ -30,6 +30,9 @@ final class RegressionClamping {
    */
   private static final double MAX_RELATIVE_BIAS = 0.25;
 
+  /** A note explains an interval that the allowances widen by more than this factor. */
+  private static final double MAX_UNNOTED_WIDENING = 2;
+
   private static final double MARGIN_DEVIATIONS = 0.5;
 
   /** The distance of a number's mean from its farther bound, relative to its range, if unknown. */
@@ -228,6 +231,7 @@ final class RegressionClamping {
   private void writeIntervals() {
     boolean withholdsAny = false;
     boolean isDominatedByOutliers = false;
+    boolean isDominatedByAllowances = false;
     for (int index = biases.length - 1; index >= 0; index--) {
       if (cell.get("coefficients").get(index).isNull()) {
         continue;
@@ -237,6 +241,7 @@ final class RegressionClamping {
       double halfWidth = Math.sqrt(error * error + hiddenVariances[index]) + biases[index];
       isDominatedByOutliers |= outlierBiases[index] > halfWidth;
       halfWidth += outlierBiases[index];
+      isDominatedByAllowances |= halfWidth > MAX_UNNOTED_WIDENING * error;
       boolean isBiased =
           index < firstColumn
               ? withholdsAny
@@ -265,6 +270,11 @@ final class RegressionClamping {
           "most of confidence_intervals allows for a few undetectable "
               + outlierCause
               + ", bound the value in cohort, or winsorize");
+    } else if (isDominatedByAllowances) {
+      Estimates.appendNote(
+          cell,
+          "most of some confidence_intervals allows for values outside min and max that the noise"
+              + " can hide; bound each number in cohort, or winsorize it");
     }
   }
 

@@ -104,9 +104,9 @@ public final class CodePatterns {
   }
 
   /**
-   * Returns whether {@code last} is a full code in the format of {@code first}, which makes the pair
-   * a range. Any other end can be a modifier (27447-RT), an abbreviation (C09A-D) or the rest of one
-   * code (A02B-C01).
+   * Returns whether {@code last} is a full code in the format of {@code first}, which makes the
+   * pair a range. Any other end can be a modifier (27447-RT), an abbreviation (C09A-D) or the rest
+   * of one code (A02B-C01).
    *
    * @param typed the pattern with its punctuation
    */
