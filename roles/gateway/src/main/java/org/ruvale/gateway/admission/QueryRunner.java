@@ -225,6 +225,7 @@ public final class QueryRunner {
         EpochNumber.fromQuery(query),
         getWeight(compiled),
         context.clock().instant().plus(timeout),
+        query.getAdoptionCount(),
         query.getTicket());
   }
 

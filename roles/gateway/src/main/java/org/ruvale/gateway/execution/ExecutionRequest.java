@@ -1,5 +1,6 @@
 package org.ruvale.gateway.execution;
 
+import java.time.Duration;
 import java.time.Instant;
 import org.ruvale.protocol.control.EpochNumber;
 import org.ruvale.protocol.control.QueryId;
@@ -13,6 +14,7 @@ import org.ruvale.protocol.wire.AggregatorAdmittedPlan;
  * @param canonicalQuery the canonical query text, which every worker compiles for itself
  * @param weight the estimated cost for each record, at least 1
  * @param deadline the time after which the query is refused instead of retried
+ * @param adoptionCount the runs that gateways have started after the first
  * @param ticket shows the sites that control has admitted the query; empty for an adopted query
  */
 public record ExecutionRequest(
@@ -23,12 +25,24 @@ public record ExecutionRequest(
     EpochNumber epoch,
     long weight,
     Instant deadline,
+    int adoptionCount,
     AdmissionTicket ticket) {
   /** What a query costs whatever its plan, in the unit of {@code weight}. */
   static final long FIXED_PRICE = 300;
 
   /** Compaction makes most of a heavy plan's gates cheap, so its weight overstates its cost. */
   private static final long MAX_PRICE = 10 * FIXED_PRICE;
+
+  private static final Duration FIRST_ATTEMPT_TIMEOUT = Duration.ofMinutes(30);
+  private static final int MAX_DOUBLING_COUNT = 6;
+
+  /**
+   * Returns how long an attempt may run after the debit. It ends one that hangs, and doubles with
+   * each adoption, so that a slower evaluation still finishes.
+   */
+  Duration computeAttemptTimeout() {
+    return FIRST_ATTEMPT_TIMEOUT.multipliedBy(1L << Math.min(adoptionCount, MAX_DOUBLING_COUNT));
+  }
 
   /** Returns a query's expected cost. It must not depend on record values. */
   static long computePrice(long weight) {

@@ -45,9 +45,6 @@ public final class WorkerQueryExecutor implements QueryExecutor {
   /** A debit is never refunded, so its evaluation is worth finishing after the deadline. */
   private static final Duration DEBITED_GRACE = Duration.ofSeconds(10);
 
-  /** After that, an attempt that has not failed goes on, since a rerun would be no faster. */
-  private static final Duration MAX_DEBITED_ATTEMPT_DURATION = Duration.ofMinutes(30);
-
   private final NodeContext context;
   private final WorkerMonitor monitor;
   private final TripleSelector selector;
@@ -258,8 +255,9 @@ public final class WorkerQueryExecutor implements QueryExecutor {
       extendAttemptDeadline();
     }
 
+    /** An attempt that has not failed goes on, since a rerun would be no faster. */
     private void extendAttemptDeadline() {
-      attemptDeadline = context.clock().instant().plus(MAX_DEBITED_ATTEMPT_DURATION);
+      attemptDeadline = context.clock().instant().plus(request.computeAttemptTimeout());
     }
 
     private boolean isDebited() {
