@@ -4,6 +4,7 @@ import datetime
 import json
 import os
 import socket
+import tempfile
 import unittest
 from pathlib import Path
 
@@ -61,6 +62,18 @@ class ClientTest(unittest.TestCase):
 
         self.assertFalse(frame.empty)
         self.assertTrue(frame["rate"].between(frame["lower_95"], frame["upper_95"]).all())
+
+    def test_reads_a_query_file_in_the_charsets_of_the_command_line(self):
+        text = json.dumps(QUERY, ensure_ascii=False, indent=1)
+        expected_id = self.client.estimate_query(text)["query_id"]
+        with tempfile.TemporaryDirectory() as directory:
+            path = Path(directory, "query.json")
+            for charset in ["utf-8", "utf-16-le", "utf-16-be"]:
+                path.write_text("\ufeff" + text, encoding=charset, newline="\r\n")
+                self.assertEqual(self.client.estimate_query(path)["query_id"], expected_id)
+            path.write_text(text, encoding="latin-1")
+            with self.assertRaisesRegex(ruvale.RuvaleError, "save it as UTF-8"):
+                self.client.estimate_query(path)
 
     def test_keeps_the_columns_and_warns_when_all_values_are_suppressed(self):
         query = {**QUERY, "measure": QUANTILES}

@@ -22,8 +22,22 @@ read_profile <- function(project, profile = Sys.getenv("RUVALE_PROFILE", "~/.con
   )
 }
 
+# Windows PowerShell writes UTF-16 with a byte-order mark.
 read_query <- function(file) {
-  paste(readLines(file, encoding = "UTF-8", warn = FALSE), collapse = "\n")
+  bytes <- if (is.character(file) && file.exists(file)) readBin(file, "raw", file.size(file))
+  is_utf16 <- paste(bytes[1:2], collapse = "") %in% c("fffe", "feff")
+  if (is_utf16) {
+    file <- rawConnection(iconv(list(bytes), "UTF-16", "UTF-8", toRaw = TRUE)[[1]])
+    on.exit(close(file))
+  }
+  lines <- readLines(file, encoding = "UTF-8", warn = FALSE)
+  if (!all(validUTF8(lines)) || (!is_utf16 && any(bytes == 0))) {
+    stop(errorCondition(
+      "file is neither UTF-8 nor UTF-16 with a byte-order mark; save it as UTF-8",
+      class = "ruvale_error"
+    ))
+  }
+  sub("^\ufeff", "", paste(lines, collapse = "\n"))
 }
 
 run_query <- function(client, query, epoch = NULL, timeout = 60) {

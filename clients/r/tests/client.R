@@ -28,6 +28,16 @@ stopifnot(
     get_error_classes(run_query(client, modifyList(query, list(epsilon = 1000))))
 )
 
+query_file <- tempfile()
+for (charset in c("UTF-8", "UTF-16LE", "UTF-16BE")) {
+  writeBin(iconv("\ufeffa: \u00e4\r\nb: 1\r\n", "UTF-8", charset, toRaw = TRUE)[[1]], query_file)
+  stopifnot(identical(read_query(query_file), "a: \u00e4\nb: 1"))
+}
+for (charset in c("latin1", "UTF-16LE")) {
+  writeBin(iconv("a: \u00e4\n", "UTF-8", charset, toRaw = TRUE)[[1]], query_file)
+  stopifnot("ruvale_error" %in% get_error_classes(read_query(query_file)))
+}
+
 standardized <- modifyList(query, list(measure = list(
   type = "rate", event = "age > 70",
   standardize = list(by = list(old = "age > 50"), weights = c(true = 10, false = 1))

@@ -1,5 +1,6 @@
 """A researcher's client for one project."""
 
+import codecs
 import datetime
 import json
 import os
@@ -218,7 +219,18 @@ def _format_query(query: Query) -> str:
     if isinstance(query, Mapping):
         _check_weights(query)
         return json.dumps(query, ensure_ascii=False, default=_convert_value)
-    return Path(query).read_text(encoding="utf-8-sig")
+    return _read_query_file(Path(query))
+
+
+def _read_query_file(path: Path) -> str:
+    """Windows PowerShell writes UTF-16 with a byte-order mark."""
+    is_utf16 = path.read_bytes().startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+    try:
+        return path.read_text(encoding="utf-16" if is_utf16 else "utf-8-sig")
+    except UnicodeDecodeError as error:
+        raise RuvaleError(
+            f"{path} is neither UTF-8 nor UTF-16 with a byte-order mark; save it as UTF-8"
+        ) from error
 
 
 def _check_weights(fields: Mapping[str, Any]) -> None:
