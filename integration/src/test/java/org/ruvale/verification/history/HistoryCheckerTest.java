@@ -1,5 +1,6 @@
 package org.ruvale.verification.history;
 
+import org.ruvale.verification.evaluation.LinkReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -99,6 +100,32 @@ class HistoryCheckerTest {
         BatchCheck.findViolations(addRowsToLastEpoch(rowCount)),
         Promise.BATCHES,
         "whole batches, each once");
+  }
+
+  @Test
+  void countsAgeCorrectionsAsRowsOfTheirBatch(@TempDir Path historyDirectory) throws IOException {
+    Path orderFile = LinkReader.getRowOrderFile(historyDirectory, "north");
+    Files.createDirectories(orderFile.getParent());
+    Files.writeString(
+        orderFile, "record_id,has_age,correcting_batch_row\na,1,\nb,1,\na,0,2\nc,0,\nd,1,\n");
+    List<Event> events =
+        new ArrayList<>(
+            List.of(
+                new Event.Header(History.FORMAT_VERSION, SEED, 4, List.of("north")),
+                new Event.Upload(0, "north", 0, "0.csv", 2),
+                new Event.Upload(0, "north", 1, "1.csv", 1),
+                new Event.Upload(0, "north", 2, "2.csv", 1),
+                new Event.Publication(0, 1, List.of(5L), ""),
+                new Event.DeferredRows(1, "north", 1, 2, 4),
+                new Event.Publication(0, 2, List.of(5L), ""),
+                new Event.Receipt(0, 0, "north", 1, Event.Receipt.PUBLISHED, "id", 1, 2)));
+    assertThat(BatchCheck.findViolations(new History(historyDirectory, events))).isEmpty();
+
+    events.add(new Event.Publication(0, 3, List.of(3L), ""));
+    assertViolation(
+        BatchCheck.findViolations(new History(historyDirectory, events)),
+        Promise.BATCHES,
+        "no sequence of whole batches");
   }
 
   @Test

@@ -1,5 +1,10 @@
 package org.ruvale.verification.evaluation;
 
+import de.siegmar.fastcsv.reader.NamedCsvRecord;
+import de.siegmar.fastcsv.reader.CsvReader;
+import java.io.UncheckedIOException;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -168,6 +173,23 @@ public final class LinkReader implements AutoCloseable {
                   stored.isAgeCorrection() ? Long.toString(stored.batchFirstRow()) : ""));
     }
     return file;
+  }
+
+  /** Returns the age corrections in the file of {@link #writeRowOrder}, by their batch's first row. */
+  public static Multiset<Long> countAgeCorrections(Path directory, String site) {
+    Path file = getRowOrderFile(directory, site);
+    if (Files.notExists(file)) {
+      return ImmutableMultiset.of();
+    }
+    try (CsvReader<NamedCsvRecord> reader = CsvReader.builder().ofNamedCsvRecord(file)) {
+      return reader.stream()
+          .flatMap(row -> row.findField("correcting_batch_row").stream())
+          .filter(cell -> !cell.isEmpty())
+          .map(Long::valueOf)
+          .collect(ImmutableMultiset.toImmutableMultiset());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Returns whether a replica of {@code site} has its data on this machine. */

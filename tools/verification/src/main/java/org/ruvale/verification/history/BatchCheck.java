@@ -73,8 +73,7 @@ final class BatchCheck {
   private void checkSite(String site) {
     int siteIndex = history.getHeader().sites().indexOf(site);
     List<Event.Upload> uploads = history.listUploads(site);
-    List<Long> boundaries = new ArrayList<>(List.of(0L));
-    uploads.forEach(upload -> boundaries.add(boundaries.getLast() + upload.rowCount()));
+    List<Long> boundaries = history.listBatchBoundaries(site);
 
     // For each epoch, the number of the site's batches in it.
     NavigableMap<Long, Integer> batchCounts = new TreeMap<>(Map.of(0L, 0));

@@ -1,5 +1,8 @@
 package org.ruvale.verification.history;
 
+import org.ruvale.verification.evaluation.LinkReader;
+import com.google.common.collect.Multiset;
+import java.util.ArrayList;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
@@ -60,6 +63,21 @@ record History(Path directory, List<Event> events) {
     listEvents(Event.Publication.class)
         .forEach(event -> publications.putIfAbsent(event.epoch(), event));
     return publications;
+  }
+
+  /**
+   * Returns the first row of each of a site's batches, and then the end row of the last. A batch
+   * has its file's changes and the site's age corrections, which {@link ResultCheck} verifies.
+   */
+  List<Long> listBatchBoundaries(String site) {
+    Multiset<Long> correctionCounts = LinkReader.countAgeCorrections(directory, site);
+    List<Long> boundaries = new ArrayList<>(List.of(0L));
+    for (Event.Upload upload : listUploads(site)) {
+      long firstRow = boundaries.getLast();
+      long correctionCount = upload.rowCount() == 0 ? 0 : correctionCounts.count(firstRow);
+      boundaries.add(firstRow + upload.rowCount() + correctionCount);
+    }
+    return boundaries;
   }
 
   List<Event.Upload> listUploads(String site) {

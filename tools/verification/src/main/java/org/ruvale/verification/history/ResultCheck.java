@@ -74,6 +74,7 @@ final class ResultCheck {
         recordIds = Files.readAllLines(orderFile);
         recordIds = recordIds.subList(1, recordIds.size());
       }
+      List<Long> boundaries = history.listBatchBoundaries(site);
       int firstRow = 0;
       for (Event.Upload upload : history.listUploads(site)) {
         Path file = history.directory().resolve(upload.file());
@@ -82,7 +83,7 @@ final class ResultCheck {
         } catch (IllegalStateException e) {
           violations.add(Violation.Promise.BATCHES.createViolation("%s", e));
         }
-        int endRow = Math.min(recordIds.size(), firstRow + Math.toIntExact(upload.rowCount()));
+        int endRow = Math.min(recordIds.size(), Math.toIntExact(boundaries.get(upload.index() + 1)));
         if (upload.index() > 0) {
           addPlantedRows(siteIndex, file, firstRow, recordIds.subList(firstRow, endRow));
         }
