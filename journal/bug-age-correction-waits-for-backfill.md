@@ -12,3 +12,4 @@ which is worse than a delay that results show under `incomplete`.
 **Status.** Open, as a case of [copied rows that defer a file](bug-copied-rows-defer-a-file.md).
 
 **Test.** `DefaultBirthDatesTest.correctsTheAgesOfADeferredBatchInABatchThatRequiresIt` checks the ages.
+`fileDoesNotRequireADeferredBatchWhoseAgesItCorrects` shows the wait, and is expected to fail.

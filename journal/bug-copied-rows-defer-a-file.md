@@ -24,9 +24,12 @@ recreate its lost segment, since the log did not record which batches it had ski
 |---|---|
 | a limit on the copies in each file | 1,900 copies beside 100 rows postpone every site's epoch, and 10 copies a day leave 2,500 false ages for 250 days, unmarked |
 | the copies after the file | after a crash between the commits, results would have false ages and no `incomplete` |
+| copies that do not require their original's batch | an epoch would have a record, through its copy, without the rest of its file |
+| copies that do not count as the site's volume | linkers see them as new encodings of one site, which the mix rule exists to limit |
 | copies that are never due | 31 copies might never fit beside a small site's files |
 
 **Not tried.** One command of control that commits the file's batch and then a batch of copies that requires it. Results would also have to
 name the site under `incomplete` whenever an epoch has the first without the second.
 
-**Test.** In `SharedIdentitiesTest`, `copiesOfEarlierRowsDoNotMakeASmallFileLargeEnoughToBeDeferred` and `fileDoesNotRequireADeferredBatchWhoseRowsItCopies` are expected to fail.
+**Test.** In `SharedIdentitiesTest`, `copiesOfEarlierRowsDoNotMakeASmallFileLargeEnoughToBeDeferred` and `fileDoesNotRequireADeferredBatchWhoseRowsItCopies` are expected to fail,
+as is `DefaultBirthDatesTest.fileDoesNotRequireADeferredBatchWhoseAgesItCorrects`.

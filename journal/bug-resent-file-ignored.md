@@ -12,4 +12,8 @@ whose id derives from that one's. If a later batch changed one of its records, i
 
 **Test.** `SiteTest.sameBytesStoreTheirCorrectionsOnceTheyAreReadDifferently`, which records the upload as an earlier release would have.
 
+The script that showed the case of the birth date now ends in its set-up. It expects a note that asks for the earlier file again, and three false ages,
+but the later batch [corrects those ages by itself](bug-default-birth-date-by-file.md). A replacement that checks the ages by queries, before and after
+the file is sent again, fails on release 0.2.0 and passes now.
+
 **Cost.** A retry without a key is compared with the stored rows.

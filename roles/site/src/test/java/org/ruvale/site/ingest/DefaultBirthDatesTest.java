@@ -1,5 +1,6 @@
 package org.ruvale.site.ingest;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.site.segment.RowGroup.NULL;
@@ -173,6 +174,18 @@ class DefaultBirthDatesTest {
     assertThat(site.listEntries().getLast().getRowCount()).isEqualTo(DEFAULT_COUNT);
     assertThat(site.listEntries().getLast().getRequiredSequencesList()).containsExactly(0L);
     assertThat(readLiveAges(site).values()).filteredOn(age -> age == NULL).hasSize(DEFAULT_COUNT);
+  }
+
+  @ExpectedToFail(
+      value = "The file's batch requires the batches whose ages it corrects",
+      withExceptions = AssertionError.class)
+  @Test
+  void fileDoesNotRequireADeferredBatchWhoseAgesItCorrects() throws Exception {
+    ingestPersons(PERSONS.subList(DEFAULT_COUNT - 8, PERSON_COUNT));
+    site.deferredSequences = List.of(0L);
+    ingestPersons(PERSONS.subList(0, DEFAULT_COUNT - 8));
+
+    assertThat(site.listEntries().getLast().getRequiredSequencesList()).isEmpty();
   }
 
   @Test
