@@ -1,5 +1,6 @@
 package org.ruvale.integration;
 
+import com.google.common.collect.Iterables;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.ruvale.integration.CommandResult.runProgram;
@@ -89,6 +90,7 @@ class LostSegmentTest {
           TIMEOUT,
           () -> String.valueOf(NodeState.fetch(replicas.getFirst()).details()).contains(lostId));
       setMixDelay(SITE, null);
+      Set<Path> discardedFiles = listSegments(replicas.getFirst());
       assertThat(ingestFile(SITE, table, "--replace-lost-batch", lostId).path("added").asInt())
           .isEqualTo(25);
 
@@ -106,6 +108,22 @@ class LostSegmentTest {
           .contains("was discarded");
       assertThatThrownBy(() -> cluster.createSiteClient(SITE).fetchBatch(lostId))
           .hasMessageContaining("was discarded");
+
+      // The replacement's own segment is recreated by the same command.
+      Path replacementFile =
+          Iterables.getOnlyElement(
+              Sets.difference(listSegments(replicas.getFirst()), discardedFiles));
+      cluster.local.stop(replicas);
+      for (NodeProcess replica : replicas) {
+        Files.delete(getSegmentDirectory(replica).resolve(replacementFile));
+      }
+      for (NodeProcess replica : replicas) {
+        replica.start();
+      }
+      assertThat(
+              ingestFile(SITE, table, "--replace-lost-batch", lostId).path("replayed").asBoolean())
+          .isTrue();
+      cluster.local.start();
 
       // An empty replica needs no discarded segment, and the standby shares are the new ones.
       replicas.getLast().kill();

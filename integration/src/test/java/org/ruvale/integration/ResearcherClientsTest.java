@@ -86,7 +86,7 @@ class ResearcherClientsTest {
     assertThat(
             runProgram(
                 "python3", "-B", "-m", "unittest", "discover", "-s", CLIENTS + "/python/tests"))
-        .contains("Ran 7 tests")
+        .contains("Ran 8 tests")
         .endsWith("OK\n");
   }
 

@@ -1,5 +1,7 @@
 package org.ruvale.integration;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.ruvale.client.IngestOptions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -227,6 +229,32 @@ class SiteTest extends SiteFixture {
     assertThat(retry.get("replayed").asBoolean()).isTrue();
     assertThat(retry.get("batch_id")).isEqualTo(correction.get("batch_id"));
     cluster.admin.waitUntilPublished(TIMEOUT);
+  }
+
+  @Test
+  void nonAsciiIdempotencyKeysAreDistinct() throws Exception {
+    // Release 0.2.0 sent the key "Jänner" like this.
+    String january = "record_id,bmi\nmonthly,24\n";
+    JsonNode receipt = parseBody(postBatch(0, january, "Idempotency-Key", "J?nner"));
+    for (String key : List.of("März", "Mörz", "Jönner", "三月")) {
+      String csv = "record_id,city\nmonthly," + key + "\n";
+      assertThat(ingestWithKey(csv, key).path("corrected").asInt()).isOne();
+      assertThat(ingestWithKey(csv, key).path("replayed").asBoolean()).isTrue();
+    }
+
+    assertThat(ingestWithKey(january, "Jänner").path("batch_id"))
+        .isEqualTo(receipt.path("batch_id"));
+    assertThatThrownBy(() -> ingestWithKey(january, "M\uFFFD\uFFFDrz"))
+        .hasMessageContaining("UTF-8 locale");
+    cluster.admin.waitUntilPublished(TIMEOUT);
+  }
+
+  private JsonNode ingestWithKey(String csv, String idempotencyKey) throws Exception {
+    return cluster
+        .createSiteClient(SITE)
+        .ingestBatch(
+            HttpRequest.BodyPublishers.ofString(csv),
+            new IngestOptions(idempotencyKey, false, false, TIMEOUT, List.of()));
   }
 
   @Test

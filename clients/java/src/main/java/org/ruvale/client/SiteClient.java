@@ -1,5 +1,6 @@
 package org.ruvale.client;
 
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -29,6 +30,7 @@ public final class SiteClient {
   private static final Duration AUDIT_TIMEOUT = Duration.ofMinutes(5);
   private static final int WAIT_SECONDS = 10;
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
+  private static final Pattern NON_ASCII = Pattern.compile("\\P{ASCII}+");
   private static final List<String> PROGRESS_FIELDS =
       List.of("status", "epoch", "next_epoch_at", "deferred", "postponement", "detail");
 
@@ -60,7 +62,7 @@ public final class SiteClient {
     Instant deadline = Instant.now().plus(options.timeout());
     HttpRequest.Builder request = createRequest().header("Content-Type", "text/csv").POST(body);
     if (options.idempotencyKey() != null) {
-      request.header("Idempotency-Key", options.idempotencyKey());
+      request.header("Idempotency-Key", encodeKey(options.idempotencyKey()));
     }
     StringBuilder path = new StringBuilder("/v1/batches?dry_run=" + options.dryRun());
     for (Map.Entry<String, String> parameter : options.formatParameters()) {
@@ -73,6 +75,17 @@ public final class SiteClient {
     return options.waitForAcknowledgement()
         ? waitUntilAcknowledged(batch, Instant.now().plus(options.timeout()))
         : batch;
+  }
+
+  /** Percent-encodes non-ASCII characters, for each of which {@link HttpClient} would send "?". */
+  private static String encodeKey(String idempotencyKey) {
+    if (idempotencyKey.indexOf('\uFFFD') >= 0) {
+      throw new IllegalArgumentException(
+          "the idempotency key has bytes that the locale cannot decode; use ASCII or a UTF-8 locale");
+    }
+    return NON_ASCII
+        .matcher(idempotencyKey)
+        .replaceAll(match -> URLEncoder.encode(match.group(), UTF_8));
   }
 
   /**

@@ -52,10 +52,13 @@ public record SiteSecrets(
 
   /**
    * Returns the key by which a batch is sorted. It is independent of the record's token, which
-   * linkers see, and equal for all spellings of an integer.
+   * linkers see, and equal for all spellings of an integer or a GUID.
    */
   public long computeRecordKey(String recordId) {
-    return recordKeys.hashBytes(NumericText.normalizeInteger(recordId).getBytes(UTF_8)).asLong();
+    String normalizedId =
+        NumericText.normalizeHexadecimalId(recordId)
+            .orElseGet(() -> NumericText.normalizeInteger(recordId));
+    return recordKeys.hashBytes(normalizedId.getBytes(UTF_8)).asLong();
   }
 
   /** Returns the batch digest that control stores for a segment file. */

@@ -213,7 +213,7 @@ public final class BatchCommitter {
   private UploadId identifyUpload(
       ParsedBatch batch, ByteString uploadDigest, @Nullable String idempotencyKey) {
     if (idempotencyKey != null) {
-      String batchId = secrets.computeBatchId("key " + idempotencyKey);
+      String batchId = findKeyedBatchId(idempotencyKey, uploadDigest);
       Optional<Upload> earlier = findUpload(batchId);
       earlier.ifPresent(upload -> requireSameUpload(batchId, upload.digest(), uploadDigest));
       if (earlier.isPresent() && isDiscarded(earlier.get())) {
@@ -236,6 +236,22 @@ public final class BatchCommitter {
     return isReadDifferently
         ? new UploadId(secrets.computeBatchId(identity + " after " + earlier.batchId()), false)
         : new UploadId(earlier.batchId(), true);
+  }
+
+  /**
+   * The Java client percent-encodes a key's non-ASCII characters. Release 0.2.0 stored "?" for
+   * those of Latin-1, and the retry of such an upload must not apply its file again.
+   */
+  private String findKeyedBatchId(String idempotencyKey, ByteString uploadDigest) {
+    String batchId = secrets.computeBatchId("key " + idempotencyKey);
+    String legacyId =
+        secrets.computeBatchId("key " + idempotencyKey.replaceAll("%C[23]%[89AB][0-9A-F]", "?"));
+    return !legacyId.equals(batchId)
+            && findUpload(legacyId)
+                .filter(upload -> upload.digest().equals(uploadDigest))
+                .isPresent()
+        ? legacyId
+        : batchId;
   }
 
   /** Refuses if a replacement of the site's records has discarded the upload {@code batchId}. */
@@ -320,6 +336,12 @@ public final class BatchCommitter {
         secrets.computeBatchId(
             "replacement " + HexFormat.of().formatHex(uploadDigest.toByteArray()) + lostBatchId);
     ControlWatermark head = control.readState().getHead(site);
+    if (follower
+        .findMissingBatch()
+        .filter(missing -> missing.getIdempotencyKey().equals(batchId))
+        .isPresent()) {
+      return recreateBatch(batch, uploadDigest);
+    }
     Optional<Outcome> earlier = findOutcome(batchId, true);
     if (earlier.isPresent()) {
       return earlier.get();

@@ -35,6 +35,8 @@ import org.ruvale.site.segment.SegmentFooter;
  */
 final class ChangeSet {
   private static final int MAX_ROW_GROUP_BYTES = 2 << 20;
+  private static final String HEXADECIMAL_ID_REMEDY =
+      "export the column as text, always with the same letter case and braces";
 
   private final ParsedBatch batch;
   private final SortedRows rows;
@@ -86,6 +88,9 @@ final class ChangeSet {
       }
       Effect effect = classifyRow(hasWithdrawals && rows.getRow(index).isWithdrawal(), version);
       effects.add(effect);
+      if (effect == Effect.ADDED && rows.sharesKey(index)) {
+        checkHexadecimalIdIsUnique(index);
+      }
       if ((effect != Effect.UNCHANGED && effect != Effect.UNKNOWN_WITHDRAWAL)
           || version == Version.OUTDATED_IDENTITY) {
         changedIndexes.add(index);
@@ -128,14 +133,41 @@ final class ChangeSet {
       otherIds.forEach((otherId, other) -> {
         if (other.isLive()) {
           String cause =
-              ("the site has no record %s, but the row would %s the record %s; export the column as"
-                      + " text, which keeps its zeros and separators, or send different records in one file")
-                  .formatted(recordId, row.isWithdrawal() ? "withdraw" : "duplicate", otherId);
+              "the site has no record %s, but the row would %s the record %s; %s"
+                  .formatted(
+                      recordId,
+                      row.isWithdrawal() ? "withdraw" : "duplicate",
+                      otherId,
+                      NumericText.normalizeHexadecimalId(recordId).isPresent()
+                          ? HEXADECIMAL_ID_REMEDY
+                          : "export the column as text, which keeps its zeros and separators, or send"
+                              + " different records in one file");
           errors.addError(new InputError(row.getLine(), batch.recordIdColumn(), cause));
         }
       });
     }
     return version;
+  }
+
+  /** Unlike {@code 7} and {@code 007}, two spellings of a GUID are never two records. */
+  private void checkHexadecimalIdIsUnique(int index) {
+    EncodedRow row = rows.getRow(index);
+    if (NumericText.normalizeHexadecimalId(row.getRecordId()).isEmpty()) {
+      return;
+    }
+    int firstIndex = rows.findKey(rows.getKey(index));
+    for (int otherIndex = firstIndex; otherIndex < rows.getKeyEnd(firstIndex); otherIndex++) {
+      EncodedRow other = rows.getRow(otherIndex);
+      if (otherIndex != index
+          && !other.isWithdrawal()
+          && NumericText.normalizeHexadecimalId(other.getRecordId())
+              .equals(NumericText.normalizeHexadecimalId(row.getRecordId()))) {
+        String cause =
+            "the row would duplicate the record %s of line %d; %s"
+                .formatted(other.getRecordId(), other.getLine(), HEXADECIMAL_ID_REMEDY);
+        errors.addError(new InputError(row.getLine(), batch.recordIdColumn(), cause));
+      }
+    }
   }
 
   /** Returns the batches that store unchanged rows, and that {@code published} lacks. */

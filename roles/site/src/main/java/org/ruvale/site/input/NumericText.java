@@ -1,5 +1,8 @@
 package org.ruvale.site.input;
 
+import com.google.common.base.Ascii;
+import java.util.regex.Matcher;
+import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.CharMatcher;
@@ -14,6 +17,10 @@ public final class NumericText {
 
   private static final Pattern GROUPED_INTEGER =
       Pattern.compile("[1-9]\\d{0,2}(,\\d{3})*,(?!000)\\d{3}|[1-9]\\d{0,2}(,\\d{3}){2,}");
+
+  private static final int MIN_HEXADECIMAL_ID_LENGTH = 32;
+  private static final Pattern HEXADECIMAL_ID =
+      Pattern.compile("\\{?(\\p{XDigit}{8}(?:-?\\p{XDigit}{4}){3}-?\\p{XDigit}{12,})}?");
 
   private NumericText() {}
 
@@ -48,6 +55,18 @@ public final class NumericText {
     return integer.startsWith("0") && DIGITS.matchesAllOf(integer)
         ? ZERO.trimLeadingFrom(integer)
         : integer;
+  }
+
+  /**
+   * Returns a GUID or a hash of at least 128 bits in lower case and without braces. Exports differ
+   * in both: SQL Server writes upper case, and a Parquet UUID is read in lower case.
+   */
+  public static Optional<String> normalizeHexadecimalId(String text) {
+    if (text.length() < MIN_HEXADECIMAL_ID_LENGTH || DIGITS.matchesAllOf(text)) {
+      return Optional.empty();
+    }
+    Matcher matcher = HEXADECIMAL_ID.matcher(text);
+    return matcher.matches() ? Optional.of(Ascii.toLowerCase(matcher.group(1))) : Optional.empty();
   }
 
   /** Returns the length of the digits before a fraction of zeros, or else that of {@code text}. */

@@ -145,6 +145,36 @@ class RecordChangesTest {
     assertThat(readCosts()).isEqualTo(Map.of(stored, 1, exported.replace("\"", ""), 2));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "6F9619FF-8B86-D011-B42D-00C04FC964FF, 6f9619ff-8b86-d011-b42d-00c04fc964ff",
+    "6f9619ff-8b86-d011-b42d-00c04fc964ff, {6F9619FF-8B86-D011-B42D-00C04FC964FF}",
+    "9e107d9d372bb6826bd81d3542a419d6, 9E107D9D372BB6826BD81D3542A419D6"
+  })
+  void refusesASecondSpellingOfAHexadecimalId(String stored, String exported) throws Exception {
+    String header = "record_id,deleted,cost\n";
+    String bothRows = header + stored + ",,1\n" + exported + ",,2";
+    assertThatThrownBy(() -> site.ingestText(bothRows)).hasMessageContaining("letter case");
+
+    site.ingestText(header + stored + ",,1");
+    assertThatThrownBy(() -> site.ingestText(bothRows)).hasMessageContaining("letter case");
+    for (String cells : List.of(",true,", ",,1", ",,2")) {
+      assertThatThrownBy(() -> site.ingestText(header + exported + cells))
+          .hasMessageContainingAll("line 2", "the record " + stored, "letter case");
+    }
+
+    site.ingestText(header + stored + ",true,\n" + exported + ",,2");
+    site.ingestText(header + stored + ",true,\n" + exported + ",,3");
+    assertThat(readCosts()).isEqualTo(Map.of(stored, WITHDRAWN, exported, 3));
+  }
+
+  @Test
+  void otherIdsThatDifferInCaseAreDifferentRecords() throws Exception {
+    site.ingestText("record_id\n0015000000Gv7qJ\nab12");
+
+    assertThat(site.ingestText("record_id\n0015000000Gv7qj\nAB12").changes().added()).isEqualTo(2);
+  }
+
   @Test
   void refusesAPatientIdThatLostItsLeadingZeros() throws Exception {
     site.ingestText("record_id,patient_id\nr1,000123");

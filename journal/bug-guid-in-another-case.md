@@ -1,0 +1,18 @@
+# A GUID in another letter case became a second record
+
+**Found by** reading the code, after a lead of the independent test of the clients.
+
+**Symptom.** A site that sent GUIDs in upper case in CSV, and then as a Parquet UUID column, stored each record twice, without a note.
+Counts of records doubled, a corrected value stayed live, and a withdrawal was counted as unknown.
+
+**Cause.** Record ids are compared byte by byte, and only the spellings of an integer had a common record key.
+
+**Fix.** The key of a GUID, or of 32 or more hexadecimal digits, ignores case and braces. The rule for lost zeros then rejects a row whose id is live in another spelling.
+A second rule rejects two spellings in one file, unless one is withdrawn. Other ids keep their case: keys in base 62 differ by nothing else.
+
+Treating the spellings as one record was rejected. A site that has stored both must be able to withdraw one, and a repeated withdrawal would then remove the other.
+
+**Test.** `RecordChangesTest.refusesASecondSpellingOfAHexadecimalId`, `otherIdsThatDifferInCaseAreDifferentRecords`.
+
+**Cost.** The key orders a batch. A lost segment that release 0.2.0 wrote with such ids in upper case or braces needs its backup, since its file now gives other bytes.
+Records that are already stored twice stay so until the site withdraws one spelling.
