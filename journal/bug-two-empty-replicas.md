@@ -15,11 +15,15 @@ explicit way to start without records. A backup that is copied into a running re
 that contradicts control is neither overwritten nor skipped.
 
 A backup of control from before that first start has no register. No replica creates the file while a restore awaits it, but before
-`restore begin` nothing at the site or in control differs from a new site. The nodes that know better are stopped by then.
+`restore begin` nothing at the site or in control differs from a new site. A shuffler knows better: it has seen later entries, and refuses that control.
+So a site counts as new only after it has seen the shufflers' lease renewed, which needs no clock and no connection to a shuffler.
+
+**Status.** Open if a shuffler also has an empty or equally old disk, and runs before `restore begin`: all three roles then have the disks of a new network.
 A site without batches therefore refuses a file of withdrawals alone, which a new site has no use for. A file with an addition is exactly a new site's first load,
 also if it has withdrawals, as a table with deleted rows does. Refusing it would refuse every first load.
 
-**Test.** `SiteRestoreTest.twoEmptyReplicasConfirmNoWriteUntilTheirBackupIsRestored`. `emptyReplicasConfirmNoWithdrawalOnAControlFromBeforeTheirFirstStart`
-shows the refusal. The remaining case, `emptyReplicasCommitNoBatchOnAControlFromBeforeTheirFirstStart`, is expected to fail.
+**Test.** `SiteRestoreTest.twoEmptyReplicasConfirmNoWriteUntilTheirBackupIsRestored`. `emptyReplicasCommitNoBatchOnAControlThatTheShufflersRefuse`
+shows the wait for the lease, and `emptyReplicasConfirmNoWithdrawalOnAControlFromBeforeTheirFirstStart` the refusal of withdrawals. The remaining case, `emptyReplicasCommitNoBatchOnAControlFromBeforeTheirFirstStart`, is expected to fail.
 
 **Cost.** One call to the peer for a site's first batch. A site without batches that loses all disks needs the manual step.
+A site's first start needs a running shuffler, and takes about a second longer. Sites can read the end of the lease.

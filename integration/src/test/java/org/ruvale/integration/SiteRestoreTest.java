@@ -296,8 +296,41 @@ class SiteRestoreTest {
   }
 
   @Test
+  void emptyReplicasCommitNoBatchOnAControlThatTheShufflersRefuse() throws Exception {
+    try (TestCluster cluster = startAndLoseSiteAndControl("site-restore-refused")) {
+      List<NodeProcess> replicas = listReplicas(cluster, SITE);
+      for (NodeProcess node : Iterables.concat(cluster.local.getNodes(Role.SHUFFLER), replicas)) {
+        node.start();
+      }
+      for (NodeProcess replica : replicas) {
+        TestCluster.waitUntil(
+            "the replica is ready, or waits for a shuffler",
+            TIMEOUT,
+            () -> {
+              NodeState state = NodeState.fetch(replica);
+              return state.isReady() || String.valueOf(state.details()).contains("renew its lease");
+            });
+      }
+      for (NodeProcess shuffler : cluster.local.getNodes(Role.SHUFFLER)) {
+        TestCluster.waitUntil(
+            "the shuffler refuses control's history",
+            TIMEOUT,
+            () -> NodeState.fetch(shuffler).toString().contains("control_history_lost"));
+      }
+      Thread.sleep(Duration.ofSeconds(3));
+
+      HttpResponse<String> response =
+          sendRequest(cluster.local.getProfile(), "POST", "/v1/batches", "record_id\nr2\n");
+      assertThat(response.statusCode()).as(response.body()).isEqualTo(503);
+      for (NodeProcess replica : replicas) {
+        assertThat(getDataDirectory(replica).resolve("segments/site-initialized")).doesNotExist();
+      }
+    }
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "The site and control then have the disks of a new network",
+      value = "The site, the shufflers and control then have the disks of a new network",
       withExceptions = AssertionError.class)
   void emptyReplicasCommitNoBatchOnAControlFromBeforeTheirFirstStart() throws Exception {
     assertThat(
@@ -305,15 +338,31 @@ class SiteRestoreTest {
         .isEqualTo(409);
   }
 
+  /** The shufflers have empty disks too, and so accept control's backup. */
   private static HttpResponse<String> uploadToEmptySiteAndControl(String clusterName, String csv)
       throws Exception {
+    try (TestCluster cluster = startAndLoseSiteAndControl(clusterName)) {
+      List<NodeProcess> nodes = new ArrayList<>(cluster.local.getNodes(Role.SHUFFLER));
+      for (NodeProcess shuffler : nodes) {
+        deleteDirectory(getDataDirectory(shuffler));
+      }
+      nodes.addAll(listReplicas(cluster, SITE));
+      cluster.local.start(nodes, TIMEOUT, _ -> {});
+
+      return sendRequest(cluster.local.getProfile(), "POST", "/v1/batches", csv);
+    }
+  }
+
+  /** Returns a cluster in which only control runs, after it and the site have lost a batch. */
+  private static TestCluster startAndLoseSiteAndControl(String clusterName) throws Exception {
     var options =
         TestCluster.createOptions()
             .setSites(List.of(SITE))
             .setNodeCount(Role.AGGREGATOR, 1)
             .setNodeCount(Role.GATEWAY, 1)
             .setNodeCount(Role.CONTROL, 3);
-    try (TestCluster cluster = TestCluster.start(clusterName, options)) {
+    TestCluster cluster = TestCluster.start(clusterName, options);
+    try {
       ingestText(cluster.createSiteClient(SITE), "record_id\nr1\n");
       cluster.local.stop(cluster.local.getNodes());
       List<NodeProcess> nodes = new ArrayList<>(cluster.local.getNodes(Role.CONTROL));
@@ -321,9 +370,11 @@ class SiteRestoreTest {
       for (NodeProcess node : nodes) {
         deleteDirectory(getDataDirectory(node));
       }
-      cluster.local.start(nodes, TIMEOUT, _ -> {});
-
-      return sendRequest(cluster.local.getProfile(), "POST", "/v1/batches", csv);
+      cluster.local.start(cluster.local.getNodes(Role.CONTROL), TIMEOUT, _ -> {});
+      return cluster;
+    } catch (Exception e) {
+      cluster.close();
+      throw e;
     }
   }
 

@@ -1,10 +1,9 @@
 package org.ruvale.integration;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.ruvale.client.IngestOptions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.ruvale.integration.CommandResult.runProgram;
 import static org.ruvale.integration.CommandResult.runSuccessfully;
@@ -42,6 +41,7 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.ruvale.client.IngestOptions;
 import org.ruvale.client.SiteClient;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.NodeState;

@@ -1,6 +1,5 @@
 package org.ruvale.verification.history;
 
-import org.ruvale.verification.evaluation.LinkReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -20,6 +19,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.NodeProcess;
+import org.ruvale.verification.evaluation.LinkReader;
 import org.ruvale.verification.history.Violation.Promise;
 import picocli.CommandLine;
 import tools.jackson.databind.JsonNode;

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import org.ruvale.protocol.control.ControlClient;
 import org.ruvale.protocol.control.ControlException;
@@ -27,6 +28,7 @@ final class InitializationMarker {
   private volatile boolean isPresent;
 
   private volatile boolean hasChecked;
+  private OptionalLong firstLeaseExpiryMillis = OptionalLong.empty();
 
   InitializationMarker(
       SiteDirectory directory, String site, String replica, ControlClient control) {
@@ -41,7 +43,7 @@ final class InitializationMarker {
     return isPresent;
   }
 
-  /** Returns whether the replica has the marker, or has tried to obtain it. */
+  /** Returns whether the replica has the marker, or knows that the site is not new. */
   boolean hasChecked() {
     return hasChecked || isPresent;
   }
@@ -49,15 +51,16 @@ final class InitializationMarker {
   /**
    * Creates the file and the register where they are missing. One thread calls this in a loop.
    *
-   * @param hasSiteHistory whether this replica has batches, or a peer has the marker
+   * @param hasBatches whether this replica has a batch
+   * @param confirmHistory returns whether a peer has the marker
    */
-  void synchronizeMarker(BooleanSupplier hasSiteHistory) throws IOException {
+  void synchronizeMarker(boolean hasBatches, BooleanSupplier confirmHistory) throws IOException {
     if (!isPresent) {
-      try {
-        createFile(hasSiteHistory);
-      } finally {
-        hasChecked = true;
+      if (!hasBatches) {
+        checkSiteIsNewOrConfirmed(confirmHistory);
       }
+      AtomicFiles.write(file, new byte[0]);
+      isPresent = true;
     }
     if (control.getState().findRegister(registerKey).isEmpty()) {
       try {
@@ -71,17 +74,26 @@ final class InitializationMarker {
     }
   }
 
-  private void createFile(BooleanSupplier hasSiteHistory) throws IOException {
+  private void checkSiteIsNewOrConfirmed(BooleanSupplier confirmHistory) throws IOException {
+    // A shuffler also renews after `restore reset`, so the restore's state must be read later.
+    long leaseExpiryMillis = control.readLeaseExpiryMillis();
+    if (firstLeaseExpiryMillis.isEmpty()) {
+      firstLeaseExpiryMillis = OptionalLong.of(leaseExpiryMillis);
+    }
     NetworkState state = control.readState();
     // During a restore, the register can be among the lost entries.
-    boolean isNewSite =
-        state.findRegister(registerKey).isEmpty()
-            && !Restores.awaitsReport(Restores.getRestore(state), replica);
-    if (!isNewSite && !hasSiteHistory.getAsBoolean()) {
-      throw new IOException(describeAbsence());
+    if (state.findRegister(registerKey).isPresent()
+        || Restores.awaitsReport(Restores.getRestore(state), replica)) {
+      if (!confirmHistory.getAsBoolean()) {
+        hasChecked = true;
+        throw new IOException(describeAbsence());
+      }
+    } else if (leaseExpiryMillis == firstLeaseExpiryMillis.getAsLong()) {
+      // A shuffler that has seen later entries than a backup of control renews no lease on it.
+      throw new IOException(
+          "The site's first start waits for a shuffler to renew its lease, which shows that control"
+              + " is no backup. If the site had records, restore segments/ and restart");
     }
-    AtomicFiles.write(file, new byte[0]);
-    isPresent = true;
   }
 
   String describeAbsence() {

@@ -281,7 +281,7 @@ public final class SiteNode implements RoleServer {
 
   private void synchronizeMarker() throws IOException {
     if (follower.isReady() && areRegistersSynchronized()) {
-      marker.synchronizeMarker(() -> log.getBatchCount() > 0 || peerCheck.confirmHistory());
+      marker.synchronizeMarker(log.getBatchCount() > 0, peerCheck::confirmHistory);
     }
   }
 

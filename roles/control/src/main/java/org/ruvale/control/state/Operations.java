@@ -133,6 +133,9 @@ record Operations(Transaction transaction) {
         batches.findBatch(find.getSite(), find.getIdempotencyKey()).ifPresent(response::addBatches);
         yield response;
       }
+      case GET_LEASE_EXPIRY ->
+          response.setLease(
+              new LinkageLease(transaction).getLease().toBuilder().clearHolder().clearToken());
       case GET_EPOCH -> response.addEpochs(new Epochs(transaction).getEpoch(request.getGetEpoch()));
       case LIST_EPOCHS -> response.addAllEpochs(new Epochs(transaction).listAdmissibleEpochs());
       case GET_REGISTER ->

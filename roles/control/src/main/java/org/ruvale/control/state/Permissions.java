@@ -42,6 +42,7 @@ public final class Permissions {
               || role == Role.AGGREGATOR
               || isReplicaOf(caller, request.getListBatches().getSite());
       case ACQUIRE_LEASE -> role == Role.SHUFFLER;
+      case GET_LEASE_EXPIRY -> role == Role.SITE;
       case PUBLISH_EPOCH ->
           role == Role.SHUFFLER
               && mayWriteRegisters(caller, request.getPublishEpoch().getRegisterWritesList());

@@ -1,11 +1,11 @@
 package org.ruvale.site.input;
 
-import com.google.common.base.Ascii;
-import java.util.regex.Matcher;
-import java.util.Optional;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Identifiers and codes that an export has treated as numbers. */

@@ -1,6 +1,5 @@
 package org.ruvale.site.ingest;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.site.segment.RowGroup.NULL;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.encoding.Identity;
 import org.ruvale.site.segment.BatchSummary;
 import org.ruvale.site.segment.RowChanges;

@@ -1,12 +1,12 @@
 package org.ruvale.verification.evaluation;
 
-import de.siegmar.fastcsv.reader.NamedCsvRecord;
-import de.siegmar.fastcsv.reader.CsvReader;
-import java.io.UncheckedIOException;
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Multiset;
+import de.siegmar.fastcsv.reader.CsvReader;
+import de.siegmar.fastcsv.reader.NamedCsvRecord;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -175,7 +175,9 @@ public final class LinkReader implements AutoCloseable {
     return file;
   }
 
-  /** Returns the age corrections in the file of {@link #writeRowOrder}, by their batch's first row. */
+  /**
+   * Returns the age corrections in the file of {@link #writeRowOrder}, by their batch's first row.
+   */
   public static Multiset<Long> countAgeCorrections(Path directory, String site) {
     Path file = getRowOrderFile(directory, site);
     if (Files.notExists(file)) {

@@ -1,17 +1,17 @@
 package org.ruvale.verification.history;
 
-import org.ruvale.verification.evaluation.LinkReader;
-import com.google.common.collect.Multiset;
-import java.util.ArrayList;
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.collect.Multiset;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.ruvale.verification.evaluation.LinkReader;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;

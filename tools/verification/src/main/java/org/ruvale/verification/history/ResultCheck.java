@@ -83,7 +83,8 @@ final class ResultCheck {
         } catch (IllegalStateException e) {
           violations.add(Violation.Promise.BATCHES.createViolation("%s", e));
         }
-        int endRow = Math.min(recordIds.size(), Math.toIntExact(boundaries.get(upload.index() + 1)));
+        int endRow =
+            Math.min(recordIds.size(), Math.toIntExact(boundaries.get(upload.index() + 1)));
         if (upload.index() > 0) {
           addPlantedRows(siteIndex, file, firstRow, recordIds.subList(firstRow, endRow));
         }
