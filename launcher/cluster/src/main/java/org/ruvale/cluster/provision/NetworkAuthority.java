@@ -62,6 +62,7 @@ public record NetworkAuthority(Path directory) {
       if (request.role() == Role.ADMIN && readNetwork().findNode(request.name()).isPresent()) {
         throw new ConfigException("administrator " + request.name() + " has the name of a node");
       }
+      checkAdministratorName(request);
       String certificate = authority.issueCertificate(request, validity);
       if (revokedKeys.contains(PemFiles.parseCertificate(certificate).getPublicKey())) {
         throw new ConfigException(
@@ -161,6 +162,21 @@ public record NetworkAuthority(Path directory) {
               .formatted(unrenewedAdministrators));
     }
     editNetwork(NetworkEditor::retireOldAuthority);
+  }
+
+  /** Refuses to overwrite the certificate file of another member that is an administrator. */
+  private void checkAdministratorName(MembershipRequest request) {
+    Path file = getCertificateFile(getIssuedDirectory(), request.name());
+    if (Files.notExists(file)) {
+      return;
+    }
+    X509Certificate certificate = PemFiles.readCertificate(file);
+    Principal owner = Principal.fromCertificate(certificate);
+    if (owner.role() == Role.ADMIN && !owner.equals(request.toPrincipal()) && !readNetwork().isRevoked(certificate)) {
+      throw new ConfigException(
+          "%s is the name of an administrator of %s; request another name, or revoke %s first"
+              .formatted(request.name(), owner.organization(), file));
+    }
   }
 
   /** Returns the administrators who have a usable certificate, but none from {@code issuer}. */

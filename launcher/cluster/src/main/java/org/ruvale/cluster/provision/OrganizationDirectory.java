@@ -133,7 +133,8 @@ public record OrganizationDirectory(Path path) {
     Optional<Path> adminCertificate =
         findAdminRequest()
             .map(request -> NetworkAuthority.getCertificateFile(issuedDirectory, request.name()))
-            .filter(Files::exists);
+            .filter(Files::exists)
+            .filter(this::certifiesAdminKey);
     if (adminCertificate.isPresent()) {
       AtomicFiles.write(
           getProfileDirectory().resolve(NodeDirectory.CERTIFICATE_FILE),
@@ -154,15 +155,24 @@ public record OrganizationDirectory(Path path) {
     return listDirectories("node.yaml");
   }
 
+  /** Another organization can have got the name of a revoked administrator. */
+  private boolean certifiesAdminKey(Path certificateFile) {
+    Path keyFile = getProfileDirectory().resolve(NodeDirectory.PRIVATE_KEY_FILE);
+    return Files.exists(keyFile) && CertificateKeys.isKeyPair(
+        PemFiles.readCertificate(certificateFile).getPublicKey(), PemFiles.readPrivateKey(keyFile));
+  }
+
   private void checkNewer(NetworkConfig network) {
     Path file = path.resolve(Profiles.NETWORK_FILE);
     if (Files.exists(file)) {
-      long installedVersion = ConfigFiles.read(file, NetworkConfig.class).version();
+      NetworkConfig installed = ConfigFiles.read(file, NetworkConfig.class);
+      long installedVersion = installed.version();
       if (network.version() < installedVersion) {
         throw new ConfigException(
             "the description has version %d, but version %d is installed"
                 .formatted(network.version(), installedVersion));
       }
+      network.checkRevocationsKept(installed);
     }
   }
 

@@ -58,6 +58,19 @@ class NetworkFileTest {
     assertThat(network.needsRestart()).isFalse();
   }
 
+  @Test
+  void refusesADescriptionThatDropsARevocation() throws IOException {
+    var description = ConfigFiles.convertToTree(initial).asObject();
+    description.putArray("revoked_certificates").add("ab");
+    installDescription(description.put("version", initial.version() + 1));
+    assertThat(network.isRefused()).isFalse();
+
+    description.putArray("revoked_certificates");
+    installDescription(description.put("version", initial.version() + 2));
+
+    assertThat(network.isRefused()).isTrue();
+  }
+
   private void installDescription(Object description) throws IOException {
     ConfigFiles.write(file, description);
     Files.setLastModifiedTime(file, FileTime.fromMillis(++writeCount));

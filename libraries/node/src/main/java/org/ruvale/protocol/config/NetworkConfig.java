@@ -147,4 +147,14 @@ public record NetworkConfig(
   public boolean isRevoked(X509Certificate certificate) {
     return revokedCertificates.contains(certificate.getSerialNumber().toString(16));
   }
+
+  /** Throws if this description would make a certificate valid that {@code installed} revokes. */
+  public void checkRevocationsKept(NetworkConfig installed) {
+    if (!revokedCertificates.containsAll(installed.revokedCertificates)) {
+      throw new ConfigException(
+          ("version %d of the description lacks revoked_certificates of the installed version %d. If the authority"
+                  + " was restored from a backup, replace its network.yaml with the installed one, and repeat its changes")
+              .formatted(version, installed.version));
+    }
+  }
 }

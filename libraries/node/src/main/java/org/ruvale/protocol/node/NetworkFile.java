@@ -78,6 +78,7 @@ final class NetworkFile implements Supplier<NetworkConfig> {
     if (next.version() <= current.version()) {
       throw new ConfigException("a changed description needs a higher version");
     }
+    next.checkRevocationsKept(current);
     if (next.sites().size() < siteCount
         || !next.sites().subList(0, siteCount).equals(current.sites())) {
       throw new ConfigException("sites may only be appended");
