@@ -7,6 +7,7 @@ import com.google.protobuf.Message;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,10 +18,12 @@ import org.ruvale.cluster.LocalCluster;
 import org.ruvale.protocol.config.NetworkConfig;
 import org.ruvale.protocol.control.EpochSchedule;
 import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.control.Restores;
 import org.ruvale.protocol.control.SitePolicies;
 import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.protocol.wire.ControlEpoch;
 import org.ruvale.protocol.wire.ControlRegister;
+import org.ruvale.protocol.wire.ControlRestore;
 import org.ruvale.protocol.wire.ControlUpdate;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.ShufflerGeneration;
@@ -105,6 +108,31 @@ class BacklogTest {
   }
 
   @Test
+  void relinkTakesTheBatchesThatASkippedSiteHadAtItsReport() {
+    // South has committed batch 1 again before its report, and uploaded batch 2 after it.
+    var restore = ControlRestore.newBuilder().putLateBatchCounts("south", 2);
+    ControlWatermark.Builder published = createWatermark("south", 100).toBuilder();
+    Backlog backlog = createLateBacklog(restore, published);
+    assertThat(backlog.isBelowRestoreFloor()).isTrue();
+    assertThat(backlog.getRequired("south"))
+        .isEqualTo(createWatermark("south", 200).toBuilder().setBatchCount(2).build());
+
+    // An epoch has deferred both.
+    published.setBatchCount(3).setRowCount(300);
+    published.addDeferredBuilder().setSequence(1).setFirstRow(100).setEndRow(200);
+    published.addDeferredBuilder().setSequence(2).setFirstRow(200).setEndRow(300);
+    backlog = createLateBacklog(restore, published);
+    assertThat(backlog.isBelowRestoreFloor()).isTrue();
+    assertThat(backlog.getRequired("south").getDeferredList())
+        .containsExactly(published.getDeferred(1));
+
+    var awaitingNorth = restore.clone().putSitesByMissingReplica("north-1", "north");
+    assertThat(createLateBacklog(awaitingNorth, published).isBelowRestoreFloor()).isFalse();
+    assertThat(createLateBacklog(restore, published.removeDeferred(0)).isBelowRestoreFloor())
+        .isFalse();
+  }
+
+  @Test
   void returningSiteIsRelinkedOnlyForBatchesAcknowledgedBeforeItsExclusion() {
     var epoch =
         ControlEpoch.newBuilder()
@@ -163,6 +191,29 @@ class BacklogTest {
     return ControlUpdate.newBuilder()
         .addAllHeads(List.of(heads))
         .addRegisters(createRegister(LinkageRegisters.RESTORE_FLOOR_KEY, floor));
+  }
+
+  /** South has three batches of 100 rows. */
+  private static Backlog createLateBacklog(
+      ControlRestore.Builder restore, ControlWatermark.Builder published) {
+    var state =
+        ControlUpdate.newBuilder()
+            .addHeads(createWatermark("south", 300).toBuilder().setBatchCount(3))
+            .setLatestEpoch(ControlEpoch.newBuilder().setNumber(1).addWatermarks(published))
+            .addRegisters(createRegister(Restores.REGISTER_KEY, restore.build()));
+    return new Backlog(
+        new EpochSchedule(network, NetworkState.EMPTY.applyUpdate(state.build())),
+        new UnpublishedBatches((_, firstSequence) ->
+            LongStream.range(firstSequence, 3)
+                .mapToObj(sequence ->
+                    ControlBatch.newBuilder()
+                        .setSequence(sequence)
+                        .setFirstRow(100 * sequence)
+                        .setRowCount(100)
+                        .build())
+                .toList()),
+        0,
+        0);
   }
 
   private static Backlog createBacklog(ControlUpdate.Builder state) {

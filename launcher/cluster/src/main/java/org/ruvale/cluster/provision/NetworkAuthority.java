@@ -172,7 +172,9 @@ public record NetworkAuthority(Path directory) {
     }
     X509Certificate certificate = PemFiles.readCertificate(file);
     Principal owner = Principal.fromCertificate(certificate);
-    if (owner.role() == Role.ADMIN && !owner.equals(request.toPrincipal()) && !readNetwork().isRevoked(certificate)) {
+    if (owner.role() == Role.ADMIN
+        && !owner.equals(request.toPrincipal())
+        && !readNetwork().isRevoked(certificate)) {
       throw new ConfigException(
           "%s is the name of an administrator of %s; request another name, or revoke %s first"
               .formatted(request.name(), owner.organization(), file));

@@ -158,8 +158,10 @@ public record OrganizationDirectory(Path path) {
   /** Another organization can have got the name of a revoked administrator. */
   private boolean certifiesAdminKey(Path certificateFile) {
     Path keyFile = getProfileDirectory().resolve(NodeDirectory.PRIVATE_KEY_FILE);
-    return Files.exists(keyFile) && CertificateKeys.isKeyPair(
-        PemFiles.readCertificate(certificateFile).getPublicKey(), PemFiles.readPrivateKey(keyFile));
+    return Files.exists(keyFile)
+        && CertificateKeys.isKeyPair(
+            PemFiles.readCertificate(certificateFile).getPublicKey(),
+            PemFiles.readPrivateKey(keyFile));
   }
 
   private void checkNewer(NetworkConfig network) {

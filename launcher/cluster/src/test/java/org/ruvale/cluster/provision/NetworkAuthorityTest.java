@@ -179,27 +179,34 @@ class NetworkAuthorityTest {
     authority.editNetwork(_ -> {});
     assertThatThrownBy(this::installIssuedFiles).hasMessageContaining("lacks revoked_certificates");
 
-    Files.writeString(authority.getNetworkFile(), Files.readString(directory.resolve("log/network.yaml")));
+    Files.writeString(
+        authority.getNetworkFile(), Files.readString(directory.resolve("log/network.yaml")));
     authority.editNetwork(_ -> {});
     installIssuedFiles();
-    assertThatThrownBy(() -> checkTrust(loadIdentity("log"), revoked)).isInstanceOf(CertificateException.class);
+    assertThatThrownBy(() -> checkTrust(loadIdentity("log"), revoked))
+        .isInstanceOf(CertificateException.class);
   }
 
   @Test
   void administratorKeepsItsCertificateIfAnotherOrganizationRequestsItsName() throws Exception {
-    admitRequests(new OrganizationDirectory(directory.resolve("portal")).prepareMembers("portal", List.of(), "ada"));
+    admitRequests(
+        new OrganizationDirectory(directory.resolve("portal"))
+            .prepareMembers("portal", List.of(), "ada"));
     installIssuedFiles();
     Path installedFile = directory.resolve("portal/profile/certificate.pem");
     X509Certificate first = PemFiles.readCertificate(installedFile);
-    Path requestFile = new OrganizationDirectory(directory.resolve("log")).prepareMembers("log", List.of(), "ada");
+    Path requestFile =
+        new OrganizationDirectory(directory.resolve("log")).prepareMembers("log", List.of(), "ada");
 
-    assertThatThrownBy(() -> admitRequests(requestFile)).hasMessageContaining("administrator of portal");
+    assertThatThrownBy(() -> admitRequests(requestFile))
+        .hasMessageContaining("administrator of portal");
 
     authority.revokeKey(first);
     admitRequests(requestFile);
     installIssuedFiles();
     assertThat(PemFiles.readCertificate(installedFile)).isEqualTo(first);
-    assertThat(directory.resolve("log/profile/certificate.pem")).hasSameTextualContentAs(authority.getIssuedDirectory().resolve("ada.pem"));
+    assertThat(directory.resolve("log/profile/certificate.pem"))
+        .hasSameTextualContentAs(authority.getIssuedDirectory().resolve("ada.pem"));
   }
 
   @Test

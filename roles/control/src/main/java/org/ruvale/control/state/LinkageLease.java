@@ -22,7 +22,10 @@ record LinkageLease(Transaction transaction) {
     ControlLease current = getLease();
     long remainingMillis = current.getExpiresAtMillis() - timeMillis;
     // More than the maximum remains only if an earlier leader's clock was ahead.
-    boolean expired = remainingMillis <= 0 || remainingMillis > MAX_DURATION_MILLIS;
+    boolean expired =
+        current.getHolder().isEmpty()
+            || remainingMillis <= 0
+            || remainingMillis > MAX_DURATION_MILLIS;
     boolean renewal = current.getHolder().equals(caller);
     if (!renewal && (!expired || durationMillis == 0)) {
       return current;
@@ -38,6 +41,17 @@ record LinkageLease(Transaction transaction) {
       transaction.getUpdate().setLease(lease);
     }
     return lease;
+  }
+
+  /** Fences the holder. Any shuffler can then acquire the lease. Its expiry changes only then. */
+  void revokeLease() {
+    ControlLease current = getLease();
+    if (!current.getHolder().isEmpty()) {
+      ControlLease lease =
+          current.toBuilder().clearHolder().setToken(current.getToken() + 1).build();
+      transaction.putMessage("lease", lease);
+      transaction.getUpdate().setLease(lease);
+    }
   }
 
   void checkToken(String caller, long token) {

@@ -65,6 +65,10 @@ record Restore(Transaction transaction) {
         // A backup may have been taken during an earlier restore, whose reports are outdated.
         refundReservations(new QueryTable(transaction).listOpenQueries(), entry.getTimeMillis());
         new Epochs(transaction).reinstateExpiredEpochs();
+        // A running holder would record the restore floor, or publish, before the batches return.
+        if (entry.getFormatVersion() >= ProjectCopies.FIRST_FORMAT_VERSION) {
+          new LinkageLease(transaction).revokeLease();
+        }
         boolean repeated = restore.getPhase() != Phase.FINISHED;
         putRestore(
             ControlRestore.newBuilder()

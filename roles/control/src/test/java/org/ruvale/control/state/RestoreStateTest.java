@@ -490,6 +490,19 @@ class RestoreStateTest {
   }
 
   @Test
+  void beginFencesARunningLeaseHolder() {
+    var lease = driver.acquireLease("shuffler-1");
+    long number = driver.getNetwork().latestEpoch().getNumber() + 1;
+
+    advancePhase(Phase.COLLECTING, false);
+
+    assertRefused(ErrorCode.FENCED, () -> driver.publishEpoch(lease, number, Map.of()));
+    finishRestore(false);
+    assertRefused(ErrorCode.FENCED, () -> driver.publishEpoch(lease, number, Map.of()));
+    driver.publishEpoch(driver.acquireLease("shuffler-1"), number, Map.of());
+  }
+
+  @Test
   void endOfTheCollectionExpiresEpochsByTheMajorityTime() {
     driver.publishEmptyEpoch();
     advancePhase(Phase.COLLECTING, false);

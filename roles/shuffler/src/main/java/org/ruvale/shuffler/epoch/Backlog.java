@@ -14,11 +14,13 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.ruvale.protocol.control.EpochSchedule;
 import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.protocol.control.Restores;
 import org.ruvale.protocol.control.SitePolicies;
 import org.ruvale.protocol.control.StandbySites;
 import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.protocol.wire.ControlDeferredRows;
 import org.ruvale.protocol.wire.ControlEpoch;
+import org.ruvale.protocol.wire.ControlRestore;
 import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.protocol.wire.ShufflerPlan;
 import org.ruvale.protocol.wire.ShufflerSiteStatus;
@@ -105,9 +107,7 @@ record Backlog(
             status.getAcknowledgedBatchCount(), deferred.isEmpty() ? 0 : deferred.getLast() + 1);
     ControlWatermark.Builder end = getPublished(site).toBuilder();
     for (ControlBatch batch : listBatches(site, end.getBatchCount(), endSequence)) {
-      end.setBatchCount(batch.getSequence() + 1)
-          .setRowCount(StoredCiphertexts.getBatchEnd(batch))
-          .setReplacingRowCount(batch.getReplacingRowCount());
+      addBatch(end, batch);
       if (deferred.contains(batch.getSequence())) {
         end.addDeferredBuilder()
             .setSequence(batch.getSequence())
@@ -173,7 +173,37 @@ record Backlog(
         || head.getDiscardedRowCount() > getPublished(site).getDiscardedRowCount()) {
       return head;
     }
-    return findWatermark(LinkageRegisters.parseRestoreFloor(getState()).getWatermarksList(), site);
+    ControlWatermark floor =
+        findWatermark(LinkageRegisters.parseRestoreFloor(getState()).getWatermarksList(), site);
+    long lateCount = countLateBatches(site);
+    if (lateCount <= floor.getBatchCount()) {
+      return floor;
+    }
+    ControlWatermark.Builder end = getPublished(site).toBuilder().clearDeferred();
+    listBatches(site, end.getBatchCount(), lateCount).forEach(batch -> addBatch(end, batch));
+    return lateCount < end.getBatchCount()
+        ? ControlWatermark.newBuilder().setSite(site).setBatchCount(lateCount).build()
+        : end.build();
+  }
+
+  /**
+   * Returns the site's batch count at its report after a restore's collection, or 0 if these
+   * batches need no relink yet. Without a schedule, any epoch takes them. While a replica is
+   * awaited, a relink could wait for its site, and hold up all epochs.
+   */
+  private long countLateBatches(String site) {
+    ControlRestore restore = Restores.getRestore(getState());
+    return isScheduled()
+            && restore.getSitesByMissingReplicaMap().values().stream()
+                .allMatch(schedule::isExcluded)
+        ? restore.getLateBatchCountsOrDefault(site, 0)
+        : 0;
+  }
+
+  private static void addBatch(ControlWatermark.Builder end, ControlBatch batch) {
+    end.setBatchCount(batch.getSequence() + 1)
+        .setRowCount(StoredCiphertexts.getBatchEnd(batch))
+        .setReplacingRowCount(batch.getReplacingRowCount());
   }
 
   /**
