@@ -1,5 +1,6 @@
 package org.ruvale.encoding;
 
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -23,6 +24,11 @@ public final class SharedIdentityCounts {
 
   /** With a third of the patient numbers, more addresses than moves and typos give one person. */
   private static final int MIN_ADDRESS_COUNT = 20;
+
+  /** However many typing errors it has, one person has this share of its rows at 3 addresses. */
+  private static final double MIN_MAIN_ADDRESS_SHARE = 0.9;
+
+  private static final int MAIN_ADDRESS_COUNT = 3;
 
   /** About this many rows decide whether the site numbers each visit. */
   private static final int SAMPLED_ROW_COUNT = 50_000;
@@ -102,6 +108,9 @@ public final class SharedIdentityCounts {
         groups.computeIfAbsent(key, (long _) -> new LongArrayList(1)).add(details.getLong(row));
       }
     }
+    boolean hasBirthYears =
+        details.longStream().filter(row -> (row & BIRTH_YEAR_FLAG) != 0).count()
+            > details.size() / 2;
     LongSet sharedKeys = new LongOpenHashSet();
     int sampledCount = 0;
     int repeatedCount = 0;
@@ -118,7 +127,7 @@ public final class SharedIdentityCounts {
           repeatedCount++;
           renumberedCount += patientIdCount == rows.size() ? 1 : 0;
         }
-        if (patientIdCount >= MIN_PATIENT_IDS && isShared(rows, patientIdCount)) {
+        if (patientIdCount >= MIN_PATIENT_IDS && isShared(rows, patientIdCount, hasBirthYears)) {
           sharedKeys.add(group.getLongKey());
         }
       }
@@ -142,7 +151,15 @@ public final class SharedIdentityCounts {
   /** Returns whether most rows have an address, and those could be one person's. */
   private static boolean hasFewAddresses(LongArrayList rows) {
     return countAddressedRows(rows) >= MIN_CONSISTENT_SHARE * rows.size()
-        && countDistinct(rows, row -> row & ADDRESS_MASK) < MIN_ADDRESS_COUNT;
+        && (countDistinct(rows, row -> row & ADDRESS_MASK) < MIN_ADDRESS_COUNT
+            || countRowsAtMainAddresses(rows) >= MIN_MAIN_ADDRESS_SHARE * countAddressedRows(rows));
+  }
+
+  private static long countRowsAtMainAddresses(LongArrayList rows) {
+    var rowCounts = new Long2IntOpenHashMap();
+    rows.forEach((long row) -> rowCounts.addTo(row & ADDRESS_MASK, 1));
+    rowCounts.remove(0L);
+    return rowCounts.values().intStream().sorted().skip(Math.max(0, rowCounts.size() - MAIN_ADDRESS_COUNT)).sum();
   }
 
   private static long countAddressedRows(LongArrayList rows) {
@@ -158,13 +175,14 @@ public final class SharedIdentityCounts {
 
   /**
    * Patient numbers with their own addresses are left to the linkers, which keep them apart and
-   * raise the alarm. Without a birth date, many addresses are those of real namesakes.
+   * raise the alarm. Without a birth date, many addresses are those of real namesakes, unless the
+   * rows have two sexes and most of the site's other rows have a birth date.
    */
-  private static boolean isShared(LongArrayList rows, int patientIdCount) {
+  private static boolean isShared(LongArrayList rows, int patientIdCount, boolean siteHasBirthYears) {
     int addressCount = countDistinct(rows, row -> row & ADDRESS_MASK);
     boolean hasBirthYear = (rows.getLong(0) & BIRTH_YEAR_FLAG) != 0;
     if (addressCount >= (hasBirthYear ? 0.9 * patientIdCount : MIN_ADDRESS_COUNT)) {
-      return false;
+      return !hasBirthYear && siteHasBirthYears && hasTwoSexes(rows);
     }
     long consistentRowCount = Math.min(Ints.max(countSexes(rows)), countAddressedRows(rows));
     return consistentRowCount < MIN_CONSISTENT_SHARE * rows.size()

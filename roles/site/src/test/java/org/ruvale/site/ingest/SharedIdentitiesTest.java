@@ -142,6 +142,77 @@ class SharedIdentitiesTest {
     assertThat(readEncodedFamilyNames().values()).filteredOn(String::isEmpty).hasSize(150);
   }
 
+  @ParameterizedTest
+  @CsvSource({"'',25", "'',150", "1900-01-01,25"})
+  void dropsADefaultNameWithoutABirthDateThatHasTwoSexesAndManyAddresses(
+      String birthDate, int addressCount) throws Exception {
+    ingestRows(0, 1000, row -> "p" + row + "," + createNames(row) + ",1950-03-04,,,");
+    ingestDefaultName(birthDate, addressCount, row -> row % 2 == 0 ? "male" : "female");
+
+    assertThat(readEncodedFamilyNames().values()).filteredOn(String::isEmpty).hasSize(150);
+  }
+
+  @Test
+  void siteThatNumbersEachVisitKeepsAPatientWithAChangedSexAndMistypedAddresses() throws Exception {
+    ingestRows(0, 1000, row -> "p" + row + "," + createNames(row) + ",1950-03-04,,,");
+    ingestRows(1000, 1100, row -> "p" + row + "," + createNames(row - 1000) + ",1950-03-04,,,");
+    ingestRows(
+        2000,
+        2300,
+        row ->
+            "p%d,Kim,Berg,1981-02-11,%s,1 Elm Road,%d"
+                .formatted(
+                    row,
+                    row < 2150 ? "female" : "male",
+                    row % 12 == 0 ? 40_000 + row : row < 2100 ? 51_000 : 61_000));
+    // Most of these have the hospital's address, but too many their own for typing errors.
+    ingestRows(
+        3000,
+        3150,
+        row ->
+            "p%d,Notfall,Aufnahme,1970-07-09,%s,%d Oak Road,LS%3$d"
+                .formatted(row, row % 2 == 0 ? "male" : "female", Math.min(row, 3025)));
+
+    assertThat(readEncodedFamilyNames().values())
+        .doesNotContain("Aufnahme")
+        .filteredOn("Berg"::equals)
+        .hasSize(300);
+  }
+
+  @Test
+  void keepsNamesakesOfTwoSexesAtASiteWithoutBirthDates() throws Exception {
+    ingestRows(0, 1000, row -> "p" + row + "," + createNames(row) + ",,,,");
+    ingestDefaultName("", 150, row -> row % 2 == 0 ? "male" : "female");
+
+    assertThat(readEncodedFamilyNames().values()).doesNotContain("");
+  }
+
+  @ExpectedToFail(
+      value = "These are also the rows of namesakes",
+      withExceptions = AssertionError.class)
+  @Test
+  void dropsADefaultNameWithoutABirthDateThatHasOneSexAndManyAddresses() throws Exception {
+    ingestRows(0, 1000, row -> "p" + row + "," + createNames(row) + ",1950-03-04,,,");
+    ingestDefaultName("", 25, _ -> "male");
+
+    assertThat(readEncodedFamilyNames().values()).filteredOn(String::isEmpty).hasSize(150);
+  }
+
+  /** Stores 150 patients under one name, of whom {@code addressCount} have their own address. */
+  private void ingestDefaultName(String birthDate, int addressCount, IntFunction<String> getSex)
+      throws Exception {
+    ingestRows(
+        3000,
+        3150,
+        row ->
+            "p%d,Notfall,Aufnahme,%s,%s,%s"
+                .formatted(
+                    row,
+                    birthDate,
+                    getSex.apply(row),
+                    row - 3000 < addressCount ? row + " Elm Road,LS" + row : ","));
+  }
+
   @Test
   void renumberedPatientIsEncodedDespiteTheSampleOfItsEarlierRows() throws Exception {
     ingestRows(0, 40, row -> "p" + row + ",Vera,Lind,1975-05-19,,,");
