@@ -1,5 +1,6 @@
 package org.ruvale.cli;
 
+import org.ruvale.site.ingest.RecordSchema;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -92,14 +93,18 @@ final class NetworkOptions {
     if (epochIntervalSeconds != null) {
       options.setEpochInterval(Duration.ofSeconds(epochIntervalSeconds));
     }
+    DataDictionary dictionary = DataDictionary.DEFAULT;
     if (dictionaryFile != null) {
       DataDictionary added = ConfigFiles.read(dictionaryFile, DataDictionary.class);
-      options.setDictionary(
+      dictionary =
           new DataDictionary(
               Stream.concat(DataDictionary.DEFAULT.columns().stream(), added.columns().stream())
                   .toList(),
-              added.codeLists()));
+              added.codeLists());
+      options.setDictionary(dictionary);
     }
+    RecordSchema.checkColumnNames(
+        dictionary, Stream.concat(extraIdentifiers.stream(), householdIdentifiers.stream()).distinct().toList());
     networkSettings.forEach((name, value) -> {
       List<String> parts = splitSettingName(name);
       options.setNetworkSetting(

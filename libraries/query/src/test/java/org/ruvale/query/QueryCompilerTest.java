@@ -61,6 +61,18 @@ class QueryCompilerTest {
   }
 
   @Test
+  void refusesADeclaredColumnWithTheNameOfADerivedOne() {
+    var columns = new ArrayList<>(DataDictionary.DEFAULT.columns());
+    columns.add(DataDictionary.Column.ofNumber("age", "0", "120"));
+    QueryCompiler compiler = TestQueries.createCompiler(new DataDictionary(columns), 10);
+    String query = "variables: {a: {aggregate: exists, where: %s > 20}}\ncohort: a\n" + COUNT;
+
+    assertThat(compiler.compile(query.formatted("bmi")).canonicalText()).contains("bmi");
+    assertThatThrownBy(() -> compiler.compile(query.formatted("age")))
+        .hasMessageContaining("two columns named age");
+  }
+
+  @Test
   void spellingAndEpochDoNotChangeTheIdentity() {
     CompiledQuery first =
         COMPILER.compile(

@@ -189,6 +189,10 @@ final class RecordScope extends Scope {
         name);
     List<String> names =
         ColumnEncoding.listColumns(settings.dictionary()).stream().map(Column::name).toList();
+    checkArgument(
+        names.indexOf(name) == names.lastIndexOf(name),
+        "the network has two columns named %s, of which its dictionary declares one; no query can name them",
+        name);
     return ColumnEncoding.findColumn(settings.dictionary(), name)
         .orElseThrow(() ->
             new IllegalArgumentException(

@@ -1,5 +1,8 @@
 package org.ruvale.site.ingest;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.List;
 import java.util.stream.Stream;
 import org.ruvale.protocol.sharing.StandbyLayout;
@@ -17,6 +20,32 @@ import org.ruvale.site.segment.RowGroup;
  */
 public record RecordSchema(
     DataDictionary dictionary, List<String> extraIdentifiers, StandbyLayout standbyLayout) {
+  /**
+   * Throws {@link IllegalArgumentException} if a header or a query could not distinguish two of a
+   * new network's columns, derived ones included.
+   */
+  public static void checkColumnNames(DataDictionary dictionary, List<String> extraIdentifiers) {
+    // The column "sex" is both a standard identifier and clinical.
+    List<String> names =
+        Stream.of(
+                Stream.of(Header.RECORD_ID, RowGroup.DELETED, RowGroup.AGE_CORRECTION),
+                Identities.STANDARD_IDENTIFIERS.stream().filter(name -> !name.equals("sex")),
+                ColumnEncoding.listColumns(dictionary).stream().map(DataDictionary.Column::name),
+                extraIdentifiers.stream())
+            .flatMap(group -> group)
+            .toList();
+    Map<String, String> namesByKey = new HashMap<>();
+    for (String name : names) {
+      String otherName = namesByKey.put(Header.normalizeName(name), name);
+      checkArgument(
+          otherName == null,
+          "the columns '%s' and '%s' have one name, apart from case and punctuation; rename the one"
+              + " that --dictionary or an identifier option declares",
+          otherName,
+          name);
+    }
+  }
+
   List<String> listIdentifiers() {
     return Identities.listIdentifiers(extraIdentifiers);
   }

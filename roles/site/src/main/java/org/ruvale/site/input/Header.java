@@ -1,6 +1,5 @@
 package org.ruvale.site.input;
 
-import static java.util.stream.Collectors.toMap;
 
 import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
@@ -42,15 +41,14 @@ public record Header(
 
   /** Resolves a header; an unknown, repeated or missing column rejects the batch. */
   public static Header resolve(Row row, List<String> knownColumns, InputFormat format) {
-    Map<String, String> columnsByKey =
-        knownColumns.stream().collect(toMap(Header::normalizeName, name -> name, (a, _) -> a));
     Map<String, Integer> cellIndexes = new HashMap<>();
     List<String> ignoredColumns = new ArrayList<>();
     List<Integer> unnamedIndexes = new ArrayList<>();
     List<InputError> errors = new ArrayList<>();
     for (int index = 0; index < row.cells().size(); index++) {
       String name = getName(row, index);
-      String column = columnsByKey.get(mapName(row, index, format));
+      List<String> columns = findColumns(knownColumns, mapName(row, index, format));
+      String column = columns.isEmpty() ? null : columns.getFirst();
       if (isIgnored(row, index, format)) {
         ignoredColumns.add(name);
       } else if (column == null && row.getCell(index).isEmpty()) {
@@ -59,6 +57,9 @@ public record Header(
         String cause =
             "unknown column; map it in column_names or list it in ignored_columns. Known columns: ";
         errors.add(new InputError(row.line(), name, cause + String.join(", ", knownColumns)));
+      } else if (columns.size() > 1) {
+        String cause = "the name could mean " + String.join(" or ", columns);
+        errors.add(new InputError(row.line(), name, cause + "; map it in column_names"));
       } else if (cellIndexes.putIfAbsent(column, index) != null) {
         errors.add(new InputError(row.line(), name, "the header names " + column + " twice"));
       }
@@ -70,6 +71,19 @@ public record Header(
       throw new InvalidBatchException(errors, errors.size());
     }
     return new Header(row, cellIndexes, ignoredColumns, unnamedIndexes);
+  }
+
+  /** Returns the known columns that are most similar to {@code name}. */
+  private static List<String> findColumns(List<String> knownColumns, String name) {
+    List<String> similarColumns =
+        knownColumns.stream()
+            .filter(column -> normalizeName(column).equals(normalizeName(name)))
+            .toList();
+    if (similarColumns.contains(name)) {
+      return List.of(name);
+    }
+    List<String> equalColumns = similarColumns.stream().filter(name::equalsIgnoreCase).toList();
+    return equalColumns.isEmpty() ? similarColumns : equalColumns;
   }
 
   /** Returns the index of a column's cell, or -1 if the file lacks the column. */
@@ -88,7 +102,7 @@ public record Header(
 
   static OptionalInt findRecordIdIndex(Row row, InputFormat format) {
     return IntStream.range(0, row.cells().size())
-        .filter(index -> mapName(row, index, format).equals(normalizeName(RECORD_ID)))
+        .filter(index -> normalizeName(mapName(row, index, format)).equals(normalizeName(RECORD_ID)))
         .findFirst();
   }
 
@@ -107,8 +121,7 @@ public record Header(
   }
 
   private static String mapName(Row row, int index, InputFormat format) {
-    return normalizeName(
-        findSetting(row, index, format).map(format.columnNames()::get).orElse(getName(row, index)));
+    return findSetting(row, index, format).map(format.columnNames()::get).orElse(getName(row, index));
   }
 
   /** Returns the ignored or mapped name that selects the column at {@code index}. */
@@ -139,7 +152,8 @@ public record Header(
         : Similarity.DIFFERENT;
   }
 
-  private static String normalizeName(String name) {
+  /** Returns what counts of a name in a header: its letters, in lower case, and its digits. */
+  public static String normalizeName(String name) {
     return name.toLowerCase(Locale.ROOT).replaceAll("[^\\p{L}\\p{N}]", "");
   }
 }
