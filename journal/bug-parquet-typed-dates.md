@@ -11,4 +11,4 @@
 
 **Test.** `FormatSettingsTest`.
 
-**Cost.** One more pass over each INT96 column. Naive INT96 values with a time of day are still read as UTC, since nothing in the file differs.
+**Cost.** One more pass over each INT96 column. Naive INT96 values with a time of day [need the file's Arrow schema](bug-local-int96-timestamps.md).

@@ -1,6 +1,5 @@
 package org.ruvale.cli;
 
-import org.ruvale.site.ingest.RecordSchema;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,6 +14,7 @@ import org.ruvale.protocol.config.LinkageSettings;
 import org.ruvale.protocol.config.PrivacyLimits;
 import org.ruvale.protocol.config.Role;
 import org.ruvale.query.schema.DataDictionary;
+import org.ruvale.site.ingest.RecordSchema;
 import picocli.CommandLine.Option;
 
 /** The network-wide options of {@code cluster init} and {@code network init}. */
@@ -104,7 +104,10 @@ final class NetworkOptions {
       options.setDictionary(dictionary);
     }
     RecordSchema.checkColumnNames(
-        dictionary, Stream.concat(extraIdentifiers.stream(), householdIdentifiers.stream()).distinct().toList());
+        dictionary,
+        Stream.concat(extraIdentifiers.stream(), householdIdentifiers.stream())
+            .distinct()
+            .toList());
     networkSettings.forEach((name, value) -> {
       List<String> parts = splitSettingName(name);
       options.setNetworkSetting(

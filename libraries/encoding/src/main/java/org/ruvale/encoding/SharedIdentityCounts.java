@@ -1,7 +1,7 @@
 package org.ruvale.encoding;
 
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import com.google.common.primitives.Ints;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -159,7 +159,12 @@ public final class SharedIdentityCounts {
     var rowCounts = new Long2IntOpenHashMap();
     rows.forEach((long row) -> rowCounts.addTo(row & ADDRESS_MASK, 1));
     rowCounts.remove(0L);
-    return rowCounts.values().intStream().sorted().skip(Math.max(0, rowCounts.size() - MAIN_ADDRESS_COUNT)).sum();
+    return rowCounts
+        .values()
+        .intStream()
+        .sorted()
+        .skip(Math.max(0, rowCounts.size() - MAIN_ADDRESS_COUNT))
+        .sum();
   }
 
   private static long countAddressedRows(LongArrayList rows) {
@@ -178,7 +183,8 @@ public final class SharedIdentityCounts {
    * raise the alarm. Without a birth date, many addresses are those of real namesakes, unless the
    * rows have two sexes and most of the site's other rows have a birth date.
    */
-  private static boolean isShared(LongArrayList rows, int patientIdCount, boolean siteHasBirthYears) {
+  private static boolean isShared(
+      LongArrayList rows, int patientIdCount, boolean siteHasBirthYears) {
     int addressCount = countDistinct(rows, row -> row & ADDRESS_MASK);
     boolean hasBirthYear = (rows.getLong(0) & BIRTH_YEAR_FLAG) != 0;
     if (addressCount >= (hasBirthYear ? 0.9 * patientIdCount : MIN_ADDRESS_COUNT)) {

@@ -78,7 +78,7 @@ final class BatchParser {
                 new InputError(
                     header.row().line(),
                     header.getFileColumn(column),
-                    "expected a Parquet column of text, numbers, dates, timestamps or lists"));
+                    "expected a Parquet column of text, numbers, dates, timestamps or lists; a decimal may have at most 38 digits"));
           }
         });
     return IntStream.range(0, header.row().cells().size()).mapToObj(source::getCellType).toList();

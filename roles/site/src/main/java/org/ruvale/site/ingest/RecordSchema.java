@@ -1,9 +1,10 @@
 package org.ruvale.site.ingest;
 
 import static com.google.common.base.Preconditions.checkArgument;
+
 import java.util.HashMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.ruvale.protocol.sharing.StandbyLayout;
 import org.ruvale.query.expression.ColumnEncoding;

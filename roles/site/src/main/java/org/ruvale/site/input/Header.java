@@ -1,6 +1,5 @@
 package org.ruvale.site.input;
 
-
 import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -102,7 +101,8 @@ public record Header(
 
   static OptionalInt findRecordIdIndex(Row row, InputFormat format) {
     return IntStream.range(0, row.cells().size())
-        .filter(index -> normalizeName(mapName(row, index, format)).equals(normalizeName(RECORD_ID)))
+        .filter(
+            index -> normalizeName(mapName(row, index, format)).equals(normalizeName(RECORD_ID)))
         .findFirst();
   }
 
@@ -121,7 +121,9 @@ public record Header(
   }
 
   private static String mapName(Row row, int index, InputFormat format) {
-    return findSetting(row, index, format).map(format.columnNames()::get).orElse(getName(row, index));
+    return findSetting(row, index, format)
+        .map(format.columnNames()::get)
+        .orElse(getName(row, index));
   }
 
   /** Returns the ignored or mapped name that selects the column at {@code index}. */

@@ -15,6 +15,7 @@ import java.util.zip.CheckedInputStream;
 import org.apache.commons.io.EndianUtils;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Util;
@@ -32,20 +33,24 @@ final class ParquetIntegrity {
 
   private ParquetIntegrity() {}
 
-  /** Rejects the batch if {@code file}, whose footer DuckDB has accepted, is damaged. */
-  static void checkFile(Path file) throws IOException {
+  /**
+   * Rejects the batch if {@code file}, whose footer DuckDB has accepted, is damaged, or else
+   * returns that footer.
+   */
+  static ParquetFooter checkFile(Path file) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
       long footerEnd = channel.size() - TRAILER_BYTES;
       long footerStart = footerEnd - EndianUtils.readSwappedInteger(openStream(channel, footerEnd));
       try {
         long dataEnd = 0;
-        for (RowGroup group :
-            Util.readFileMetaData(openStream(channel, footerStart)).getRow_groups()) {
+        FileMetaData metadata = Util.readFileMetaData(openStream(channel, footerStart));
+        for (RowGroup group : metadata.getRow_groups()) {
           for (ColumnChunk column : group.getColumns()) {
             dataEnd = Math.max(dataEnd, checkPages(channel, column.getMeta_data()));
           }
         }
         checkSingleFile(openStream(channel, dataEnd), footerStart - dataEnd);
+        return new ParquetFooter(metadata);
       } catch (IOException | IllegalArgumentException e) {
         throw createFailure("its footer does not describe its pages");
       }

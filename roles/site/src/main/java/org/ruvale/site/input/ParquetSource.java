@@ -2,6 +2,7 @@ package org.ruvale.site.input;
 
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
+import com.google.common.collect.Sets;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.Charset;
@@ -52,16 +53,23 @@ final class ParquetSource implements RowSource {
         }
       }
     }
-    ParquetIntegrity.checkFile(file);
+    ParquetFooter footer = ParquetIntegrity.checkFile(file);
+    if (!int96Names.isEmpty()) {
+      legacyInstantNames.removeAll(
+          Sets.intersection(int96Names, footer.findLocalTimestampColumns()));
+    }
+    BitSet wideDecimalColumns = footer.findWideDecimalColumns();
     String table = " FROM read_parquet(" + path + ", hive_partitioning = false)";
     List<String> names = new ArrayList<>();
     try (ResultSet description = executeQuery("DESCRIBE SELECT *" + table)) {
       while (description.next()) {
         names.add(description.getString("column_name"));
         columns.add(
-            ParquetColumn.fromType(
-                description.getString("column_type"),
-                legacyInstantNames.contains(names.getLast())));
+            wideDecimalColumns.get(columns.size())
+                ? new ParquetColumn(ParquetColumn.Kind.UNSUPPORTED, false)
+                : ParquetColumn.fromType(
+                    description.getString("column_type"),
+                    legacyInstantNames.contains(names.getLast())));
       }
     }
     header = new Row(0, names);

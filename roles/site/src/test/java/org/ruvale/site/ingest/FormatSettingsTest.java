@@ -29,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.schema.DataDictionary.Column;
 import org.ruvale.query.schema.DataDictionary.Kind;
+import org.ruvale.site.input.InputError;
 import org.ruvale.site.input.InputFormat;
 import org.ruvale.site.input.InvalidBatchException;
 import org.ruvale.site.segment.RowGroup;
@@ -289,6 +290,32 @@ class FormatSettingsTest {
     site.ingestFile(
         file, new InputFormat(Map.of(), List.of(), pattern, "UTF-8", null, "Europe/Berlin"));
     assertThat(site.readValues("start_date")).containsOnly(NEW_YEAR);
+  }
+
+  /** From pyarrow's flavor "spark": 00:30 on 1 January without a zone, and on 3 January in UTC. */
+  @Test
+  void int96TimestampsAreLocalIfTheArrowSchemaHasNoTimeZone() throws Exception {
+    site.ingestFile(
+        readResource("int96-with-arrow-schema.parquet"),
+        new InputFormat(Map.of(), List.of(), null, "UTF-8", null, "America/New_York"));
+
+    assertThat(site.readValues("start_date")).containsExactly(NEW_YEAR);
+    assertThat(site.readValues("end_date")).containsExactly(NEW_YEAR + 1);
+  }
+
+  /** After the structure "note", all columns but "cost" have decimals of 76 digits. */
+  @Test
+  void refusesDecimalsOfOver38Digits() throws Exception {
+    var format = new InputFormat(Map.of(), List.of("note"), null, "UTF-8", null, null);
+
+    assertThatThrownBy(() -> site.ingestFile(readResource("wide-decimals.parquet"), format))
+        .hasMessageContaining("38 digits")
+        .isInstanceOfSatisfying(
+            InvalidBatchException.class,
+            rejection ->
+                assertThat(rejection.getErrors())
+                    .map(InputError::column)
+                    .containsOnly("record_id", "procedures"));
   }
 
   private static byte[] readResource(String name) throws Exception {
