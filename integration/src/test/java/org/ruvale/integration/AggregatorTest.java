@@ -222,7 +222,7 @@ class AggregatorTest {
     }
   }
 
-  /** The second triple has 1% of its smallest heap, 2.7 MB, for the units of all fits. */
+  /** The second triple has 1% of its smallest heap, 2.7 MB, for units. Its leader would have 43 MB. */
   @Test
   void fitsWhoseUnitsExceedAFollowersMemoryHaveTheSameOutput() throws Exception {
     String query =
@@ -237,7 +237,7 @@ class AggregatorTest {
           outcome: admitted
           covariates:
         """
-            + IntStream.range(0, 12)
+            + IntStream.range(0, 6)
                 .mapToObj(index ->
                     "    cost%d: {value: cost, min: %d, max: %d}\n"
                         .formatted(index, 300 * index, 300 * index + 1_000))
@@ -260,7 +260,7 @@ class AggregatorTest {
       ObjectNode config = ConfigFiles.parseTree(original).asObject();
       config.withObjectProperty("settings").put("query_memory_percent", 1);
       ConfigFiles.write(configFile, config);
-      restartWorker(getWorker(0, 1), List.of());
+      restartWorker(getWorker(0, 1), List.of("env", "_JAVA_OPTIONS=-Xms256m -Xmx4g"));
       restartWorker(getWorker(2, 1), List.of("env", "_JAVA_OPTIONS=-Xms256m -Xmx256m"));
       cluster.local.start();
 
