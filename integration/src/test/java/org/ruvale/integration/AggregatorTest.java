@@ -222,7 +222,9 @@ class AggregatorTest {
     }
   }
 
-  /** The second triple has 1% of its smallest heap, 2.7 MB, for units. Its leader would have 43 MB. */
+  /**
+   * The second triple has 1% of its smallest heap, 2.7 MB, for units. Its leader would have 43 MB.
+   */
   @Test
   void fitsWhoseUnitsExceedAFollowersMemoryHaveTheSameOutput() throws Exception {
     String query =

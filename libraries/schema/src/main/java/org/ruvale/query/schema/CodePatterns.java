@@ -112,7 +112,7 @@ public final class CodePatterns {
    */
   private static boolean hasSameFormat(String first, String last, String typed, String column) {
     boolean isFull =
-        isDiagnosis(column) || RANGE_TO_CATEGORY.matcher(first + "-" + last).matches()
+        (isDiagnosis(column) || RANGE_TO_CATEGORY.matcher(first + "-" + last).matches())
             ? last.length() >= Math.min(first.length(), DIAGNOSIS_CATEGORY_LENGTH)
             : last.length() >= first.length() && !UNPUNCTUATED_END.matcher(typed).matches();
     // A later position can have a letter or a digit in ICD-10 (O00-O9A) and its PCS (0SR9-0SRB).
