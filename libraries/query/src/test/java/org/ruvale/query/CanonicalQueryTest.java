@@ -102,9 +102,10 @@ class CanonicalQueryTest {
   @ParameterizedTest
   @ValueSource(strings = {"470-RT", "M17-R", "27447-LTRT", "A10BA-A11"})
   void refusedRangeKeepsItsIdentityOfVersion2(String pattern) {
-    String document = "code_lists: {c: [%1$s]}\ncohort: has_code(procedures, c, '%1$s')";
+    String document =
+        "code_lists: {c: [%1$s]}\ncohort: has_code(procedures, c, '%1$s')".formatted(pattern);
 
-    assertThat(CanonicalQuery.read(document.formatted(pattern), SETTINGS).version2Text())
+    assertThat(CanonicalQuery.read(document, SETTINGS).version2Text())
         .isEqualTo(
             "{\"code_lists\":{\"c\":[\"%1$s\"]},\"cohort\":\"has_code(procedures, c, '%1$s')\"}",
             pattern);
