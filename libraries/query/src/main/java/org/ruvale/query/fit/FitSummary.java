@@ -19,6 +19,9 @@ final class FitSummary {
   /** A coefficient's information must exceed its noise by this many standard deviations. */
   static final double MIN_SIGNAL_TO_NOISE = 3;
 
+  /** The same for a number's sum of squares, before any other coefficient is shown. */
+  private static final double MIN_NUMBER_SIGNAL_TO_NOISE = 2.5;
+
   /** A longer last step, as a log ratio across the column's spread, has not converged. */
   private static final double MAX_LAST_STEP = 0.75;
 
@@ -85,6 +88,9 @@ final class FitSummary {
 
   /** Scales it for the other covariates, which an attenuated slope leaves partly unadjusted. */
   private static final double OTHER_SLOPE_TAIL_FACTOR = 0.2;
+
+  /** From this log ratio on, an effect can change its column's correlations by up to 1. */
+  private static final double FULL_CONFOUNDING_LOG_RATIO = 2;
 
   private final ModelFit fit;
   private final List<Column> columns;
@@ -166,6 +172,9 @@ final class FitSummary {
     ModelFit.Design design = fit.design();
     double[] output = new double[2 + 2 * design.getCovariateCount()];
     Arrays.fill(output, Double.NaN);
+    if (IntStream.range(0, design.getCovariateCount()).anyMatch(this::isUnadjustedNumber)) {
+      return Arrays.copyOfRange(output, design.showsIntercept() ? 0 : 2, output.length);
+    }
     // The position, relative to the columns' means, at which the intercept is reported.
     RealVector origin = new ArrayRealVector(columns.size());
     double originValue = intercept + centreStep - StrictMath.log(design.yearsPerStep());
@@ -190,7 +199,7 @@ final class FitSummary {
             computeVariance(direction, 0, columnFactor, errors)
                     * square(computeWidening(direction, 0, noise))
                 + (method == FitSchedule.Method.EVENT_WEIGHTS
-                    ? computeInteractionError(column) / square(width)
+                    ? (computeInteractionError(column) + computeConfoundingError(column, slopes)) / square(width)
                     : 0);
         variance +=
             square(
@@ -342,6 +351,28 @@ final class FitSummary {
     return error / information.getSumOfSquares(column);
   }
 
+  /**
+   * Returns the mean squared error that another term's unconverged strong effect leaves in a slope.
+   * Such an effect changes the weights, and with them the correlations that the first step has
+   * measured, so its last step may belong to this column in full.
+   */
+  private double computeConfoundingError(int column, double[] slopes) {
+    RealVector centredScore = score.centreColumns(information);
+    double error = 0;
+    for (int other = 0; other < fit.design().getCovariateCount(); other++) {
+      double noise = square(MIN_SIGNAL_TO_NOISE) * score.contrasts().get(other).variance() / 4;
+      double signal = square(centredScore.getEntry(other));
+      if (signal > noise && columns.get(other).termIndex() != columns.get(column).termIndex()) {
+        double logRatio = (slopes[other] + step.getEntry(other)) * spreads[other];
+        double correlation = Math.min(1, square(logRatio / FULL_CONFOUNDING_LOG_RATIO));
+        error +=
+            square(correlation * (1 - noise / signal) * step.getEntry(other))
+                * information.getSumOfSquares(other);
+      }
+    }
+    return error / information.getSumOfSquares(column);
+  }
+
   /** Returns a column's last step; for an interval, relative to the mean step of all intervals. */
   private double computeChange(int column) {
     double change = step.getEntry(column);
@@ -370,13 +401,23 @@ final class FitSummary {
   private boolean isSupported(int column) {
     RealVector direction = new ArrayRealVector(columns.size());
     direction.setEntry(column, 1);
-    boolean isTooCoarse =
-        columns.get(column).mayBeRounded()
-            && spreads[column] / 2 * columns.get(column).range() < MIN_DEVIATION_STEPS;
     return levels.get(column)
-        && !isTooCoarse
         && isStable(direction, 0)
         && Math.abs(step.getEntry(column)) * spreads[column] <= MAX_LAST_STEP;
+  }
+
+  /**
+   * Returns whether {@code column} is a number whose variance the noise or the rounding hides. Its
+   * slope then stays near 0, and no sum bounds how much it confounds the other coefficients.
+   */
+  private boolean isUnadjustedNumber(int column) {
+    Column number = columns.get(column);
+    boolean isTooCoarse =
+        number.mayBeRounded() && spreads[column] / 2 * number.range() < MIN_DEVIATION_STEPS;
+    double noiseDeviation = Math.sqrt(information.getNoiseVariance(column, column));
+    return number.isNumber()
+        && (isTooCoarse
+            || information.computePooledSumOfSquares(column) < MIN_NUMBER_SIGNAL_TO_NOISE * noiseDeviation);
   }
 
   private boolean isStable(RealVector direction, double centreWeight) {

@@ -61,6 +61,11 @@ final class Information {
   /** Each column's variance in the first margins, minus one standard deviation of its noise. */
   private final double[] minInitialVariances;
 
+  /** For each number, the sum over all margins of its variance times that value's precision. */
+  private final double[] weightedVariances;
+
+  private final double[] variancePrecisions;
+
   private double totalWeight;
   private double marginVariance;
   private boolean hasMargins;
@@ -76,6 +81,8 @@ final class Information {
     noise = new double[size][size];
     drifts = new double[size][size];
     minInitialVariances = new double[size];
+    weightedVariances = new double[size];
+    variancePrecisions = new double[size];
   }
 
   double getTotalWeight() {
@@ -93,6 +100,11 @@ final class Information {
 
   double getSumOfSquares(int column) {
     return squares[column];
+  }
+
+  /** Returns the sum of squares of a number, from the mean of its variances in all steps. */
+  double computePooledSumOfSquares(int column) {
+    return totalWeight * weightedVariances[column] / variancePrecisions[column];
   }
 
   /** Returns the noise variance of the sum of products of two centred columns. */
@@ -137,7 +149,10 @@ final class Information {
             Math.max(
                 Math.sqrt(variance),
                 MIN_WEIGHT / columns.get(row).range() / columns.get(row).range());
-        squares[row] = Math.max(minimum, (numberSquares.next().value() - totalWeight * square) / 4);
+        double sumOfSquares = (numberSquares.next().value() - totalWeight * square) / 4;
+        squares[row] = Math.max(minimum, sumOfSquares);
+        weightedVariances[row] += sumOfSquares * totalWeight / variance;
+        variancePrecisions[row] += totalWeight * totalWeight / variance;
       } else {
         means[row] = Math.clamp(means[row], minWeight / totalWeight, 1 - minWeight / totalWeight);
         squares[row] = totalWeight * means[row] * (1 - means[row]);

@@ -121,6 +121,11 @@ final class PatternEstimator {
 
   /** Writes the fit of {@link #keptCells} to {@code cell}, or returns why there is none. */
   private Optional<String> tryWriteFit(ObjectNode cell, String ratioField) {
+    // Without its column, a number would confound the other coefficients.
+    if (IntStream.range(0, measure.covariates().size())
+        .anyMatch(term -> isNumber(term) && !isEstimable(measureVariation(term)))) {
+      return Optional.of(Estimates.HIDDEN_NUMBER);
+    }
     List<Column> columns = listColumns();
     var model =
         new GeneralizedLinearModel(
@@ -283,9 +288,7 @@ final class PatternEstimator {
     for (int term = 0; term < measure.covariates().size(); term++) {
       BitSet omitted = omittedLevels.get(term);
       if (isNumber(term)) {
-        if (isEstimable(measureVariation(term))) {
-          columns.add(new Column(term, NUMBER));
-        }
+        columns.add(new Column(term, NUMBER));
         continue;
       }
       for (int level = omitted.nextClearBit(0) + 1; level < levelCounts[term]; level++) {

@@ -64,6 +64,10 @@ record RegressionFit(double[] coefficients, RealMatrix covariance, int[] shownIn
       fit.shownIndexes[index] = Double.isNaN(error) ? -1 : index;
     }
     fit.writeFit(cell, getRatioField(measure.model()));
+    if (cell.get("coefficients").isNull()
+        && measure.covariates().stream().anyMatch(RegressionTerm::isNumber)) {
+      cell.put("warning", Estimates.HIDDEN_NUMBER);
+    }
   }
 
   /**
