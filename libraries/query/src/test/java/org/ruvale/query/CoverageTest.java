@@ -324,9 +324,9 @@ class CoverageTest {
     assertThat(wideCount).isPositive();
   }
 
-  /** Almost every unit is at the lower bound of {@code x}, so its coefficient is null. */
+  /** Almost every unit is at the lower bound of {@code x}, so the noise hides its variance. */
   @Test
-  void intervalAllowsForClampingOfACovariateWithANullCoefficient() {
+  void fitWithAHiddenNumberIsNullWithAReason() {
     CompiledQuery query =
         compileMeasure(
             "{type: logistic_regression, outcome: event, covariates: {male: male,"
@@ -336,7 +336,24 @@ class CoverageTest {
     JsonNode cell =
         new TestPopulation(query.plan()).releaseCell(query, _ -> 1, new SplittableRandom(1));
 
+    assertThat(cell.get("coefficients").isNull()).as("%s", cell).isTrue();
+    assertThat(cell.get("warning").asString()).contains("narrow a number's min and max");
+  }
+
+  /** The two numbers are collinear, so both coefficients are null. */
+  @Test
+  void intervalAllowsForClampingOfACovariateWithANullCoefficient() {
+    CompiledQuery query =
+        compileMeasure(
+            "{type: logistic_regression, outcome: event, covariates: {male: male,"
+                + " x: {value: age, min: 20, max: 89}, y: {value: age + 1, min: 21, max: 90}}}",
+            1);
+
+    JsonNode cell =
+        new TestPopulation(query.plan()).releaseCell(query, _ -> 1, new SplittableRandom(1));
+
     assertThat(cell.at("/coefficients/2").isNull()).as("%s", cell).isTrue();
+    assertThat(cell.at("/coefficients/3").isNull()).as("%s", cell).isTrue();
     assertThat(cell.at("/confidence_intervals/1/1").asDouble())
         .isGreaterThan(
             cell.at("/coefficients/1").asDouble()

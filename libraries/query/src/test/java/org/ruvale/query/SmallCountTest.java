@@ -1,5 +1,8 @@
 package org.ruvale.query;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.stream.IntStream;
+import java.math.BigDecimal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.ruvale.query.TestQueries.COMPILER;
@@ -40,6 +43,8 @@ class SmallCountTest {
         "{type: mean, value: rare_visits, min: 0, max: 2}",
         "{type: mean, value: rare_visits, min: 0, max: 100}",
         "{type: mean, value: CASE WHEN rare THEN 900 WHEN male THEN 0 ELSE 10 END, min: 0, max: 10}",
+        "{type: mean, value: 'COALESCE(bmi, 25.1)', min: 10, max: 80}",
+        "{type: mean, value: 'COALESCE(bmi, 24.9)', min: 0, max: 100000}",
         "{type: mean, value: 1000000 - rare_visits, min: 0, max: 1000000}",
         "{type: mean, value: CASE WHEN rare THEN 100 ELSE 0 END, min: 0, max: 100}",
         "{type: mean, value: CASE WHEN rare THEN 100 WHEN male THEN 1 ELSE 0 END, min: 0, max: 100}",
@@ -235,6 +240,55 @@ class SmallCountTest {
     assertThat(releaseResult(query, 3).at("/cells/0/rate").isNull()).isTrue();
     assertThat(releaseResult(query, 300).at("/cells/0/rate").asDouble())
         .isCloseTo(0.2, within(1e-5));
+  }
+
+  /** The attack enumerates the women's events and number; 3 and 1,500 are the true ones. */
+  @Test
+  void digitsOfAStandardizedRateDoNotDetermineAStratumsFewEvents() {
+    JsonNode cell =
+        releaseResult(
+                VARIABLES
+                    + "measure: {type: rate, event: rare OR (male AND age > 80),"
+                    + " standardize: {by: {male: male}, weights: [0.63, 0.37]}}",
+                3)
+            .at("/cells/0");
+    double rate = cell.get("rate").asDouble();
+    double maxError = Math.pow(10, -BigDecimal.valueOf(rate).scale()) / 2;
+    int eventCount = cell.get("events").asInt();
+
+    assertThat(rate).isCloseTo((0.63 * 3 + 0.37 * (eventCount - 3)) / 1500, within(1e-4));
+    for (int rareCount = 0; rareCount < 10; rareCount++) {
+      double femaleSum = 0.63 * rareCount;
+      double maleSum = 0.37 * (eventCount - rareCount);
+      assertThat(IntStream.range(1, PERSON_COUNT))
+          .as("%s events in %s", rareCount, cell)
+          .anyMatch(x -> Math.abs(femaleSum / x + maleSum / (PERSON_COUNT - x) - rate) <= maxError);
+    }
+  }
+
+  @Test
+  void meanIsShownIfManyPersonsHaveAnotherValue() {
+    String query = VARIABLES + "measure: {type: mean, value: 'COALESCE(bmi, 25.1)', min: 10, max: 80}";
+
+    assertThat(releaseResult(query, 30).at("/cells/0/mean").asDouble()).isEqualTo(25.001);
+  }
+
+  @ExpectedToFail(
+      value = "The exceptions from two usual values have no threshold",
+      withExceptions = AssertionError.class)
+  @Test
+  void meanAndDeviationDoNotCountTheExceptionsFromTwoValues() {
+    String query =
+        VARIABLES
+            + "measure: {type: mean, value: CASE WHEN male THEN 2 ELSE 1 + 2 * rare_visits END,"
+            + " min: 0, max: 9}";
+
+    JsonNode cell = releaseResult(query, 3).at("/cells/0");
+
+    double mean = cell.path("mean").asDouble(0);
+    double variance = Math.pow(cell.path("standard_deviation").asDouble(0), 2);
+    double sum = (PERSON_COUNT - 1) * variance + PERSON_COUNT * (mean - 1) * (mean - 2);
+    assertThat(Math.round(sum / 2)).isNotEqualTo(3);
   }
 
   /** The released group has each size modulo 20, so the total is at each distance from an edge. */

@@ -89,8 +89,10 @@ final class FitSummary {
   /** Scales it for the other covariates, which an attenuated slope leaves partly unadjusted. */
   private static final double OTHER_SLOPE_TAIL_FACTOR = 0.2;
 
-  /** From this log ratio on, an effect can change its column's correlations by up to 1. */
-  private static final double FULL_CONFOUNDING_LOG_RATIO = 2;
+  /** The change of a level's correlations rises from 0 at this log ratio to 1 over that range. */
+  private static final double MIN_CONFOUNDING_LOG_RATIO = 0.7;
+
+  private static final double CONFOUNDING_LOG_RATIO_RANGE = 1.3;
 
   private final ModelFit fit;
   private final List<Column> columns;
@@ -352,7 +354,7 @@ final class FitSummary {
   }
 
   /**
-   * Returns the mean squared error that another term's unconverged strong effect leaves in a slope.
+   * Returns the mean squared error that another term's level with an unconverged strong effect leaves in a slope.
    * Such an effect changes the weights, and with them the correlations that the first step has
    * measured, so its last step may belong to this column in full.
    */
@@ -362,9 +364,11 @@ final class FitSummary {
     for (int other = 0; other < fit.design().getCovariateCount(); other++) {
       double noise = square(MIN_SIGNAL_TO_NOISE) * score.contrasts().get(other).variance() / 4;
       double signal = square(centredScore.getEntry(other));
-      if (signal > noise && columns.get(other).termIndex() != columns.get(column).termIndex()) {
-        double logRatio = (slopes[other] + step.getEntry(other)) * spreads[other];
-        double correlation = Math.min(1, square(logRatio / FULL_CONFOUNDING_LOG_RATIO));
+      if (signal > noise
+          && !columns.get(other).isNumber()
+          && columns.get(other).termIndex() != columns.get(column).termIndex()) {
+        double excess = Math.abs(slopes[other] + step.getEntry(other)) - MIN_CONFOUNDING_LOG_RATIO;
+        double correlation = Math.clamp(excess / CONFOUNDING_LOG_RATIO_RANGE, 0, 1);
         error +=
             square(correlation * (1 - noise / signal) * step.getEntry(other))
                 * information.getSumOfSquares(other);

@@ -1,5 +1,6 @@
 package org.ruvale.query.result;
 
+import java.util.stream.IntStream;
 import static org.ruvale.query.measure.FollowUp.DAYS_PER_YEAR;
 import static org.ruvale.query.result.Estimates.LAPLACE_QUANTILE;
 import static org.ruvale.query.result.Estimates.NORMAL_QUANTILE;
@@ -99,12 +100,22 @@ final class SummaryEstimators {
             sampling * released.getDesignEffect(), noise * released.getCountVariance(1));
     double factor = StrictMath.exp(halfWidth / (rate * (1 - rate)));
     double inverseOdds = (1 - rate) / rate;
-    cell.set("rate", formatNumber(rate));
+    double lower = 1 / (1 + inverseOdds * factor / lowerFactor);
+    double upper = 1 / (1 + inverseOdds / factor * upperFactor);
+    if (IntStream.range(0, 2 * weights.size())
+        .allMatch(row -> released.provesMinimum((double) released.values()[row], 1))) {
+      cell.set("rate", formatNumber(rate));
+      cell.set("confidence_interval", formatNumbers(lower, upper));
+      return;
+    }
+    // Ten digits have one solution for the strata's counts. This step is at most a twentieth of the interval.
+    double inverseStep = StrictMath.pow(10, Math.ceil(-StrictMath.log10((upper - lower) / 20)));
+    cell.set("rate", formatNumber(Math.rint(rate * inverseStep) / inverseStep));
     cell.set(
         "confidence_interval",
         formatNumbers(
-            1 / (1 + inverseOdds * factor / lowerFactor),
-            1 / (1 + inverseOdds / factor * upperFactor)));
+            Math.floor(lower * inverseStep) / inverseStep,
+            Math.ceil(upper * inverseStep) / inverseStep));
   }
 
   /**

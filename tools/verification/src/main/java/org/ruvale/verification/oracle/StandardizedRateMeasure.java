@@ -64,11 +64,14 @@ record StandardizedRateMeasure(String event, String stratum, List<Double> weight
     double totalWeight = weights.stream().mapToDouble(Double::doubleValue).sum();
     double rate = 0;
     long smallest = Long.MAX_VALUE;
+    long smallestOutcomeCount = Long.MAX_VALUE;
     double maxUnitWeight = 0;
     for (int index = 0; index < weights.size(); index++) {
       long size = strata.selectKey(1, index).countUnits();
       rate += weights.get(index) / totalWeight * events.selectKey(1, index).countUnits() / size;
       smallest = Math.min(smallest, size);
+      long eventCount = events.selectKey(1, index).countUnits();
+      smallestOutcomeCount = Math.min(smallestOutcomeCount, Math.min(eventCount, size - eventCount));
       maxUnitWeight = Math.max(maxUnitWeight, weights.get(index) / totalWeight / size);
     }
     double tolerance = 2 * cell.noise().getTolerance(2) / smallest;
@@ -78,7 +81,13 @@ record StandardizedRateMeasure(String event, String stratum, List<Double> weight
             && Math.min(rate, 1 - rate) / maxUnitWeight
                 > cell.noise().getCertainCount(weights.size());
     if (isRequired || !cell.node().path("rate").isNull()) {
-      cell.getField("rate").expectEstimate(rate, tolerance);
+      // With a small count in a stratum, the rate is rounded to a twentieth of its interval or less.
+      JsonNode interval = cell.node().path("confidence_interval");
+      double roundingError =
+          (double) smallestOutcomeCount < cell.noise().getCertainCount(1)
+              ? (interval.path(1).asDouble(0) - interval.path(0).asDouble(0)) / 40
+              : 0;
+      cell.getField("rate").expectEstimate(rate, tolerance + roundingError);
       cell.expectIntervalAround("rate");
     }
   }
