@@ -134,18 +134,20 @@ class ConfoundingTest {
     double lastDay = random.nextDouble(1, 1800);
     return new PlaintextRecord(
         Map.of(
-            "start_date", 19_000L,
-            "end_date", 19_001L + (long) Math.min(eventDay, lastDay),
-            "record_type", eventDay < lastDay ? 4L : 0L,
-            "cost", cost),
+            "start_date",
+            19_000L,
+            "end_date",
+            19_001L + (long) Math.min(eventDay, lastDay),
+            "record_type",
+            eventDay < lastDay ? 4L : 0L,
+            "cost",
+            cost),
         Map.of("diagnoses", List.of(isExposed ? "D1" : "Z1", isComorbid ? "D2" : "Z2")));
   }
 
   /** Returns the coverage of the last coefficient in the first group. */
   private static Coverage simulateFits(
-      String measure,
-      double epsilon,
-      Function<RandomGenerator, PlaintextRecord> createRecord) {
+      String measure, double epsilon, Function<RandomGenerator, PlaintextRecord> createRecord) {
     CompiledQuery query = compileMeasure(measure, epsilon);
     var random = new SplittableRandom(1);
     Coverage coverage = Coverage.EMPTY;

@@ -1,22 +1,22 @@
 package org.ruvale.query;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.stream.IntStream;
-import java.math.BigDecimal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.ruvale.query.TestQueries.COMPILER;
 import static org.ruvale.query.TestQueries.EXACT_EPSILON;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.query.simulation.PlaintextRelease;
 import tools.jackson.databind.JsonNode;
 
@@ -268,7 +268,8 @@ class SmallCountTest {
 
   @Test
   void meanIsShownIfManyPersonsHaveAnotherValue() {
-    String query = VARIABLES + "measure: {type: mean, value: 'COALESCE(bmi, 25.1)', min: 10, max: 80}";
+    String query =
+        VARIABLES + "measure: {type: mean, value: 'COALESCE(bmi, 25.1)', min: 10, max: 80}";
 
     assertThat(releaseResult(query, 30).at("/cells/0/mean").asDouble()).isEqualTo(25.001);
   }

@@ -201,7 +201,8 @@ final class FitSummary {
             computeVariance(direction, 0, columnFactor, errors)
                     * square(computeWidening(direction, 0, noise))
                 + (method == FitSchedule.Method.EVENT_WEIGHTS
-                    ? (computeInteractionError(column) + computeConfoundingError(column, slopes)) / square(width)
+                    ? (computeInteractionError(column) + computeConfoundingError(column, slopes))
+                        / square(width)
                     : 0);
         variance +=
             square(
@@ -354,9 +355,9 @@ final class FitSummary {
   }
 
   /**
-   * Returns the mean squared error that another term's level with an unconverged strong effect leaves in a slope.
-   * Such an effect changes the weights, and with them the correlations that the first step has
-   * measured, so its last step may belong to this column in full.
+   * Returns the mean squared error that another term's level with an unconverged strong effect
+   * leaves in a slope. Such an effect changes the weights, and with them the correlations that the
+   * first step has measured, so its last step may belong to this column in full.
    */
   private double computeConfoundingError(int column, double[] slopes) {
     RealVector centredScore = score.centreColumns(information);
@@ -421,7 +422,8 @@ final class FitSummary {
     double noiseDeviation = Math.sqrt(information.getNoiseVariance(column, column));
     return number.isNumber()
         && (isTooCoarse
-            || information.computePooledSumOfSquares(column) < MIN_NUMBER_SIGNAL_TO_NOISE * noiseDeviation);
+            || information.computePooledSumOfSquares(column)
+                < MIN_NUMBER_SIGNAL_TO_NOISE * noiseDeviation);
   }
 
   private boolean isStable(RealVector direction, double centreWeight) {

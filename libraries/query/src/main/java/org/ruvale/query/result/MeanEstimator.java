@@ -1,7 +1,5 @@
 package org.ruvale.query.result;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static org.ruvale.query.result.Estimates.NORMAL_QUANTILE;
 import static org.ruvale.query.result.Estimates.computeHalfWidth;
 import static org.ruvale.query.result.Estimates.formatNumber;
@@ -9,6 +7,8 @@ import static org.ruvale.query.result.Estimates.formatNumbers;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.hipparchus.distribution.continuous.TDistribution;
 import org.hipparchus.linear.LUDecomposition;
 import org.hipparchus.linear.MatrixUtils;
@@ -109,8 +109,8 @@ final class MeanEstimator {
 
   /**
    * Returns whether the sum of the steps from {@code usualValue}, which is relative to the range,
-   * could be a count of too few persons, other than 0. A noise of the minimum cell size hides such a sum. The
-   * aggregators' thresholds cover a value whose statistics are counts.
+   * could be a count of too few persons, other than 0. A noise of the minimum cell size hides such
+   * a sum. The aggregators' thresholds cover a value whose statistics are counts.
    */
   private boolean countsFewExceptions(double usualValue, Released released) {
     if (!MeasureStatistics.listCountedValues(value).isEmpty()) {
@@ -119,7 +119,8 @@ final class MeanEstimator {
     Released.NoisyCount sum = combineMoments(released, -usualValue * range, range, 0);
     double square = range * range;
     Released.NoisyCount squares =
-        combineMoments(released, usualValue * usualValue * square, -2 * usualValue * square, square);
+        combineMoments(
+            released, usualValue * usualValue * square, -2 * usualValue * square, square);
     boolean isConstant = Math.round(sum.value()) == 0 && Math.round(squares.value()) == 0;
     return !isConstant
         && Math.sqrt(sum.noiseVariance()) < released.thresholds().getMinCellSize()

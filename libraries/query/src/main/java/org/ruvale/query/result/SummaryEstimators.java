@@ -1,6 +1,5 @@
 package org.ruvale.query.result;
 
-import java.util.stream.IntStream;
 import static org.ruvale.query.measure.FollowUp.DAYS_PER_YEAR;
 import static org.ruvale.query.result.Estimates.LAPLACE_QUANTILE;
 import static org.ruvale.query.result.Estimates.NORMAL_QUANTILE;
@@ -12,6 +11,7 @@ import com.google.common.primitives.Doubles;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.ruvale.query.measure.BoundedValue;
 import org.ruvale.query.privacy.MeasureStatistics;
 import tools.jackson.databind.node.ObjectNode;
@@ -108,7 +108,8 @@ final class SummaryEstimators {
       cell.set("confidence_interval", formatNumbers(lower, upper));
       return;
     }
-    // Ten digits have one solution for the strata's counts. This step is at most a twentieth of the interval.
+    // Ten digits have one solution for the strata's counts. This step is at most a twentieth of the
+    // interval.
     double inverseStep = StrictMath.pow(10, Math.ceil(-StrictMath.log10((upper - lower) / 20)));
     cell.set("rate", formatNumber(Math.rint(rate * inverseStep) / inverseStep));
     cell.set(

@@ -71,7 +71,8 @@ record StandardizedRateMeasure(String event, String stratum, List<Double> weight
       rate += weights.get(index) / totalWeight * events.selectKey(1, index).countUnits() / size;
       smallest = Math.min(smallest, size);
       long eventCount = events.selectKey(1, index).countUnits();
-      smallestOutcomeCount = Math.min(smallestOutcomeCount, Math.min(eventCount, size - eventCount));
+      smallestOutcomeCount =
+          Math.min(smallestOutcomeCount, Math.min(eventCount, size - eventCount));
       maxUnitWeight = Math.max(maxUnitWeight, weights.get(index) / totalWeight / size);
     }
     double tolerance = 2 * cell.noise().getTolerance(2) / smallest;
@@ -81,7 +82,8 @@ record StandardizedRateMeasure(String event, String stratum, List<Double> weight
             && Math.min(rate, 1 - rate) / maxUnitWeight
                 > cell.noise().getCertainCount(weights.size());
     if (isRequired || !cell.node().path("rate").isNull()) {
-      // With a small count in a stratum, the rate is rounded to a twentieth of its interval or less.
+      // With a small count in a stratum, the rate is rounded to a twentieth of its interval or
+      // less.
       JsonNode interval = cell.node().path("confidence_interval");
       double roundingError =
           (double) smallestOutcomeCount < cell.noise().getCertainCount(1)

@@ -1,0 +1,24 @@
+# A Newton fit adjusted only partly for a rare level with a strong effect
+
+**Found by** the independent test of the estimates, on a cluster and against R.
+
+**Symptom.** An exposure without an effect had a log rate ratio of 0.62 (0.40 to 0.83), often without a warning. A comorbidity of 1.7% of the persons, most of them exposed, had a rate ratio of 27.
+
+**Cause.** A Poisson or Cox fit with event weights mostly keeps the correlations of its first step, which has no effects. Among the events, the two columns correlate several times as much.
+The damped steps have not reached the strong effect, and the last step, with the old correlation, leaves the rest with the exposure.
+
+**Fix.** `FitSummary.computeConfoundingError` allows for such a level's last step as if the correlation had changed: not at all up to a log ratio of 0.7, and by 1 from 2 on. The estimates stay biased.
+Measuring the pairs again would correct them, but takes epsilon from every fit, as the schedule is fixed before the effect shows. The factors were chosen on 180 designs with log ratios of 0.5 to 4.
+The table has 180 others, with 12 runs each of 20,000 persons at epsilon 1.
+
+| model | intervals that miss, before | after | geometric mean of the standard error |
+|---|---|---|---|
+| Poisson | 131 of 709 | 18 | 0.12, then 0.21 |
+| Cox | 69 of 693 | 14 | 0.13, then 0.18 |
+| logistic, unchanged | 25 of 718 | 25 | 0.14 |
+
+Five or more of the 12 intervals missed in 14 designs before, and still do in one, which was not examined.
+
+**Test.** `ConfoundingTest.newtonFitCoversBesideARareLevelWithAStrongEffect`.
+
+**Cost.** Wider intervals beside a level with a ratio over 2, also if it confounds nothing.
