@@ -1,5 +1,7 @@
 package org.ruvale.integration;
 
+import java.util.concurrent.CompletableFuture;
+import io.grpc.Status;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -54,6 +56,7 @@ class ControlClockTest {
   private final List<Node> nodes = new ArrayList<>();
   private final List<AutoCloseable> resources = new ArrayList<>();
   private LocalCluster cluster;
+  private volatile boolean refusesPeerReadings;
 
   @BeforeEach
   void initializeCluster(@TempDir Path directory) throws Exception {
@@ -124,6 +127,21 @@ class ControlClockTest {
   }
 
   @Test
+  void leaderDatesNoBatchBeforeItHasReadAMajorityOfTheClocks() throws Exception {
+    refusesPeerReadings = true;
+    startMembers();
+    ControlClient site = connectAs(SITE + "-1");
+    site.readState();
+
+    var publication = CompletableFuture.supplyAsync(this::publishEpochs);
+    Thread.sleep(EXPIRY_DELAY);
+    assertThat(site.listBatches(SITE, 0)).isEmpty();
+
+    refusesPeerReadings = false;
+    assertThat(publication.join().listEpochs()).hasSize(2);
+  }
+
+  @Test
   void gatewayResumesItsQueryWhileItsClockIsBehindControl() throws Exception {
     setClockOffsetDays(_ -> 1);
     startMembers();
@@ -182,7 +200,13 @@ class ControlClockTest {
   }
 
   private InstantSource createClock(int index) {
-    return () -> Instant.now().plus(Duration.ofDays(clockOffsetDays.get(index)));
+    return () -> {
+      if (refusesPeerReadings
+          && StackWalker.getInstance().walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("readClock")))) {
+        throw Status.UNAVAILABLE.asRuntimeException();
+      }
+      return Instant.now().plus(Duration.ofDays(clockOffsetDays.get(index)));
+    };
   }
 
   private void startNode(String name, Function<NodeContext, RoleServer> createRole)

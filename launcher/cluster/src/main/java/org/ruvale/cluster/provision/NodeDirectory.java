@@ -1,5 +1,8 @@
 package org.ruvale.cluster.provision;
 
+import com.google.common.io.MoreFiles;
+import java.util.Optional;
+import java.util.UUID;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,11 +64,15 @@ public record NodeDirectory(Path path) {
   /** Creates the node's next private key beside the current one, and returns the request for it. */
   public MembershipRequest requestRenewal() throws IOException {
     NodeConfig config = readConfig();
-    Files.deleteIfExists(getNextKeyFile(config));
+    Path nextKeyFile = getNextKeyFile(config);
+    if (Files.exists(nextKeyFile)) {
+      // The authority may still certify the key of the earlier request.
+      AtomicFiles.move(nextKeyFile, Path.of(nextKeyFile + "-" + UUID.randomUUID()));
+    }
     return MembershipRequest.createForNode(
         NetworkConfig.read(path.resolve(config.network())).getNode(config.name()),
         OrganizationKeys.read(path.resolve(config.organizationKey())),
-        getNextKeyFile(config));
+        nextKeyFile);
   }
 
   /** Installs an issued certificate with the private key that it certifies, for the next start. */
@@ -73,10 +80,14 @@ public record NodeDirectory(Path path) {
     NodeConfig config = readConfig();
     PublicKey publicKey = PemFiles.readCertificate(certificateFile).getPublicKey();
     Path keyFile = path.resolve(config.privateKey());
-    Path nextKeyFile = getNextKeyFile(config);
-    if (Files.exists(nextKeyFile)
-        && CertificateKeys.isKeyPair(publicKey, PemFiles.readPrivateKey(nextKeyFile))) {
-      AtomicFiles.move(nextKeyFile, keyFile);
+    String prefix = getNextKeyFile(config).getFileName().toString();
+    Optional<Path> nextKeyFile =
+        MoreFiles.listFiles(keyFile.resolveSibling(".")).stream()
+            .filter(file -> file.getFileName().toString().startsWith(prefix))
+            .filter(file -> CertificateKeys.isKeyPair(publicKey, PemFiles.readPrivateKey(file)))
+            .findAny();
+    if (nextKeyFile.isPresent()) {
+      AtomicFiles.move(nextKeyFile.get(), keyFile);
     } else if (!CertificateKeys.isKeyPair(publicKey, PemFiles.readPrivateKey(keyFile))) {
       throw new ConfigException(
           certificateFile + " does not certify a private key of node " + config.name());

@@ -210,6 +210,20 @@ class NetworkAuthorityTest {
   }
 
   @Test
+  void installsTheCertificatesOfEitherOfTwoRenewalRequests() throws Exception {
+    var north = new OrganizationDirectory(directory.resolve("north"));
+    var firstRequests = RequestFile.readRequests(north.requestRenewals());
+    var secondRequests = RequestFile.readRequests(north.requestRenewals());
+
+    for (var requests : List.of(firstRequests, secondRequests)) {
+      authority.admitMembers(requests, CertificateAuthority.DEFAULT_VALIDITY);
+      installIssuedFiles();
+      assertThat(loadIdentity("north").getCertificate())
+          .isEqualTo(PemFiles.readCertificate(authority.getIssuedDirectory().resolve("north-1.pem")));
+    }
+  }
+
+  @Test
   void renewsTheRemainingNodesAfterARemoval() throws Exception {
     authority.editNetwork(editor -> editor.removeNode("portal-3"));
     installIssuedFiles();

@@ -1,5 +1,7 @@
 package org.ruvale.control.state;
 
+import org.ruvale.protocol.wire.ControlRefundQuery;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.control.state.StateTestDriver.assertRefused;
 import static org.ruvale.control.state.StateTestDriver.createRequest;
@@ -407,6 +409,46 @@ class RestoreStateTest {
     }
     driver.executeRequest("south-2", report.clone());
     assertThat(admitQuery(createQuery("a").addSites("south")).hasRefusal()).isFalse();
+  }
+
+  @Test
+  void paidQueryIsNotReopenedWhileASkippedReplicaMayHaveADenial() {
+    driver.commitBatch("south", 0, "in-backup");
+    driver.publishNextEpoch();
+    ControlQuery.Builder query = createQuery("paid").addSites("south");
+    ControlQuery admitted = admitQuery(query);
+    var attempt = ControlAttempt.newBuilder().setQueryId(admitted.getId()).setAttempt(admitted.getAttempt());
+    driver.executeRequest(createRequest().setDebitQuery(attempt));
+    driver.executeRequest(createRequest().setRefundQuery(ControlRefundQuery.newBuilder().setAttempt(attempt).setPermanent(true)));
+    advancePhase(Phase.COLLECTING, false);
+    var advance =
+        ControlAdvanceRestore.newBuilder()
+            .setPhase(Phase.PUBLISHING)
+            .addSkippedNodes("south-1")
+            .putSitesByMissingReplica("south-1", "south");
+    driver.executeRequest(createRequest().setAdvanceRestore(advance));
+    advancePhase(Phase.FINISHED, false);
+    var spent = getProject().getSpent();
+
+    assertThat(admitQuery(query).getRefusal().getCode()).isEqualTo(ErrorCode.SITE_UNAVAILABLE.getText());
+
+    driver.executeRequest("south-1", createRequest().setReportRestore(ControlRestoreReport.getDefaultInstance()));
+    assertThat(admitQuery(query).getState()).isEqualTo(CONTROL_QUERY_DEBITED);
+    assertThat(getProject().getSpent()).isEqualTo(spent);
+  }
+
+  @ExpectedToFail(
+      value = "The retention window starts after the numbers of lost epochs",
+      withExceptions = AssertionError.class)
+  @Test
+  void epochOfTheBackupIsRetainedAfterARestoreThatLostALaterOne() {
+    advancePhase(Phase.COLLECTING, false);
+    driver.executeRequest(
+        createRequest().setRecoverQuery(LedgerJournalEntry.newBuilder().setPublishedEpoch(LOST_EPOCH)));
+    finishRestore(false);
+    driver.publishEmptyEpoch();
+
+    assertThat(admitQuery(createQuery("earlier").setEpoch(1)).hasRefusal()).isFalse();
   }
 
   @Test
