@@ -10,4 +10,4 @@
 
 **Test.** `NetworkAuthorityTest.administratorKeepsItsCertificateIfAnotherOrganizationRequestsItsName`.
 
-**Cost.** If two organizations already share a name, the earlier one needs a new name at its next renewal.
+**Cost.** If two organizations already share a name, the earlier one needs a new name at its next renewal. The refusal gives the steps.

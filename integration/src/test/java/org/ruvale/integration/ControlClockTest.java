@@ -1,11 +1,10 @@
 package org.ruvale.integration;
 
-import java.util.concurrent.CompletableFuture;
-import io.grpc.Status;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import io.grpc.Status;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
@@ -202,7 +202,9 @@ class ControlClockTest {
   private InstantSource createClock(int index) {
     return () -> {
       if (refusesPeerReadings
-          && StackWalker.getInstance().walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("readClock")))) {
+          && StackWalker.getInstance()
+              .walk(
+                  frames -> frames.anyMatch(frame -> frame.getMethodName().equals("readClock")))) {
         throw Status.UNAVAILABLE.asRuntimeException();
       }
       return Instant.now().plus(Duration.ofDays(clockOffsetDays.get(index)));

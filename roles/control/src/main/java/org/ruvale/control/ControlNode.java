@@ -44,7 +44,9 @@ public final class ControlNode implements RoleServer {
   /** The commands whose effect a wrong clock would change irreversibly. */
   private static final Set<OperationCase> TIMED_COMMANDS =
       Set.of(
-          OperationCase.COMMIT_BATCH, OperationCase.PUBLISH_EPOCH, OperationCase.CREATE_PROJECT,
+          OperationCase.COMMIT_BATCH,
+          OperationCase.PUBLISH_EPOCH,
+          OperationCase.CREATE_PROJECT,
           OperationCase.RAISE_BUDGET,
           OperationCase.PIN_EPOCH,
           OperationCase.ADVANCE_RESTORE);

@@ -176,7 +176,7 @@ public record NetworkAuthority(Path directory) {
         && !owner.equals(request.toPrincipal())
         && !readNetwork().isRevoked(certificate)) {
       throw new ConfigException(
-          "%s is the name of an administrator of %s; request another name, or revoke %s first"
+          "%s is the name of an administrator of %s; revoke %s first, or request another name. To rename an administrator, delete private-key.pem and certificate.pem in the profile, and run `ruvale organization prepare` with a new --admin"
               .formatted(request.name(), owner.organization(), file));
     }
   }

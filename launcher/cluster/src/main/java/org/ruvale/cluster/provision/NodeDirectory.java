@@ -1,12 +1,12 @@
 package org.ruvale.cluster.provision;
 
 import com.google.common.io.MoreFiles;
-import java.util.Optional;
-import java.util.UUID;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.PublicKey;
+import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.protocol.config.ConfigException;
 import org.ruvale.protocol.config.ConfigFiles;
@@ -83,7 +83,7 @@ public record NodeDirectory(Path path) {
     String prefix = getNextKeyFile(config).getFileName().toString();
     Optional<Path> nextKeyFile =
         MoreFiles.listFiles(keyFile.resolveSibling(".")).stream()
-            .filter(file -> file.getFileName().toString().startsWith(prefix))
+            .filter(file -> (file.getFileName() + "-").startsWith(prefix + "-"))
             .filter(file -> CertificateKeys.isKeyPair(publicKey, PemFiles.readPrivateKey(file)))
             .findAny();
     if (nextKeyFile.isPresent()) {

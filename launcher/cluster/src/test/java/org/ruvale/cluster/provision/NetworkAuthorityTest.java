@@ -219,7 +219,8 @@ class NetworkAuthorityTest {
       authority.admitMembers(requests, CertificateAuthority.DEFAULT_VALIDITY);
       installIssuedFiles();
       assertThat(loadIdentity("north").getCertificate())
-          .isEqualTo(PemFiles.readCertificate(authority.getIssuedDirectory().resolve("north-1.pem")));
+          .isEqualTo(
+              PemFiles.readCertificate(authority.getIssuedDirectory().resolve("north-1.pem")));
     }
   }
 

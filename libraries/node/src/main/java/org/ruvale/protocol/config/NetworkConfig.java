@@ -153,7 +153,7 @@ public record NetworkConfig(
     if (!revokedCertificates.containsAll(installed.revokedCertificates)) {
       throw new ConfigException(
           ("version %d of the description lacks revoked_certificates of the installed version %d. If the authority"
-                  + " was restored from a backup, replace its network.yaml with the installed one, and repeat its changes")
+                  + " was restored from a backup, replace its network.yaml with the installed one, copy the newest issued/*.pem back, and repeat its changes")
               .formatted(version, installed.version));
     }
   }

@@ -129,7 +129,9 @@ record Admission(Transaction transaction, ControlLogEntry entry, long logIndex) 
   private ControlQuery reopenQuery(ControlQuery ended, ControlProject project) {
     try {
       checkAccess(ended, project);
-      new Restore(transaction).checkSitesRecovered(new Epochs(transaction).getEpoch(ended.getEpoch()), ended.getSitesList());
+      new Restore(transaction)
+          .checkSitesRecovered(
+              new Epochs(transaction).getEpoch(ended.getEpoch()), ended.getSitesList());
     } catch (ControlException refusal) {
       return ended.toBuilder().setRefusal(refusal.getError()).build();
     }

@@ -1,7 +1,5 @@
 package org.ruvale.control.state;
 
-import org.ruvale.protocol.wire.ControlRefundQuery;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.control.state.StateTestDriver.assertRefused;
 import static org.ruvale.control.state.StateTestDriver.createRequest;
@@ -23,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.protocol.control.Credentials;
 import org.ruvale.protocol.control.EpochNumber;
 import org.ruvale.protocol.control.QueryStates;
@@ -42,6 +41,7 @@ import org.ruvale.protocol.wire.ControlPosition;
 import org.ruvale.protocol.wire.ControlProject;
 import org.ruvale.protocol.wire.ControlProjectCopy;
 import org.ruvale.protocol.wire.ControlQuery;
+import org.ruvale.protocol.wire.ControlRefundQuery;
 import org.ruvale.protocol.wire.ControlRequest;
 import org.ruvale.protocol.wire.ControlResetReport;
 import org.ruvale.protocol.wire.ControlResponse;
@@ -417,9 +417,13 @@ class RestoreStateTest {
     driver.publishNextEpoch();
     ControlQuery.Builder query = createQuery("paid").addSites("south");
     ControlQuery admitted = admitQuery(query);
-    var attempt = ControlAttempt.newBuilder().setQueryId(admitted.getId()).setAttempt(admitted.getAttempt());
+    var attempt =
+        ControlAttempt.newBuilder().setQueryId(admitted.getId()).setAttempt(admitted.getAttempt());
     driver.executeRequest(createRequest().setDebitQuery(attempt));
-    driver.executeRequest(createRequest().setRefundQuery(ControlRefundQuery.newBuilder().setAttempt(attempt).setPermanent(true)));
+    driver.executeRequest(
+        createRequest()
+            .setRefundQuery(
+                ControlRefundQuery.newBuilder().setAttempt(attempt).setPermanent(true)));
     advancePhase(Phase.COLLECTING, false);
     var advance =
         ControlAdvanceRestore.newBuilder()
@@ -430,9 +434,11 @@ class RestoreStateTest {
     advancePhase(Phase.FINISHED, false);
     var spent = getProject().getSpent();
 
-    assertThat(admitQuery(query).getRefusal().getCode()).isEqualTo(ErrorCode.SITE_UNAVAILABLE.getText());
+    assertThat(admitQuery(query).getRefusal().getCode())
+        .isEqualTo(ErrorCode.SITE_UNAVAILABLE.getText());
 
-    driver.executeRequest("south-1", createRequest().setReportRestore(ControlRestoreReport.getDefaultInstance()));
+    driver.executeRequest(
+        "south-1", createRequest().setReportRestore(ControlRestoreReport.getDefaultInstance()));
     assertThat(admitQuery(query).getState()).isEqualTo(CONTROL_QUERY_DEBITED);
     assertThat(getProject().getSpent()).isEqualTo(spent);
   }
@@ -444,7 +450,8 @@ class RestoreStateTest {
   void epochOfTheBackupIsRetainedAfterARestoreThatLostALaterOne() {
     advancePhase(Phase.COLLECTING, false);
     driver.executeRequest(
-        createRequest().setRecoverQuery(LedgerJournalEntry.newBuilder().setPublishedEpoch(LOST_EPOCH)));
+        createRequest()
+            .setRecoverQuery(LedgerJournalEntry.newBuilder().setPublishedEpoch(LOST_EPOCH)));
     finishRestore(false);
     driver.publishEmptyEpoch();
 
