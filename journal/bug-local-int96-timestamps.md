@@ -10,4 +10,5 @@
 
 **Test.** `FormatSettingsTest.int96TimestampsAreLocalIfTheArrowSchemaHasNoTimeZone`.
 
-**Cost.** The libraries `arrow-format` and `flatbuffers-java`, 230 kB together.
+**Cost.** The libraries `arrow-format` and `flatbuffers-java`, 230 kB together. pyarrow reads the UTC instants of Spark without a zone, so a file that it has
+rewritten counts as local too, where release 0.2.0 applied `time_zone`. Nothing in the file differs, and the receipt has a note.

@@ -10,4 +10,4 @@
 
 **Test.** `test_reads_a_query_file_in_the_charsets_of_the_command_line` and `clients/r/tests/client.R`, which `ResearcherClientsTest` runs.
 
-**Cost.** None.
+**Cost.** R no longer decompresses a query file in gzip, unless it is passed as `gzfile(...)`.

@@ -71,6 +71,12 @@ class ClientTest(unittest.TestCase):
             for charset in ["utf-8", "utf-16-le", "utf-16-be"]:
                 path.write_text("\ufeff" + text, encoding=charset, newline="\r\n")
                 self.assertEqual(self.client.estimate_query(path)["query_id"], expected_id)
+            read_descriptor, write_descriptor = os.pipe()
+            with open(write_descriptor, "w", encoding="utf-8") as pipe:
+                pipe.write(text)
+            estimate = self.client.estimate_query(Path(f"/dev/fd/{read_descriptor}"))
+            os.close(read_descriptor)
+            self.assertEqual(estimate["query_id"], expected_id)
             path.write_text(text, encoding="latin-1")
             with self.assertRaisesRegex(ruvale.RuvaleError, "save it as UTF-8"):
                 self.client.estimate_query(path)

@@ -2,6 +2,7 @@
 
 import codecs
 import datetime
+import io
 import json
 import os
 import re
@@ -224,9 +225,10 @@ def _format_query(query: Query) -> str:
 
 def _read_query_file(path: Path) -> str:
     """Windows PowerShell writes UTF-16 with a byte-order mark."""
-    is_utf16 = path.read_bytes().startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+    content = path.read_bytes()
+    is_utf16 = content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
     try:
-        return path.read_text(encoding="utf-16" if is_utf16 else "utf-8-sig")
+        return io.TextIOWrapper(io.BytesIO(content), "utf-16" if is_utf16 else "utf-8-sig").read()
     except UnicodeDecodeError as error:
         raise RuvaleError(
             f"{path} is neither UTF-8 nor UTF-16 with a byte-order mark; save it as UTF-8"

@@ -54,6 +54,8 @@ final class ChangeSet {
   /** The stored spelling of an id that the file has with or without a fraction of zeros. */
   private final Int2ObjectMap<String> storedIds;
 
+  private int respelledWithdrawalCount;
+
   private enum Effect {
     ADDED,
     CORRECTED,
@@ -129,7 +131,14 @@ final class ChangeSet {
         storedIds.put(index, other.getKey());
       }
     }
-    if (version == Version.ABSENT && !rows.sharesKey(index)) {
+    boolean isRespelled =
+        version == Version.WITHDRAWN && NumericText.normalizeHexadecimalId(recordId).isPresent();
+    if (isRespelled && row.isWithdrawal()) {
+      // No error, since the retry of a duplicate's withdrawal looks the same.
+      if (!rows.sharesKey(index) && otherIds.values().stream().anyMatch(Version::isLive)) {
+        respelledWithdrawalCount++;
+      }
+    } else if ((version == Version.ABSENT || isRespelled) && !rows.sharesKey(index)) {
       otherIds.forEach((otherId, other) -> {
         if (other.isLive()) {
           String cause =
@@ -234,6 +243,12 @@ final class ChangeSet {
       notes.add(
           "withdrawals of a record_id that the site does not have: "
               + changes.unknownWithdrawals());
+    }
+    if (respelledWithdrawalCount > 0) {
+      notes.add(
+          ("withdrawals of a withdrawn record_id whose record stays live in another letter case or"
+                  + " braces: %d. To withdraw it, send that spelling")
+              .formatted(respelledWithdrawalCount));
     }
     return batch.quality().withNotes(notes);
   }

@@ -20,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** A Parquet file, read through DuckDB. {@link ParquetColumn} converts each column by its type. */
@@ -28,6 +29,7 @@ final class ParquetSource implements RowSource {
   private final Connection connection;
   private final List<ParquetColumn> columns = new ArrayList<>();
   private final BitSet midnightColumns = new BitSet();
+  private final List<String> notes = new ArrayList<>();
   private final Charset charset;
   private final Row header;
   private final ResultSet results;
@@ -55,8 +57,15 @@ final class ParquetSource implements RowSource {
     }
     ParquetFooter footer = ParquetIntegrity.checkFile(file);
     if (!int96Names.isEmpty()) {
-      legacyInstantNames.removeAll(
-          Sets.intersection(int96Names, footer.findLocalTimestampColumns()));
+      var localNames =
+          new TreeSet<>(Sets.intersection(int96Names, footer.findLocalTimestampColumns()));
+      legacyInstantNames.removeAll(localNames);
+      if (!localNames.isEmpty() && format.timeZone() != null) {
+        notes.add(
+            "time_zone does not apply to the INT96 columns that the Arrow schema gives no zone: "
+                + String.join(", ", localNames)
+                + ". If they hold UTC, export them with that zone");
+      }
     }
     BitSet wideDecimalColumns = footer.findWideDecimalColumns();
     String table = " FROM read_parquet(" + path + ", hive_partitioning = false)";
@@ -165,7 +174,7 @@ final class ParquetSource implements RowSource {
 
   @Override
   public List<String> getNotes() {
-    return List.of();
+    return List.copyOf(notes);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.ruvale.site.log;
 
+import com.google.common.base.Ascii;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
@@ -15,6 +16,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.ruvale.protocol.wire.SiteRowRange;
 import org.ruvale.site.input.Header;
+import org.ruvale.site.input.NumericText;
 import org.ruvale.site.segment.RowGroup;
 
 /**
@@ -27,9 +29,17 @@ public final class RecordIndex {
   private final int threadCount;
   private final Map<Long, IndexedRowGroup> rowGroupsByFirstRow = new ConcurrentHashMap<>();
 
-  /** A row group with the key of each of its rows, and its withdrawals and age corrections. */
+  /**
+   * A row group with the key of each of its rows, and its withdrawals and age corrections.
+   *
+   * @param spellings two bits for each row, which distinguish the spellings of a hexadecimal id
+   */
   public record IndexedRowGroup(
-      RowGroupReference reference, long[] keys, BitSet withdrawals, BitSet ageCorrections) {}
+      RowGroupReference reference,
+      long[] keys,
+      BitSet withdrawals,
+      BitSet ageCorrections,
+      BitSet spellings) {}
 
   public RecordIndex(BatchLog log, ToLongFunction<String> computeKey, int threadCount) {
     this.log = log;
@@ -56,7 +66,8 @@ public final class RecordIndex {
       for (int row = (int) Math.min(rowGroup.keys().length, endRow - firstRow) - 1;
           row >= 0;
           row--) {
-        if (laterKeys.add(rowGroup.keys()[row]) && !rowGroup.withdrawals().get(row)) {
+        if (laterKeys.add(rowGroup.keys()[row] + getSpelling(rowGroup, row))
+            && !rowGroup.withdrawals().get(row)) {
           liveRows.set((int) firstRow + row);
         }
       }
@@ -117,11 +128,30 @@ public final class RecordIndex {
 
   private IndexedRowGroup indexRowGroup(RowGroupReference reference) {
     RowGroup rowGroup = log.readRowGroup(reference);
+    String[] recordIds = rowGroup.readTexts(Header.RECORD_ID);
     return new IndexedRowGroup(
         reference,
-        Arrays.stream(rowGroup.readTexts(Header.RECORD_ID)).mapToLong(computeKey).toArray(),
+        Arrays.stream(recordIds).mapToLong(computeKey).toArray(),
         readFlags(rowGroup, RowGroup.DELETED),
-        readFlags(rowGroup, RowGroup.AGE_CORRECTION));
+        readFlags(rowGroup, RowGroup.AGE_CORRECTION),
+        findSpellings(recordIds));
+  }
+
+  private static BitSet findSpellings(String[] recordIds) {
+    var spellings = new BitSet();
+    for (int row = 0; row < recordIds.length; row++) {
+      String recordId = recordIds[row];
+      if (NumericText.normalizeHexadecimalId(recordId).isPresent()) {
+        spellings.set(2 * row, !Ascii.toLowerCase(recordId).equals(recordId));
+        spellings.set(2 * row + 1, recordId.startsWith("{"));
+      }
+    }
+    return spellings;
+  }
+
+  private static int getSpelling(IndexedRowGroup rowGroup, int row) {
+    return (rowGroup.spellings().get(2 * row) ? 1 : 0)
+        + (rowGroup.spellings().get(2 * row + 1) ? 2 : 0);
   }
 
   private static BitSet readFlags(RowGroup rowGroup, String column) {

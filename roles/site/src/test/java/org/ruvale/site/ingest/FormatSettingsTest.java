@@ -295,9 +295,12 @@ class FormatSettingsTest {
   /** From pyarrow's flavor "spark": 00:30 on 1 January without a zone, and on 3 January in UTC. */
   @Test
   void int96TimestampsAreLocalIfTheArrowSchemaHasNoTimeZone() throws Exception {
-    site.ingestFile(
-        readResource("int96-with-arrow-schema.parquet"),
-        new InputFormat(Map.of(), List.of(), null, "UTF-8", null, "America/New_York"));
+    var format = new InputFormat(Map.of(), List.of(), null, "UTF-8", null, "America/New_York");
+    assertThat(
+            site.ingestFile(readResource("int96-with-arrow-schema.parquet"), format)
+                .quality()
+                .notes())
+        .anyMatch(note -> note.contains("time_zone does not apply") && note.contains("start_date"));
 
     assertThat(site.readValues("start_date")).containsExactly(NEW_YEAR);
     assertThat(site.readValues("end_date")).containsExactly(NEW_YEAR + 1);

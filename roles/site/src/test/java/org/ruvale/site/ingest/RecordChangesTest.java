@@ -168,6 +168,25 @@ class RecordChangesTest {
     assertThat(readCosts()).isEqualTo(Map.of(stored, WITHDRAWN, exported, 3));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "9E107D9D372BB6826BD81D3542A419D6, 9e107d9d372bb6826bd81d3542a419d6",
+    "9e107d9d372bb6826bd81d3542a419d6, 9E107D9D372BB6826BD81D3542A419D6"
+  })
+  void respelledRecordIsLiveAndGuardedAgainstItsWithdrawnId(String oldId, String newId)
+      throws Exception {
+    String header = "record_id,deleted,patient_id\n";
+    site.ingestText(header + oldId + ",,007");
+    site.ingestText(header + oldId + ",true,\n" + newId + ",,007");
+
+    assertThat(site.index.findLiveRows(3).stream().mapToObj(site.readRecordIds()::get))
+        .containsExactly(newId);
+    assertThatThrownBy(() -> site.ingestText(header + oldId + ",,008"))
+        .hasMessageContaining("letter case");
+    assertThat(site.ingestText(header + oldId + ",true,").quality().notes())
+        .anyMatch(note -> note.contains("stays live"));
+  }
+
   @Test
   void otherIdsThatDifferInCaseAreDifferentRecords() throws Exception {
     site.ingestText("record_id\n0015000000Gv7qJ\nab12");
