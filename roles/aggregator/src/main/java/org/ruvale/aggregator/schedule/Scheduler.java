@@ -41,6 +41,9 @@ public final class Scheduler {
   /** They hold 36% of a heap of this size. A smaller heap runs fewer of them. */
   private static final double MIN_HEAP_BYTES_PER_WINDOW = HEAP_BYTES_PER_WINDOW / 2;
 
+  /** On a small heap, a batch counts as full from this many times fewer bytes. */
+  private static final double MAX_SIZE_FACTOR = 4;
+
   private final Supplier<LinkDelays> linkDelays;
   private final FairQueue queue;
   private final PrioritySemaphore memorySemaphore;
@@ -153,8 +156,11 @@ public final class Scheduler {
    */
   static long computeBatchWeight(long sentBytes, long heapBytes) {
     double heapFactor = Math.max(1, MIN_HEAP_BYTES_PER_WINDOW / (double) heapBytes);
+    // A batch that sends a part of a full one's bytes can hold a whole pass of a large table too.
+    double sizeFactor = Math.min(MAX_SIZE_FACTOR, heapFactor * heapFactor);
     return Math.max(
-        MIN_BATCH_BYTES, (long) (heapFactor * (double) Math.min(sentBytes, FULL_BATCH_BYTES)));
+        MIN_BATCH_BYTES,
+        (long) (heapFactor * Math.min(sizeFactor * (double) sentBytes, (double) FULL_BATCH_BYTES)));
   }
 
   private PrioritySemaphore.Permit awaitBackgroundBatch(

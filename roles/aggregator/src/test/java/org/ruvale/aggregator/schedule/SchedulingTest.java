@@ -182,6 +182,17 @@ class SchedulingTest {
         .isEqualTo(48);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1024, 4, 3", "1024, 8, 3", "2048, 8, 7", "4096, 8, 24"})
+  void smallHeapCountsAShardsSmallerBatchesAsFull(
+      long heapMebibytes, long sentMebibytes, int expectedBatchCount) {
+    assertThat(
+            12
+                * (16 << 20)
+                / Scheduler.computeBatchWeight(sentMebibytes << 20, heapMebibytes << 20))
+        .isEqualTo(expectedBatchCount);
+  }
+
   @Test
   void limitsFollowTheLeastHeapOfTheTriple() {
     var scheduler = new Scheduler(AggregatorSettings.DEFAULT, Ticker.systemTicker(), null);
