@@ -24,3 +24,6 @@ with 20,000 persons at epsilon 1. The threshold was chosen on them.
 **Tests.** `ConfoundingTest.newtonFitIsAdjustedForANumberOrNull`. `CoverageTest.intervalAllowsForClampingOfACovariateWithANullCoefficient` had a hidden number, and now has two collinear ones.
 
 **Cost.** The fits in the first rows that are now null, and those in which a hidden number confounds nothing. With ten covariates on 5,000 persons, 37, 45 and 29% of the logistic, Poisson and Cox coefficients are released, instead of 40, 49 and 37%; on 50,000, as many as before.
+
+**Completion.** The independent test of this fix used two numbers with a correlation of 0.98, whose difference was the confounder; all intervals missed. A number that is unstable and has a variance inflation
+factor over 2 now withholds the fit too, unless the collinearity is exact and there is no noise (`newtonFitIsAdjustedForTwoCorrelatedNumbersOrNull`). A fit with two such numbers loses its other coefficients.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.query.TestQueries.compileMeasure;
 import static org.ruvale.query.TestQueries.formatWinsorized;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -94,6 +95,33 @@ class ConfoundingTest {
 
     assertThat(coverage).matches(Coverage::isNominal);
     assertThat(coverage.releasedCount()).isGreaterThan(RUN_COUNT * 3 / 4);
+  }
+
+  /** The two numbers have a correlation of 0.98, and their difference is the confounder. */
+  @ParameterizedTest
+  @ValueSource(strings = {"logistic", "Poisson", "Cox"})
+  void newtonFitIsAdjustedForTwoCorrelatedNumbersOrNull(String model) {
+    String numbers =
+        "x: %s, y: %s"
+            .formatted(formatWinsorized("cost", 90, 180), formatWinsorized("pressure", 90, 180));
+
+    Coverage coverage =
+        simulateFits(
+            formatMeasure(model, numbers),
+            1,
+            random -> {
+              boolean isExposed = random.nextDouble() < 0.4;
+              long pressure = Math.round(Math.clamp(random.nextGaussian(135, 18), 100, 170));
+              long change = Math.round(random.nextGaussian(isExposed ? 2.5 : -1.5, 3));
+              double rate = Math.exp(0.2 * change) / 10_000;
+              PlaintextRecord record =
+                  createRecord(isExposed, false, pressure + change, rate, random);
+              var values = new HashMap<>(record.values());
+              values.put("systolic_bp", pressure);
+              return new PlaintextRecord(values, record.codes());
+            });
+
+    assertThat(coverage).matches(Coverage::isNominal);
   }
 
   /** Over 16 groups need a table fit. Nearly all events have the highest value of the number. */

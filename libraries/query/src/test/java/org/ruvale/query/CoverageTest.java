@@ -347,10 +347,11 @@ class CoverageTest {
         compileMeasure(
             "{type: logistic_regression, outcome: event, covariates: {male: male,"
                 + " x: {value: age, min: 20, max: 89}, y: {value: age + 1, min: 21, max: 90}}}",
-            1);
+            EXACT_EPSILON);
 
     JsonNode cell =
-        new TestPopulation(query.plan()).releaseCell(query, _ -> 1, new SplittableRandom(1));
+        new TestPopulation(query.plan())
+            .releaseCell(query, person -> person < 2_000 ? 1 : 0, new SplittableRandom(1));
 
     assertThat(cell.at("/coefficients/2").isNull()).as("%s", cell).isTrue();
     assertThat(cell.at("/coefficients/3").isNull()).as("%s", cell).isTrue();

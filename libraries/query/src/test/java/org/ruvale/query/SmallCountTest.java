@@ -266,6 +266,17 @@ class SmallCountTest {
     }
   }
 
+  @ExpectedToFail(
+      value = "A few distant exceptions have a sum of squares that passes the threshold",
+      withExceptions = AssertionError.class)
+  @Test
+  void meanDoesNotCountAFewDistantExceptions() {
+    String query =
+        VARIABLES + "measure: {type: mean, value: 'COALESCE(bmi, 26)', min: 10, max: 80}";
+
+    assertThat(releaseResult(query, 4)).isEqualTo(releaseResult(query, 9));
+  }
+
   @Test
   void meanIsShownIfManyPersonsHaveAnotherValue() {
     String query =

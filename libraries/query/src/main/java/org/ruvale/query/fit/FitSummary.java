@@ -22,6 +22,12 @@ final class FitSummary {
   /** The same for a number's sum of squares, before any other coefficient is shown. */
   private static final double MIN_NUMBER_SIGNAL_TO_NOISE = 2.5;
 
+  /** From this variance inflation factor on, a number's instability is due to other columns. */
+  private static final double MIN_COLLINEAR_INFLATION = 2;
+
+  /** Only a negligible noise gives this factor, so it hides no variance. */
+  private static final double EXACT_COLLINEAR_INFLATION = 1e4;
+
   /** A longer last step, as a log ratio across the column's spread, has not converged. */
   private static final double MAX_LAST_STEP = 0.75;
 
@@ -412,16 +418,25 @@ final class FitSummary {
   }
 
   /**
-   * Returns whether {@code column} is a number whose variance the noise or the rounding hides. Its
-   * slope then stays near 0, and no sum bounds how much it confounds the other coefficients.
+   * Returns whether {@code column} is a number whose variance, alone or given the other columns,
+   * the noise or the rounding hides. Its slope then stays near 0, and no sum bounds how much it
+   * confounds the other coefficients.
    */
   private boolean isUnadjustedNumber(int column) {
     Column number = columns.get(column);
     boolean isTooCoarse =
         number.mayBeRounded() && spreads[column] / 2 * number.range() < MIN_DEVIATION_STEPS;
     double noiseDeviation = Math.sqrt(information.getNoiseVariance(column, column));
+    double inflation = inverse.getEntry(column, column) * information.getSumOfSquares(column);
+    RealVector direction = new ArrayRealVector(columns.size());
+    direction.setEntry(column, 1);
+    boolean isNearlyCollinear =
+        inflation > MIN_COLLINEAR_INFLATION
+            && inflation < EXACT_COLLINEAR_INFLATION
+            && !isStable(direction, 0);
     return number.isNumber()
         && (isTooCoarse
+            || isNearlyCollinear
             || information.computePooledSumOfSquares(column)
                 < MIN_NUMBER_SIGNAL_TO_NOISE * noiseDeviation);
   }

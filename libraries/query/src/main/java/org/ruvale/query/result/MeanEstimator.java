@@ -125,7 +125,7 @@ final class MeanEstimator {
     return !isConstant
         && Math.sqrt(sum.noiseVariance()) < released.thresholds().getMinCellSize()
         && Math.abs(sum.value()) < sum.threshold()
-        && !squares.provesMinimum();
+        && !released.isEstimable(squares.value(), squares.noiseVariance());
   }
 
   /** {@code factors} are those of the sums of 1, x and x^2. */
