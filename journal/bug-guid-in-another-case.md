@@ -12,10 +12,11 @@ A second rule rejects two spellings in one file, unless one is withdrawn. Other 
 
 Treating the spellings as one record was rejected. A site that has stored both must be able to withdraw one, and a repeated withdrawal would then remove the other.
 
-An independent test of this fix found two gaps. A file in a spelling that was withdrawn was accepted: its additions are now rejected, and its withdrawals get a note.
+An independent test of this fix found two gaps. A file in a spelling that was withdrawn was accepted: its additions and withdrawals are now rejected, unless the upload is a retry.
 And the statistics of live rows took the old id's withdrawal for the new id's, so a `patient_id` without its zeros passed: they now distinguish the spellings.
 
 **Test.** `respelledRecordIsLiveAndGuardedAgainstItsWithdrawnId`, `RecordChangesTest.refusesASecondSpellingOfAHexadecimalId`, `otherIdsThatDifferInCaseAreDifferentRecords`.
 
 **Cost.** The key orders a batch. A lost segment that release 0.2.0 wrote with such ids in upper case or braces needs its backup, since its file now gives other bytes.
+A cumulative list of withdrawals must omit a withdrawn spelling whose record is live.
 Records that are already stored twice stay so until the site withdraws one spelling.

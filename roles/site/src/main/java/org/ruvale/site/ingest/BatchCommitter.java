@@ -131,6 +131,7 @@ public final class BatchCommitter {
     }
     paddedIds.checkRows(batch.rows(), endRow);
     ChangeSet changes = findChanges(batch, endRow);
+    changes.checkRespelledWithdrawals();
     checkWithdrawalsHaveRecords(changes, endRow);
     return new BatchReceipt(null, BatchProgress.VALID, false, changes.summarizeBatch());
   }
@@ -153,6 +154,7 @@ public final class BatchCommitter {
       follower.checkBackupIsRecovered();
       paddedIds.checkRows(batch.rows(), endRow);
       ChangeSet changes = findChanges(batch, endRow);
+      changes.checkRespelledWithdrawals();
       BatchSummary summary = changes.summarizeBatch();
       // The peer checks before it stores a copy, but two empty replicas accept any log.
       if (changes.getRowCount() == 0 || endRow == 0) {

@@ -54,7 +54,7 @@ final class ChangeSet {
   /** The stored spelling of an id that the file has with or without a fraction of zeros. */
   private final Int2ObjectMap<String> storedIds;
 
-  private int respelledWithdrawalCount;
+  private final BatchStatistics withdrawalErrors = new BatchStatistics();
 
   private enum Effect {
     ADDED,
@@ -134,9 +134,11 @@ final class ChangeSet {
     boolean isRespelled =
         version == Version.WITHDRAWN && NumericText.normalizeHexadecimalId(recordId).isPresent();
     if (isRespelled && row.isWithdrawal()) {
-      // No error, since the retry of a duplicate's withdrawal looks the same.
       if (!rows.sharesKey(index) && otherIds.values().stream().anyMatch(Version::isLive)) {
-        respelledWithdrawalCount++;
+        String cause =
+            "this id is withdrawn, but its record stays live in another letter case or braces;"
+                + " withdraw that spelling, or remove the row";
+        withdrawalErrors.addError(new InputError(row.getLine(), batch.recordIdColumn(), cause));
       }
     } else if ((version == Version.ABSENT || isRespelled) && !rows.sharesKey(index)) {
       otherIds.forEach((otherId, other) -> {
@@ -177,6 +179,14 @@ final class ChangeSet {
         errors.addError(new InputError(row.getLine(), batch.recordIdColumn(), cause));
       }
     }
+  }
+
+  /**
+   * Rejects the repeated withdrawal of an id whose record is live in another spelling. Only a new
+   * upload is checked, since the retry of a duplicate's withdrawal has the same rows.
+   */
+  void checkRespelledWithdrawals() {
+    withdrawalErrors.checkErrors();
   }
 
   /** Returns the batches that store unchanged rows, and that {@code published} lacks. */
@@ -243,12 +253,6 @@ final class ChangeSet {
       notes.add(
           "withdrawals of a record_id that the site does not have: "
               + changes.unknownWithdrawals());
-    }
-    if (respelledWithdrawalCount > 0) {
-      notes.add(
-          ("withdrawals of a withdrawn record_id whose record stays live in another letter case or"
-                  + " braces: %d. To withdraw it, send that spelling")
-              .formatted(respelledWithdrawalCount));
     }
     return batch.quality().withNotes(notes);
   }

@@ -183,8 +183,8 @@ class RecordChangesTest {
         .containsExactly(newId);
     assertThatThrownBy(() -> site.ingestText(header + oldId + ",,008"))
         .hasMessageContaining("letter case");
-    assertThat(site.ingestText(header + oldId + ",true,").quality().notes())
-        .anyMatch(note -> note.contains("stays live"));
+    assertThatThrownBy(() -> site.ingestText(header + oldId + ",true,"))
+        .hasMessageContaining("stays live");
   }
 
   @Test

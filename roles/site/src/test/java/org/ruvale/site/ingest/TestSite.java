@@ -103,6 +103,7 @@ public final class TestSite {
       recordLimit.checkRows(upload.batch().rows(), log.getRowCount());
       paddedIds.checkRows(upload.batch().rows(), log.getRowCount());
       ChangeSet changes = findChanges(upload.batch());
+      changes.checkRespelledWithdrawals();
       if (changes.getRowCount() == 0) {
         return changes.summarizeBatch();
       }
