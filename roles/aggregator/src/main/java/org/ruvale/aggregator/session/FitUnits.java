@@ -8,9 +8,11 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.schedule.PrioritySemaphore;
 import org.ruvale.circuit.RedundantCircuit;
 import org.ruvale.circuit.tally.UnitPlanes;
+import org.ruvale.protocol.wire.AggregatorFailure.Kind;
 
 /**
  * The units of a shard's Newton fits. A cohort's size is secret until the debit, so no refusal can
@@ -37,6 +39,16 @@ record FitUnits(List<UnitPlanes> retained, List<List<PlannedChunk>> recomputedBa
         .counter("ruvale.aggregator.recomputed.batches")
         .increment(recomputed.cardinality());
     return new FitUnits(new ArrayList<>(), recomputed.stream().mapToObj(batches::get).toList());
+  }
+
+  /** Fails the attempt if {@code unitBytes} exceeds the heap. The message omits the secret size. */
+  static void checkSize(long unitBytes, long minHeapBytes) {
+    if (unitBytes > minHeapBytes) {
+      throw new SessionFailure(
+          Kind.SHARD_TOO_LARGE,
+          "The model's variables need more than %d MB on each available worker"
+              .formatted(minHeapBytes >> 20));
+    }
   }
 
   boolean isRecomputed(List<PlannedChunk> batch) {

@@ -190,12 +190,7 @@ final class Session {
             .mapToLong(
                 x -> redundantCircuit.countMinUnitBytes(x.getSlotCount(), x.liveWords().length))
             .sum();
-    if (unitBytes > channel.getMinHeapBytes()) {
-      throw new SessionFailure(
-          Kind.SHARD_TOO_LARGE,
-          "The model's variables need more than %d MB on each available worker"
-              .formatted(channel.getMinHeapBytes() >> 20));
-    }
+    FitUnits.checkSize(unitBytes, channel.getMinHeapBytes());
   }
 
   /** The caches do not count, so a query that passes before its debit also passes in a rerun. */
