@@ -1,4 +1,4 @@
-# A mean counted the exceptions from one usual value
+# A mean counts the exceptions from one usual value
 
 **Found by** the independent test of the estimates, on a cluster.
 
@@ -6,13 +6,8 @@
 
 **Cause.** The thresholds cover a usual value at `min` or `max` only.
 
-**Fix.** `MeanEstimator` withholds the estimates if the sums of the steps and of the squared steps from the nearest value both fail the noisy half of a threshold. As for
-[`xtx`](bug-moments-differ-by-small-count.md), a noise of 10 or more is exempt. So are two sums of 0, or no constant would have a mean; without noise, a null thus shows that there is an exception.
+**Open; an attempt was reverted.** The gateway withheld the mean if the sums of the steps and of the squared steps from the nearest value both failed the noisy half of a threshold. Its independent test found two faults.
+Ordinary means were null at epsilon 10: 3 of 3 runs each for 200 gestational ages and for 60 scores. And 3 exceptions that are 4 steps away passed, since their squares add up to 48, and the two sums gave their number.
+With two adjacent usual values, the mean and the standard deviation give the exceptions too. An exact threshold needs the count of each value in the circuit.
 
-**What is left.** A few exceptions that are far from the usual value give a large sum of squares, which passes. Its independent test showed that the two sums then give their number (`meanDoesNotCountAFewDistantExceptions`, expected to fail). With two adjacent usual values, the mean and the standard deviation
-give the exceptions; the interval shows that deviation too. A threshold there would withhold the mean of each count that is nearly always 0 or 1, so it was not built. `meanAndDeviationDoNotCountTheExceptionsFromTwoValues` is expected to fail.
-
-**Test.** `SmallCountTest.resultIsTheSameForFourAndForNineRarePersons`.
-
-**Cost.** With little noise, the mean of a nearly constant value is null. The same test found ordinary means of small cohorts null at epsilon 10, if they were within 10 / `count` of a step.
-The sum of squares now needs only 10 plus three standard deviations of its noise, which makes that rarer.
+**Tests.** `SmallCountTest.meanDoesNotCountTheExceptionsFromOneValue` and `meanAndDeviationDoNotCountTheExceptionsFromTwoValues` are expected to fail.

@@ -43,8 +43,6 @@ class SmallCountTest {
         "{type: mean, value: rare_visits, min: 0, max: 2}",
         "{type: mean, value: rare_visits, min: 0, max: 100}",
         "{type: mean, value: CASE WHEN rare THEN 900 WHEN male THEN 0 ELSE 10 END, min: 0, max: 10}",
-        "{type: mean, value: 'COALESCE(bmi, 25.1)', min: 10, max: 80}",
-        "{type: mean, value: 'COALESCE(bmi, 24.9)', min: 0, max: 100000}",
         "{type: mean, value: 1000000 - rare_visits, min: 0, max: 1000000}",
         "{type: mean, value: CASE WHEN rare THEN 100 ELSE 0 END, min: 0, max: 100}",
         "{type: mean, value: CASE WHEN rare THEN 100 WHEN male THEN 1 ELSE 0 END, min: 0, max: 100}",
@@ -267,12 +265,12 @@ class SmallCountTest {
   }
 
   @ExpectedToFail(
-      value = "A few distant exceptions have a sum of squares that passes the threshold",
+      value = "The exceptions from one usual value inside the bounds have no threshold",
       withExceptions = AssertionError.class)
   @Test
-  void meanDoesNotCountAFewDistantExceptions() {
+  void meanDoesNotCountTheExceptionsFromOneValue() {
     String query =
-        VARIABLES + "measure: {type: mean, value: 'COALESCE(bmi, 26)', min: 10, max: 80}";
+        VARIABLES + "measure: {type: mean, value: 'COALESCE(bmi, 25.1)', min: 10, max: 80}";
 
     assertThat(releaseResult(query, 4)).isEqualTo(releaseResult(query, 9));
   }

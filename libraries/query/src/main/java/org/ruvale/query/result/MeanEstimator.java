@@ -7,8 +7,6 @@ import static org.ruvale.query.result.Estimates.formatNumbers;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.hipparchus.distribution.continuous.TDistribution;
 import org.hipparchus.linear.LUDecomposition;
 import org.hipparchus.linear.MatrixUtils;
@@ -81,13 +79,6 @@ final class MeanEstimator {
     double min = value.offset() * value.getStepSize();
     double span = range * value.getStepSize();
     cell.put("count", Math.round(n));
-    if (countsFewExceptions(Math.round(mean * range) / range, released)) {
-      cell.putNull("mean").putNull("standard_deviation").putNull("confidence_interval");
-      cell.put(
-          "warning",
-          "mean is null, because nearly all values may be equal, and it would count the others");
-      return;
-    }
     cell.set("mean", formatNumber(min + span * mean));
     cell.set("standard_deviation", formatNumber(span * Math.sqrt(variance)));
     cell.set(
@@ -105,36 +96,6 @@ final class MeanEstimator {
       Estimates.appendNote(
           cell, "standard_deviation is null: the noise hides it; narrow min and max");
     }
-  }
-
-  /**
-   * Returns whether the sum of the steps from {@code usualValue}, which is relative to the range,
-   * could be a count of too few persons, other than 0. A noise of the minimum cell size hides such
-   * a sum. The aggregators' thresholds cover a value whose statistics are counts.
-   */
-  private boolean countsFewExceptions(double usualValue, Released released) {
-    if (!MeasureStatistics.listCountedValues(value).isEmpty()) {
-      return false;
-    }
-    Released.NoisyCount sum = combineMoments(released, -usualValue * range, range, 0);
-    double square = range * range;
-    Released.NoisyCount squares =
-        combineMoments(
-            released, usualValue * usualValue * square, -2 * usualValue * square, square);
-    boolean isConstant = Math.round(sum.value()) == 0 && Math.round(squares.value()) == 0;
-    return !isConstant
-        && Math.sqrt(sum.noiseVariance()) < released.thresholds().getMinCellSize()
-        && Math.abs(sum.value()) < sum.threshold()
-        && !released.isEstimable(squares.value(), squares.noiseVariance());
-  }
-
-  /** {@code factors} are those of the sums of 1, x and x^2. */
-  private Released.NoisyCount combineMoments(Released released, double... factors) {
-    double[] coefficients = moments.preMultiply(factors);
-    return released.combineStatistics(
-        IntStream.range(0, coefficients.length)
-            .boxed()
-            .collect(Collectors.toMap(index -> index, index -> coefficients[index])));
   }
 
   /**

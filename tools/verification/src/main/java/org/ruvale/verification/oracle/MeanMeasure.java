@@ -12,8 +12,6 @@ record MeanMeasure(Term value, String unclampedValue, double min, double max) im
   /** Up to this many values, a mean may threshold the persons with or without each of them. */
   private static final int MAX_COUNTED_VALUES = 8;
 
-  private static final double MAX_ROUNDED_STEP_COUNT = 1 << 20;
-
   MeanMeasure(JsonNode definition, ExpressionTranslator expressions) {
     this(
         Term.createNumeric("value", definition, expressions),
@@ -76,15 +74,6 @@ record MeanMeasure(Term value, String unclampedValue, double min, double max) im
             / Math.max(1, cell.node().path("count").asDouble((double) count));
     double varianceNoise = (3 * relativeNoise + 1e-13) * value.magnitude() * value.magnitude();
     cell.getField("count").expectCount(count, MAX_COUNTED_VALUES);
-    if (cell.node().path("warning").asString("").contains("nearly all values may be equal")) {
-      // Each exception adds at least a squared step to the sum of squares.
-      double maxStep = Math.max(1, 10 * (max - min) / MAX_ROUNDED_STEP_COUNT);
-      if (variance * (count - 1) > maxStep * maxStep * cell.noise().getCertainCount(1)
-          && !canNoiseHideVariance(cell.noise(), count, variance)) {
-        cell.reportMismatch("has a null mean, but a variance of " + variance);
-      }
-      return;
-    }
     double meanNoise = relativeNoise * value.magnitude();
     boolean isBiased = cell.node().has("clamped_mean");
     cell.getField(isBiased ? "clamped_mean" : "mean").expectEstimate(mean, meanNoise);
