@@ -73,6 +73,22 @@ class QueryCompilerTest {
   }
 
   @Test
+  void columnWithTwoDefinitionsRefusesOnlyTheQueriesThatNameIt() {
+    String query = "variables: {a: {aggregate: exists, where: %s IS NULL}}\ncohort: a\n" + COUNT;
+    for (String name : List.of("site", "start_date", "end_date", "principal_diagnosis")) {
+      var columns = new ArrayList<>(DataDictionary.DEFAULT.columns());
+      columns.add(DataDictionary.DEFAULT.findColumn("bmi").orElseThrow());
+      columns.add(DataDictionary.Column.ofCategory(name, List.of("breast", "lung")));
+      QueryCompiler compiler = TestQueries.createCompiler(new DataDictionary(columns), 10);
+
+      assertThat(compiler.compile(query.formatted("bmi")).canonicalText())
+          .isEqualTo(COMPILER.compile(query.formatted("bmi")).canonicalText());
+      assertThatThrownBy(() -> compiler.compile(query.formatted(name)))
+          .hasMessageContaining("two columns named " + name);
+    }
+  }
+
+  @Test
   void spellingAndEpochDoNotChangeTheIdentity() {
     CompiledQuery first =
         COMPILER.compile(

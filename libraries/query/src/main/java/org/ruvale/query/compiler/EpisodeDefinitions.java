@@ -80,8 +80,8 @@ final class EpisodeDefinitions {
         node.findField("where").isPresent() && node.findField("max_gap").isEmpty()
             ? 0
             : node.getField("max_gap").readInteger(0, MAX_WINDOW_DAYS);
-    SqlValue start = records.resolveName("start_date");
-    Expression end = records.resolveName("end_date").value();
+    SqlValue start = records.resolveImplicitName("start_date");
+    Expression end = records.resolveImplicitName("end_date").value();
     Expression filter = and(records.readWhere(node), start.present());
     names.add(name);
     definitions.add(

@@ -37,8 +37,8 @@ record IndexDefinition(
     } else if (node.findField("limit").isPresent()) {
       throw node.getField("limit").createError("limit applies to select: all only");
     }
-    SqlValue start = scope.resolveName("start_date");
-    SqlValue end = scope.resolveName("end_date");
+    SqlValue start = scope.resolveImplicitName("start_date");
+    SqlValue end = scope.resolveImplicitName("end_date");
     Expression where = and(and(scope.readWhere(node), start.present()), scope.getRowFilter());
     // The implied condition bounds dates and levels, and shares its column with the selection.
     Expression filter = and(where, episodes.findSiteCondition(where));

@@ -67,7 +67,7 @@ public final class QueryReader {
     var codeLists = new CodeLists(settings.dictionary(), root.findField("code_lists"));
     var records = new RecordScope(settings, codeLists);
     var episodes = new EpisodeDefinitions(records, root.findField("episodes"));
-    SqlValue startDate = records.resolveName("start_date");
+    SqlValue startDate = records.resolveImplicitName("start_date");
     Optional<IndexDefinition> index =
         root.findField("index").map(node -> IndexDefinition.read(node, episodes));
     List<String> sites = readSites();

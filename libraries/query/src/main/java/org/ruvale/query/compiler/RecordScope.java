@@ -84,7 +84,22 @@ final class RecordScope extends Scope {
 
   @Override
   SqlValue resolveName(String name) {
-    Column column = getColumn(name);
+    return bindColumn(name, getColumn(name));
+  }
+
+  /**
+   * Resolves a column that the compiler needs although the query does not name it. A dictionary of
+   * release 0.2.0 can declare {@code name} again, which must not refuse every query.
+   */
+  SqlValue resolveImplicitName(String name) {
+    return bindColumn(
+        name,
+        name.equals(ColumnEncoding.SITE.name())
+            ? ColumnEncoding.SITE
+            : ColumnEncoding.findColumn(settings.dictionary(), name).orElseThrow());
+  }
+
+  private SqlValue bindColumn(String name, Column column) {
     checkArgument(
         column.kind() != Kind.CODES, "%s holds codes; write has_code(%s, 'I50')", name, name);
     Expression value = bindInput(name, scope -> scope.createValueInput(column));
@@ -188,7 +203,10 @@ final class RecordScope extends Scope {
         name,
         name);
     List<String> names =
-        ColumnEncoding.listColumns(settings.dictionary()).stream().map(Column::name).toList();
+        ColumnEncoding.listColumns(settings.dictionary()).stream()
+            .distinct()
+            .map(Column::name)
+            .toList();
     checkArgument(
         names.indexOf(name) == names.lastIndexOf(name),
         "the network has two columns named %s, of which its dictionary declares one; no query can name them",

@@ -51,11 +51,11 @@ final class Variables {
       RecordScope records,
       List<String> sites) {
     this.recordScope = records;
-    this.site = records.resolveName("site");
+    this.site = records.resolveImplicitName("site");
     this.sites = sites;
     this.episodes = episodes;
     this.index = index;
-    this.startDate = records.resolveName("start_date");
+    this.startDate = records.resolveImplicitName("start_date");
   }
 
   PersonScope readScope(Optional<DocumentNode> definitions) {
@@ -111,14 +111,14 @@ final class Variables {
 
   boolean isDatePresence(Expression condition) {
     return condition.equals(startDate.present())
-        || condition.equals(recordScope.resolveName("end_date").present());
+        || condition.equals(recordScope.resolveImplicitName("end_date").present());
   }
 
   /** Returns whether {@code condition} depends on a record's start or end date. */
   boolean readsDate(Expression condition) {
     List<Expression> dates =
         Expression.listInputs(
-            List.of(startDate.value(), recordScope.resolveName("end_date").value()));
+            List.of(startDate.value(), recordScope.resolveImplicitName("end_date").value()));
     return isDatePresence(condition)
         || Expression.listInputs(List.of(condition)).stream().anyMatch(dates::contains);
   }
@@ -189,7 +189,7 @@ final class Variables {
     }
     Expression filter = and(and(scope.readWhere(node), value.present()), scope.getRowFilter());
     if (window.isPresent() || aggregate == Aggregate.FIRST || aggregate == Aggregate.LAST) {
-      filter = and(filter, scope.resolveName("start_date").present());
+      filter = and(filter, scope.resolveImplicitName("start_date").present());
     }
     return reduceRecords(
         aggregate,
