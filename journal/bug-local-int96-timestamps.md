@@ -8,7 +8,7 @@
 
 **Fix.** Such a column is local time. Without that schema, nothing in a file tells local times from UTC, so it stays UTC, and the manual names the setting for local times.
 
-**Test.** `FormatSettingsTest.int96TimestampsAreLocalIfTheArrowSchemaHasNoTimeZone`.
+**Test.** `FormatSettingsTest.int96TimestampsAreLocalIfTheArrowSchemaHasNoTimeZone`. The case without that schema, `localInt96TimestampsWithoutAnArrowSchemaKeepTheirDay`, is expected to fail.
 
 **Cost.** The libraries `arrow-format` and `flatbuffers-java`, 230 kB together. pyarrow reads the UTC instants of Spark without a zone, so a file that it has
 rewritten counts as local too, where release 0.2.0 applied `time_zone`. Nothing in the file differs, and the receipt has a note.

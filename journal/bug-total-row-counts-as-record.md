@@ -6,8 +6,8 @@
 
 **Cause.** Only six exact English labels were rejected.
 
-**Fix.** The German labels are rejected too, and each label with a remark in parentheses. A label in another language is a valid `record_id`, and still passes.
+**Fix.** The German labels are rejected too, and each label with a count or a remark in parentheses, and the row count that SQL clients print. A label in another language is a valid `record_id`, and still passes.
 
-**Test.** `FileFormatsTest.rejectsARowOfTotals`.
+**Test.** `FileFormatsTest.rejectsARowOfTotals`; `rejectsARowOfTotalsInAnotherLanguage` is expected to fail.
 
 **Cost.** None.

@@ -2,6 +2,7 @@ package org.ruvale.site;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.CharMatcher;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
@@ -52,12 +53,13 @@ public record SiteSecrets(
 
   /**
    * Returns the key by which a batch is sorted. It is independent of the record's token, which
-   * linkers see, and equal for all spellings of an integer or a GUID.
+   * linkers see, and equal for all spellings of an integer or a GUID, and with any NUL padding.
    */
   public long computeRecordKey(String recordId) {
+    String unpaddedId = CharMatcher.is('\0').trimTrailingFrom(recordId);
     String normalizedId =
-        NumericText.normalizeHexadecimalId(recordId)
-            .orElseGet(() -> NumericText.normalizeInteger(recordId));
+        NumericText.normalizeHexadecimalId(unpaddedId)
+            .orElseGet(() -> NumericText.normalizeInteger(unpaddedId));
     return recordKeys.hashBytes(normalizedId.getBytes(UTF_8)).asLong();
   }
 

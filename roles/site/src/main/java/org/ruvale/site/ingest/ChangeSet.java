@@ -149,15 +149,22 @@ final class ChangeSet {
                       recordId,
                       row.isWithdrawal() ? "withdraw" : "duplicate",
                       otherId,
-                      NumericText.normalizeHexadecimalId(recordId).isPresent()
-                          ? HEXADECIMAL_ID_REMEDY
-                          : "export the column as text, which keeps its zeros and separators, or send"
-                              + " different records in one file");
+                      describeRemedy(recordId, otherId));
           errors.addError(new InputError(row.getLine(), batch.recordIdColumn(), cause));
         }
       });
     }
     return version;
+  }
+
+  private static String describeRemedy(String recordId, String otherId) {
+    if (recordId.endsWith("\0") || otherId.endsWith("\0")) {
+      return "they differ in NUL padding; export the column with the same type and width as before";
+    }
+    return NumericText.normalizeHexadecimalId(recordId).isPresent()
+        ? HEXADECIMAL_ID_REMEDY
+        : "export the column as text, which keeps its zeros and separators, or send different"
+            + " records in one file";
   }
 
   /** Unlike {@code 7} and {@code 007}, two spellings of a GUID are never two records. */

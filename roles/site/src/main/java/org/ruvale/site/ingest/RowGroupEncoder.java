@@ -38,8 +38,9 @@ final class RowGroupEncoder {
   /** What English and German spreadsheets and report tools write before a row of totals. */
   private static final Pattern TOTAL_LABEL =
       Pattern.compile(
-          "(?i)((grand |sub[- ]?)?totals?|sum|(ins)?gesamt|(gesamt|zwischen|teil)?(summe|ergebnis))"
-              + ":?( ?\\(.*\\))?");
+          "(?i)((grand |sub[- ]?)?(totals?|sum)( result)?|(ins)?gesamt"
+              + "|(gesamt|zwischen|teil)?(summe|ergebnis))(:|: \\d+)?( ?\\(.*\\))?"
+              + "|\\(\\d+ rows?( affected)?\\)");
 
   private final RecordSchema schema;
   private final Header header;

@@ -30,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.site.input.InputError;
 import org.ruvale.site.input.InputFormat;
 import org.ruvale.site.input.InvalidBatchException;
@@ -169,6 +170,10 @@ class FileFormatsTest {
         "Total (2 rows)",
         "Sub-total",
         "Total(2)",
+        "Total Result",
+        "Grand Sum",
+        "Total: 2",
+        "(2 rows)",
         "Summe",
         "Insgesamt",
         "Gesamtergebnis"
@@ -180,6 +185,15 @@ class FileFormatsTest {
           assertThat(error.line()).isEqualTo(4);
           assertThat(error.cause()).contains("is a total");
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only English and German labels are known",
+      withExceptions = AssertionError.class)
+  void rejectsARowOfTotalsInAnotherLanguage() {
+    assertThatThrownBy(() -> site.ingestText("record_id,cost\nr1,3\nr2,4\nTotaal,7\n"))
+        .hasMessageContaining("is a total");
   }
 
   @Test

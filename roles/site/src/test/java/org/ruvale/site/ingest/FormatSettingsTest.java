@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.schema.DataDictionary.Column;
 import org.ruvale.query.schema.DataDictionary.Kind;
@@ -304,6 +305,32 @@ class FormatSettingsTest {
 
     assertThat(site.readValues("start_date")).containsExactly(NEW_YEAR);
     assertThat(site.readValues("end_date")).containsExactly(NEW_YEAR + 1);
+  }
+
+  /** From pyarrow without its schema: 00:30 on 1 January, in local time. */
+  @Test
+  @ExpectedToFail(
+      value = "nothing in the file distinguishes local times from UTC",
+      withExceptions = AssertionError.class)
+  void localInt96TimestampsWithoutAnArrowSchemaKeepTheirDay() throws Exception {
+    var format = new InputFormat(Map.of(), List.of(), null, "UTF-8", null, "America/New_York");
+    site.ingestFile(readResource("int96-without-arrow-schema.parquet"), format);
+
+    assertThat(site.readValues("start_date")).containsExactly(NEW_YEAR);
+  }
+
+  /** Norway had summer time in 1960, so this instant was midnight there. */
+  @Test
+  @ExpectedToFail(
+      value = "the JDK has Berlin's rules for Oslo before 1970",
+      withExceptions = AssertionError.class)
+  void birthDateAtLocalMidnightBefore1970KeepsItsDay() throws Exception {
+    var format = new InputFormat(Map.of(), List.of(), null, "UTF-8", null, "Europe/Oslo");
+    String csv =
+        "record_id,birth_date,start_date\nr1,1960-06-14T22:00:00Z,2020-06-14\nr2,1960-06-15,2020-06-14";
+    site.ingestFile(csv.getBytes(UTF_8), format);
+
+    assertThat(site.readValues("age")).containsExactly(59L, 59L);
   }
 
   /** After the structure "note", all columns but "cost" have decimals of 76 digits. */

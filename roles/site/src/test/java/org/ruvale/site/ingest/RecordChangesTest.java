@@ -188,6 +188,18 @@ class RecordChangesTest {
   }
 
   @Test
+  void refusesAnIdThatDiffersFromALiveOneInNulPadding() throws Exception {
+    String header = "record_id,deleted,cost\n";
+    site.ingestText(header + "r1,,1\nr2\0\0,,1");
+
+    for (String row : List.of("r1\0\0,,2", "r1\0,true,", "r2,,2", "r2\0,true,")) {
+      assertThatThrownBy(() -> site.ingestText(header + row)).hasMessageContaining("NUL padding");
+    }
+    site.ingestText(header + "r1,,3\nr2\0\0,,4");
+    assertThat(readCosts()).isEqualTo(Map.of("r1", 3, "r2\0\0", 4));
+  }
+
+  @Test
   void otherIdsThatDifferInCaseAreDifferentRecords() throws Exception {
     site.ingestText("record_id\n0015000000Gv7qJ\nab12");
 
