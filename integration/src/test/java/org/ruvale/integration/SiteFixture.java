@@ -78,6 +78,18 @@ abstract class SiteFixture {
     return researcher.runQuery(query).parseBody().at("/cells/0/count").asLong(0);
   }
 
+  /** Like {@link #countPersons}, but counts up to 4 matching records of each person. */
+  long countRecords(String condition) throws Exception {
+    String query =
+        """
+        index: {select: all, limit: 4, where: "%s"}
+        measure: {type: count}
+        epsilon: %d
+        """
+            .formatted(condition, 1_000_000 + queryCount++);
+    return researcher.runQuery(query).parseBody().at("/cells/0/count").asLong(0);
+  }
+
   NodeProcess getReplica(int index) {
     return cluster.local.getNode(
         cluster.local.getNetwork().getNodes(Role.SITE, SITE).get(index).name());

@@ -308,8 +308,10 @@ class SiteTest extends SiteFixture {
     ingestText(header + String.join("", rows.subList(260, 300)));
     cluster.admin.waitUntilPublished(TIMEOUT);
 
-    assertThat(countPersons("has_code(procedures, 'DB')")).isEqualTo(300);
-    assertThat(countPersons("has_code(procedures, 'DB') AND age IS NULL")).isEqualTo(48);
+    // The number of persons depends on the linkage key; see LinkageScenarioTest.
+    assertThat(countRecords("has_code(procedures, 'DB')")).isEqualTo(300);
+    assertThat(countRecords("has_code(procedures, 'DB') AND age IS NULL")).isEqualTo(48);
+    assertThat(countPersons("has_code(procedures, 'DB') AND age IS NOT NULL")).isEqualTo(252);
     assertThat(parseBody(postBatch(1, firstFile)).path("replayed").asBoolean()).isTrue();
   }
 

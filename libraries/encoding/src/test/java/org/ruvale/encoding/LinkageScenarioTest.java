@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.encoding.TestIdentities.LARGE_NETWORK;
 import static org.ruvale.encoding.TestIdentities.encodeLine;
 
+import com.google.crypto.tink.InsecureSecretKeyAccess;
+import com.google.crypto.tink.util.SecretBytes;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -338,6 +341,31 @@ class LinkageScenarioTest {
     assertThat(small.cluster(common)).containsExactly(0, 0);
     assertThat(large.cluster(common)).containsExactly(0, 1);
     assertThat(large.isCandidate(common[0], common[1])).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "under a few keys, unrelated names have similar encodings",
+      withExceptions = AssertionError.class)
+  void separatesStrangersWithOneBirthDateUnderEveryKey() {
+    EncodingSettings settings = LARGE_NETWORK.withNetworkRowCount(4800).withCoarseBlocks(true);
+    var linker = new ComponentLinker(LinkageModel.createDefault(new NetworkSize(2300, true)));
+    List<String> lines =
+        List.of("dvxvkgqm|pjkkaaxq|1931-07-02||||", "moinllkh|tcidwgxc|1931-07-02||||");
+    var random = new Random(1);
+    for (int keyIndex = 0; keyIndex < 1000; keyIndex++) {
+      byte[] keyBytes = new byte[32];
+      random.nextBytes(keyBytes);
+      var key = SecretBytes.copyFrom(keyBytes, InsecureSecretKeyAccess.get());
+      var encoder = new Encoder(key, "site", settings, NameCounts.EMPTY);
+      byte[][] encodings = new byte[2][];
+      Arrays.setAll(
+          encodings,
+          index ->
+              TestIdentities.encodeIdentity(
+                  encoder, TestIdentities.parseIdentity("r" + index, lines.get(index))));
+      assertThat(linker.cluster(encodings)).as("key %d", keyIndex).containsExactly(0, 1);
+    }
   }
 
   private static int[] clusterLines(EncodingSettings settings, String... lines) {
