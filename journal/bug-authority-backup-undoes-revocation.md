@@ -11,4 +11,4 @@
 **Test.** `NetworkAuthorityTest.authorityThatIsRestoredFromABackupUndoesNoRevocation` and `NetworkFileTest.refusesADescriptionThatDropsARevocation`.
 
 **Cost.** An edit of the description cannot undo a revocation. A node has nothing to compare at its start, so it accepts such a description if that was copied by hand.
-The description has only serial numbers, so the remedy includes the later files of `issued/`: without them, `network admit` certifies a revoked key again.
+The remedy includes the later files of `issued/`; see [the revoked key that was certified again](bug-restored-authority-certifies-revoked-key.md).

@@ -1,5 +1,6 @@
 package org.ruvale.cluster.provision;
 
+import com.google.common.hash.Hashing;
 import com.google.common.net.InetAddresses;
 import java.io.IOException;
 import java.io.StringReader;
@@ -49,6 +50,8 @@ public final class CertificateAuthority {
   private static final String KEY_FILE = "ca-key.pem";
   private static final Duration CA_VALIDITY = Duration.ofDays(3650);
   private static final Duration CLOCK_SKEW_ALLOWANCE = Duration.ofDays(1);
+  private static final int SERIAL_NUMBER_HASH_DIGITS = 20;
+  private static final int SERIAL_NUMBER_RANDOM_BITS = 72;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final X509Certificate certificate;
@@ -114,6 +117,22 @@ public final class CertificateAuthority {
     return CertificateKeys.formatPem(builder.build(CertificateKeys.createSigner(privateKey)));
   }
 
+  /**
+   * Returns the hexadecimal prefix of all serial numbers of {@code key}, by which a list of revoked
+   * serial numbers identifies the key. The leading 1 gives them a fixed length of 20 bytes, the
+   * limit of RFC 5280.
+   */
+  static String computeSerialNumberPrefix(PublicKey key) {
+    String hash = Hashing.sha256().hashBytes(key.getEncoded()).toString();
+    return "1" + hash.substring(0, SERIAL_NUMBER_HASH_DIGITS);
+  }
+
+  private static BigInteger generateSerialNumber(PublicKey key) {
+    return new BigInteger(computeSerialNumberPrefix(key), 16)
+        .shiftLeft(SERIAL_NUMBER_RANDOM_BITS)
+        .or(new BigInteger(SERIAL_NUMBER_RANDOM_BITS, RANDOM));
+  }
+
   private static void addUsage(X509v3CertificateBuilder builder, @Nullable String host)
       throws IOException {
     if (host == null) {
@@ -163,7 +182,7 @@ public final class CertificateAuthority {
       JcaX509ExtensionUtils extensions = new JcaX509ExtensionUtils();
       return new JcaX509v3CertificateBuilder(
               issuer,
-              new BigInteger(127, RANDOM),
+              generateSerialNumber(subjectKey),
               Date.from(now.minus(CLOCK_SKEW_ALLOWANCE)),
               Date.from(now.plus(validity)),
               subject,

@@ -64,7 +64,8 @@ public record NetworkAuthority(Path directory) {
       }
       checkAdministratorName(request);
       String certificate = authority.issueCertificate(request, validity);
-      if (revokedKeys.contains(PemFiles.parseCertificate(certificate).getPublicKey())) {
+      PublicKey key = PemFiles.parseCertificate(certificate).getPublicKey();
+      if (revokedKeys.contains(key) || hasRevokedSerialNumber(key, readNetwork())) {
         throw new ConfigException(
             ("the request of %s has the key of a revoked certificate or a removed node, so no member was admitted."
                     + " Delete that request from the file, or replace it with one for a new key")
@@ -224,6 +225,13 @@ public record NetworkAuthority(Path directory) {
             certificate -> network.isRevoked(certificate) || isOfRemovedNode(certificate, network))
         .map(X509Certificate::getPublicKey)
         .collect(Collectors.toSet());
+  }
+
+  /** Needs no file of {@code issued}, which a restored backup can lack. */
+  private static boolean hasRevokedSerialNumber(PublicKey key, NetworkConfig network) {
+    String prefix = CertificateAuthority.computeSerialNumberPrefix(key);
+    return network.revokedCertificates().stream()
+        .anyMatch(serialNumber -> serialNumber.startsWith(prefix));
   }
 
   private static boolean isOfRemovedNode(X509Certificate certificate, NetworkConfig network) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
@@ -12,10 +13,13 @@ import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import javax.net.ssl.X509TrustManager;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.cluster.ClusterOptions;
 import org.ruvale.protocol.config.ConfigFiles;
 import org.ruvale.protocol.config.NetworkConfig;
@@ -188,6 +192,49 @@ class NetworkAuthorityTest {
   }
 
   @Test
+  void backupFromBeforeAnAdmissionDoesNotCertifyTheRevokedKey() throws Exception {
+    Path requestFile = prepareAdministrator("portal", "ada");
+    admitRequests(requestFile);
+    authority.revokeKey(
+        PemFiles.readCertificate(authority.getIssuedDirectory().resolve("ada.pem")));
+    deleteIssuedCertificates("ada");
+
+    assertThatThrownBy(() -> admitRequests(requestFile))
+        .hasMessageContaining("ada has the key of a revoked certificate");
+
+    admitRequests(prepareAdministrator("log", "bob"));
+    assertThat(authority.getIssuedDirectory().resolve("bob.pem")).exists();
+  }
+
+  @ExpectedToFail(
+      value = "The random serial numbers of release 0.2.0 do not identify a key",
+      withExceptions = AssertionError.class)
+  @Test
+  void backupFromBeforeAnAdmissionByAnEarlierReleaseDoesNotCertifyTheRevokedKey() throws Exception {
+    Path requestFile = prepareAdministrator("portal", "ada");
+    admitRequests(requestFile);
+    X509Certificate issued =
+        PemFiles.readCertificate(authority.getIssuedDirectory().resolve("ada.pem"));
+    deleteIssuedCertificates("ada");
+    var signer =
+        CertificateKeys.createSigner(
+            PemFiles.readPrivateKey(authority.directory().resolve("ca-key.pem")));
+    var earlierCertificate =
+        new JcaX509v3CertificateBuilder(
+                issued.getIssuerX500Principal(),
+                new BigInteger(127, new Random(1)),
+                issued.getNotBefore(),
+                issued.getNotAfter(),
+                issued.getSubjectX500Principal(),
+                issued.getPublicKey())
+            .build(signer);
+    authority.revokeKey(PemFiles.parseCertificate(CertificateKeys.formatPem(earlierCertificate)));
+
+    assertThatThrownBy(() -> admitRequests(requestFile))
+        .hasMessageContaining("ada has the key of a revoked certificate");
+  }
+
+  @Test
   void administratorKeepsItsCertificateIfAnotherOrganizationRequestsItsName() throws Exception {
     admitRequests(
         new OrganizationDirectory(directory.resolve("portal"))
@@ -260,6 +307,20 @@ class NetworkAuthorityTest {
     }
     organizations.add(new OrganizationDirectory(directory.resolve(organization)));
     return organizations.getLast().prepareMembers(organization, nodes, null);
+  }
+
+  private Path prepareAdministrator(String organization, String name) throws IOException {
+    return new OrganizationDirectory(directory.resolve(organization))
+        .prepareMembers(organization, List.of(), name);
+  }
+
+  /** Leaves {@code issued} as in a backup from before the admission of {@code member}. */
+  private void deleteIssuedCertificates(String member) throws IOException {
+    try (var files = Files.newDirectoryStream(authority.getIssuedDirectory(), member + ".*")) {
+      for (Path file : files) {
+        Files.delete(file);
+      }
+    }
   }
 
   private void admitRequests(Path requestFile) throws IOException {
