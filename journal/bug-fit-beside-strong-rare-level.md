@@ -22,3 +22,16 @@ Five or more of the 12 intervals missed in 14 designs before, and still do in on
 **Test.** `ConfoundingTest.newtonFitCoversBesideARareLevelWithAStrongEffect`.
 
 **Cost.** Wider intervals beside a level with a ratio over 2, also if it confounds nothing.
+
+**Still open** beside several rare levels. In 120 random designs, 5 to 29% of 20,000 persons were exposed. Of those, 3 to 49% had one of six levels, or 3 to 19% a single one, as had 0.2% of the others.
+The levels had one log ratio from 0.8 to 4, and the model also had a winsorized number. Two of the designs were fixed instead, with 0.5% of the others. Each had 12 runs in one process at epsilon 1, with new persons.
+
+| model | levels | intervals that miss | designs with five or more misses, of 30 |
+|---|---|---|---|
+| Poisson | 1 | 10 of 321 | 0 |
+| Cox | 1 | 20 of 305 | 0 |
+| Poisson | 6 | 152 of 309 | 16 |
+| Cox | 6 | 89 of 264 | 10 |
+
+With one level, two Cox designs missed in 4 of 12 runs. The likely cause, by reading: the allowance counts a level only if its own score exceeds the noise, and adds the levels' errors in squares although they have one sign. No fix was tried.
+`ConfoundingTest.newtonPoissonFitCoversBesideSixRareLevels` (14 of 20 miss) and `newtonCoxFitCoversBesideSixRareLevels` (16 of 20) are expected to fail.

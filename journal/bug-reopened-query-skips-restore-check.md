@@ -11,3 +11,8 @@
 **Test.** `RestoreStateTest.paidQueryIsNotReopenedWhileASkippedReplicaMayHaveADenial`.
 
 **Cost.** Such a query waits for the replica, and its epoch can expire meanwhile.
+
+**Still open** for a query that is paid and open in the backup; found by reading, and shown only in control's state. A gateway adopts it without that check, and the workers apply control's policy, which lacks the denial.
+The site's other replica serves it if it lacks the denial too, and cached shares need no replica. The site had allowed the query at its debit, and the budget is not exceeded.
+But the HTTP API's reference says that such a query fails as `site_declined`, so this is a bug. No fix was tried.
+`RestoreStateTest.openPaidQueryIsNotAdoptedWhileASkippedReplicaMayHaveADenial` is expected to fail.

@@ -97,6 +97,46 @@ class ConfoundingTest {
     assertThat(coverage.releasedCount()).isGreaterThan(RUN_COUNT * 3 / 4);
   }
 
+  @ExpectedToFail(
+      value = "The fit is only partly adjusted for several rare levels with strong effects",
+      withExceptions = AssertionError.class)
+  @Test
+  void newtonPoissonFitCoversBesideSixRareLevels() {
+    assertCoverageBesideSixRareLevels("Poisson", 0.27, 1.9, 15_000);
+  }
+
+  @ExpectedToFail(
+      value = "The fit is only partly adjusted for several rare levels with strong effects",
+      withExceptions = AssertionError.class)
+  @Test
+  void newtonCoxFitCoversBesideSixRareLevels() {
+    assertCoverageBesideSixRareLevels("Cox", 0.43, 2.3, 6_000);
+  }
+
+  /** Six levels of {@code x}, each of about 1% of the persons, have the same {@code logRatio}. */
+  private static void assertCoverageBesideSixRareLevels(
+      String model, double exposedLevelShare, double logRatio, double meanEventDays) {
+    String covariates =
+        "x: {value: cost, bins: [0, 1, 2, 3, 4, 5, 6, 7]}, y: "
+            + formatWinsorized("pressure", 90, 180);
+
+    Coverage coverage =
+        simulateFits(
+            formatMeasure(model, covariates),
+            1,
+            random -> {
+              boolean isExposed = random.nextDouble() < 0.15;
+              boolean hasLevel = random.nextDouble() < (isExposed ? exposedLevelShare : 0.002);
+              long level = hasLevel ? random.nextLong(1, 7) : 0;
+              long pressure = Math.round(Math.clamp(random.nextGaussian(135, 20), 90, 180));
+              double rate =
+                  Math.exp((hasLevel ? logRatio : 0) + 0.01 * (pressure - 135)) / meanEventDays;
+              return addPressure(createRecord(isExposed, false, level, rate, random), pressure);
+            });
+
+    assertThat(coverage).matches(Coverage::isNominal);
+  }
+
   /** The two numbers have a correlation of 0.98, and their difference is the confounder. */
   @ParameterizedTest
   @ValueSource(strings = {"logistic", "Poisson", "Cox"})
@@ -114,11 +154,8 @@ class ConfoundingTest {
               long pressure = Math.round(Math.clamp(random.nextGaussian(135, 18), 100, 170));
               long change = Math.round(random.nextGaussian(isExposed ? 2.5 : -1.5, 3));
               double rate = Math.exp(0.2 * change) / 10_000;
-              PlaintextRecord record =
-                  createRecord(isExposed, false, pressure + change, rate, random);
-              var values = new HashMap<>(record.values());
-              values.put("systolic_bp", pressure);
-              return new PlaintextRecord(values, record.codes());
+              return addPressure(
+                  createRecord(isExposed, false, pressure + change, rate, random), pressure);
             });
 
     assertThat(coverage).matches(Coverage::isNominal);
@@ -171,6 +208,12 @@ class ConfoundingTest {
             "cost",
             cost),
         Map.of("diagnoses", List.of(isExposed ? "D1" : "Z1", isComorbid ? "D2" : "Z2")));
+  }
+
+  private static PlaintextRecord addPressure(PlaintextRecord record, long pressure) {
+    var values = new HashMap<>(record.values());
+    values.put("systolic_bp", pressure);
+    return new PlaintextRecord(values, record.codes());
   }
 
   /** Returns the coverage of the last coefficient in the first group. */

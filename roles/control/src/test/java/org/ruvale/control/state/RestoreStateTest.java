@@ -29,6 +29,7 @@ import org.ruvale.protocol.control.Restores;
 import org.ruvale.protocol.error.ErrorCode;
 import org.ruvale.protocol.wire.ControlAddToken;
 import org.ruvale.protocol.wire.ControlAdmitQuery;
+import org.ruvale.protocol.wire.ControlAdoptQuery;
 import org.ruvale.protocol.wire.ControlAdvanceRestore;
 import org.ruvale.protocol.wire.ControlAttempt;
 import org.ruvale.protocol.wire.ControlBudget;
@@ -441,6 +442,31 @@ class RestoreStateTest {
         "south-1", createRequest().setReportRestore(ControlRestoreReport.getDefaultInstance()));
     assertThat(admitQuery(query).getState()).isEqualTo(CONTROL_QUERY_DEBITED);
     assertThat(getProject().getSpent()).isEqualTo(spent);
+  }
+
+  @ExpectedToFail(
+      value =
+          "Adoption does not check whether a restore has skipped a replica of the query's sites",
+      withExceptions = AssertionError.class)
+  @Test
+  void openPaidQueryIsNotAdoptedWhileASkippedReplicaMayHaveADenial() {
+    driver.commitBatch("south", 0, "in-backup");
+    driver.publishNextEpoch();
+    ControlQuery admitted = admitQuery(createQuery("paid").addSites("south"));
+    var attempt =
+        ControlAttempt.newBuilder().setQueryId(admitted.getId()).setAttempt(admitted.getAttempt());
+    driver.executeRequest(createRequest().setDebitQuery(attempt));
+    advancePhase(Phase.COLLECTING, false);
+    var advance =
+        ControlAdvanceRestore.newBuilder()
+            .setPhase(Phase.PUBLISHING)
+            .addSkippedNodes("south-1")
+            .putSitesByMissingReplica("south-1", "south");
+    driver.executeRequest(createRequest().setAdvanceRestore(advance));
+    advancePhase(Phase.FINISHED, false);
+    var adopt = createRequest().setAdoptQuery(ControlAdoptQuery.newBuilder().setAttempt(attempt));
+
+    assertRefused(ErrorCode.SITE_UNAVAILABLE, () -> driver.executeRequest("gateway-2", adopt));
   }
 
   @ExpectedToFail(
