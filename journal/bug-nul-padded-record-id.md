@@ -6,7 +6,8 @@
 
 **Fix.** The record key ignores the padding, so the rule for lost zeros rejects a row whose id is live with another padding. Removing the padding from the ids
 was rejected: a site that has always sent it would then duplicate each record that it corrects.
+An independent test of the fix showed that an id whose own spelling is withdrawn needs the same guard as a GUID.
 
-**Test.** `RecordChangesTest.refusesAnIdThatDiffersFromALiveOneInNulPadding`.
+**Test.** `RecordChangesTest.refusesAnIdThatDiffersFromALiveOneInNulPadding`, `recordWithChangedPaddingIsGuardedAgainstItsWithdrawnId`.
 
 **Cost.** As for [GUIDs](bug-guid-in-another-case.md), a lost segment that release 0.2.0 wrote with padded ids needs its backup.

@@ -15,4 +15,4 @@ The failed cluster's key was not kept. In process, the test's 300 identities gav
 **Status.** Open. It is an error of the probabilistic model, which was not tuned. Encoding the rows again whenever a date becomes a default would remove this case, but not that of real birth dates.
 
 **Tests.** `LinkageScenarioTest.separatesStrangersWithOneBirthDateUnderEveryKey` shows it with seeded keys, and is expected to fail. The cluster test has the same files. It now counts
-records exactly, which also detects a corrected row that is live twice, and counts persons among the 252 with other dates.
+records exactly, which also detects a corrected row that is live twice, counts persons exactly among the 252 with other dates, and allows 4 false links in all.

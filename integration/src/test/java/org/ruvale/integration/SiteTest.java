@@ -309,6 +309,7 @@ class SiteTest extends SiteFixture {
     cluster.admin.waitUntilPublished(TIMEOUT);
 
     // The number of persons depends on the linkage key; see LinkageScenarioTest.
+    assertThat(countPersons("has_code(procedures, 'DB')")).isBetween(296L, 300L);
     assertThat(countRecords("has_code(procedures, 'DB')")).isEqualTo(300);
     assertThat(countRecords("has_code(procedures, 'DB') AND age IS NULL")).isEqualTo(48);
     assertThat(countPersons("has_code(procedures, 'DB') AND age IS NOT NULL")).isEqualTo(252);

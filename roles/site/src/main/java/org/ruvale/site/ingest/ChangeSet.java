@@ -132,11 +132,14 @@ final class ChangeSet {
       }
     }
     boolean isRespelled =
-        version == Version.WITHDRAWN && NumericText.normalizeHexadecimalId(recordId).isPresent();
+        version == Version.WITHDRAWN
+            && (NumericText.normalizeHexadecimalId(recordId).isPresent()
+                || isPadded(recordId)
+                || otherIds.keySet().stream().anyMatch(ChangeSet::isPadded));
     if (isRespelled && row.isWithdrawal()) {
       if (!rows.sharesKey(index) && otherIds.values().stream().anyMatch(Version::isLive)) {
         String cause =
-            "this id is withdrawn, but its record stays live in another letter case or braces;"
+            "this id is withdrawn, but its record stays live with other letter case, braces or padding;"
                 + " withdraw that spelling, or remove the row";
         withdrawalErrors.addError(new InputError(row.getLine(), batch.recordIdColumn(), cause));
       }
@@ -157,8 +160,12 @@ final class ChangeSet {
     return version;
   }
 
+  private static boolean isPadded(String recordId) {
+    return recordId.endsWith("\0");
+  }
+
   private static String describeRemedy(String recordId, String otherId) {
-    if (recordId.endsWith("\0") || otherId.endsWith("\0")) {
+    if (isPadded(recordId) || isPadded(otherId)) {
       return "they differ in NUL padding; export the column with the same type and width as before";
     }
     return NumericText.normalizeHexadecimalId(recordId).isPresent()

@@ -300,7 +300,8 @@ final class RowGroupEncoder {
         recordId.length() <= MAX_RECORD_ID_CHARS,
         "expected at most %s characters",
         MAX_RECORD_ID_CHARS);
-    checkArgument(!TOTAL_LABEL.matcher(recordId).matches(), "the line is a total; delete it");
+    checkArgument(
+        !TOTAL_LABEL.matcher(recordId.trim()).matches(), "the line is a total; delete it");
     return NumericText.checkExact(recordId);
   }
 }

@@ -172,6 +172,7 @@ class FileFormatsTest {
         "Total(2)",
         "Total Result",
         "Grand Sum",
+        "Total\0\0",
         "Total: 2",
         "(2 rows)",
         "Summe",

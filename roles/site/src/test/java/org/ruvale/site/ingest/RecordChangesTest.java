@@ -200,6 +200,20 @@ class RecordChangesTest {
   }
 
   @Test
+  void recordWithChangedPaddingIsGuardedAgainstItsWithdrawnId() throws Exception {
+    String header = "record_id,deleted,cost\n";
+    site.ingestText(header + "r1,,1\nr2\0,,1");
+    site.ingestText(header + "r1,true,\nr1\0,,2\nr2\0,true,\nr2,,2");
+
+    for (String oldId : List.of("r1", "r2\0")) {
+      assertThatThrownBy(() -> site.ingestText(header + oldId + ",,3"))
+          .hasMessageContaining("NUL padding");
+      assertThatThrownBy(() -> site.ingestText(header + oldId + ",true,"))
+          .hasMessageContaining("stays live");
+    }
+  }
+
+  @Test
   void otherIdsThatDifferInCaseAreDifferentRecords() throws Exception {
     site.ingestText("record_id\n0015000000Gv7qJ\nab12");
 
