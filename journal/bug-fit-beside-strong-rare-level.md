@@ -23,7 +23,7 @@ Five or more of the 12 intervals missed in 14 designs before, and still do in on
 
 **Cost.** Wider intervals beside a level with a ratio over 2, also if it confounds nothing.
 
-**Still open** beside several rare levels. In 120 random designs, 5 to 29% of 20,000 persons were exposed. Of those, 3 to 49% had one of six levels, or 3 to 19% a single one, as had 0.2% of the others.
+**Several rare levels** escaped that allowance. In 120 random designs, 5 to 29% of 20,000 persons were exposed. Of those, 3 to 49% had one of six levels, or 3 to 19% a single one, as had 0.2% of the others.
 The levels had one log ratio from 0.8 to 4, and the model also had a winsorized number. Two of the designs were fixed instead, with 0.5% of the others. Each had 12 runs in one process at epsilon 1, with new persons.
 
 | model | levels | intervals that miss | designs with five or more misses, of 30 |
@@ -33,5 +33,19 @@ The levels had one log ratio from 0.8 to 4, and the model also had a winsorized 
 | Poisson | 6 | 152 of 309 | 16 |
 | Cox | 6 | 89 of 264 | 10 |
 
-With one level, two Cox designs missed in 4 of 12 runs. The likely cause, by reading: the allowance counts a level only if its own score exceeds the noise, and adds the levels' errors in squares although they have one sign. No fix was tried.
-`ConfoundingTest.newtonPoissonFitCoversBesideSixRareLevels` (14 of 20 miss) and `newtonCoxFitCoversBesideSixRareLevels` (16 of 20) are expected to fail.
+With one level, two Cox designs missed in 4 of 12 runs.
+
+Noise hides each level's own score, but the sum of a term's rare levels was up to 25 deviations from 0: the fit had not converged. `FitSummary.computeRareLevelsError` treats them as one level,
+and allows for twice its remaining step. The variants were compared on 24 designs of six levels with 6 runs each, in which 51 of 116 intervals had missed:
+
+| if the summed score is significant | intervals that miss |
+|---|---|
+| the allowance for one level | 46 of 116 |
+| the remaining step in full | 25 of 116 |
+| no coefficient | 9 of 30 |
+| twice the remaining step (chosen) | 11 of 116 |
+
+On 33 other designs, the misses fell from 50 to 10 of 150, and the intervals were 2.6 times as wide in the geometric mean. The estimates stay biased.
+`ConfoundingTest.newtonPoissonFitCoversBesideSixRareLevels` and `newtonCoxFitCoversBesideSixRareLevels` missed in 14 and 16 of 20 runs without it.
+
+**Still open** with few events, where noise hides the sum too. `newtonFitWithFewEventsCoversBesideSixRareLevels` is expected to fail.

@@ -20,6 +20,7 @@ with 20,000 persons at epsilon 1. The threshold was chosen on them.
 | 33 | 493 of 715 | 6 of 6 | 4 of 5 |
 
 **What is left.** In the last rows, noise sometimes passes the threshold. A higher one withholds more fits that cover. `rarelyReleasedFitsBesideAHiddenNumberCover` is expected to fail.
+So is `rarelyReleasedFitsBesideCorrelatedNumbersCover`: on a cluster, 3 of 76 fits beside two numbers with a correlation of 0.985 were released, and all three missed.
 
 **Tests.** `ConfoundingTest.newtonFitIsAdjustedForANumberOrNull`. `CoverageTest.intervalAllowsForClampingOfACovariateWithANullCoefficient` had a hidden number, and now has two collinear ones.
 

@@ -97,20 +97,22 @@ class ConfoundingTest {
     assertThat(coverage.releasedCount()).isGreaterThan(RUN_COUNT * 3 / 4);
   }
 
-  @ExpectedToFail(
-      value = "The fit is only partly adjusted for several rare levels with strong effects",
-      withExceptions = AssertionError.class)
   @Test
   void newtonPoissonFitCoversBesideSixRareLevels() {
     assertCoverageBesideSixRareLevels("Poisson", 0.27, 1.9, 15_000);
   }
 
-  @ExpectedToFail(
-      value = "The fit is only partly adjusted for several rare levels with strong effects",
-      withExceptions = AssertionError.class)
   @Test
   void newtonCoxFitCoversBesideSixRareLevels() {
     assertCoverageBesideSixRareLevels("Cox", 0.43, 2.3, 6_000);
+  }
+
+  @ExpectedToFail(
+      value = "With few events, noise also hides the sum of the levels' scores",
+      withExceptions = AssertionError.class)
+  @Test
+  void newtonFitWithFewEventsCoversBesideSixRareLevels() {
+    assertCoverageBesideSixRareLevels("Poisson", 0.46, 1.6, 32_000);
   }
 
   /** Six levels of {@code x}, each of about 1% of the persons, have the same {@code logRatio}. */
@@ -146,19 +148,47 @@ class ConfoundingTest {
             .formatted(formatWinsorized("cost", 90, 180), formatWinsorized("pressure", 90, 180));
 
     Coverage coverage =
-        simulateFits(
-            formatMeasure(model, numbers),
-            1,
-            random -> {
-              boolean isExposed = random.nextDouble() < 0.4;
-              long pressure = Math.round(Math.clamp(random.nextGaussian(135, 18), 100, 170));
-              long change = Math.round(random.nextGaussian(isExposed ? 2.5 : -1.5, 3));
-              double rate = Math.exp(0.2 * change) / 10_000;
-              return addPressure(
-                  createRecord(isExposed, false, pressure + change, rate, random), pressure);
-            });
+        simulateFits(formatMeasure(model, numbers), 1, ConfoundingTest::createCorrelatedRecord);
 
     assertThat(coverage).matches(Coverage::isNominal);
+  }
+
+  @ExpectedToFail(
+      value = "Noise sometimes lowers the correlation of two numbers below its threshold",
+      withExceptions = AssertionError.class)
+  @Test
+  void rarelyReleasedFitsBesideCorrelatedNumbersCover() {
+    String covariates =
+        "x: %s, y: %s"
+            .formatted(formatWinsorized("cost", 85, 185), formatWinsorized("pressure", 85, 185));
+    CompiledQuery query = compileMeasure(formatMeasure("Poisson", covariates), 1);
+    var random = new SplittableRandom(1);
+    var population =
+        new TestPopulation(
+            query.plan(),
+            Stream.generate(() -> createCorrelatedRecord(random))
+                .limit(TestPopulation.SIZE)
+                .toList());
+
+    Coverage coverage =
+        Stream.generate(() -> population.releaseCell(query, _ -> 1, random))
+            .limit(300)
+            .map(cell ->
+                Coverage.checkInterval(
+                    cell.path("confidence_intervals").path(cell.get("terms").size() - 1), 0))
+            .reduce(Coverage.EMPTY, Coverage::addRuns);
+
+    assertThat(coverage.missCount())
+        .as("%s", coverage)
+        .isLessThanOrEqualTo(coverage.releasedCount() / 2);
+  }
+
+  private static PlaintextRecord createCorrelatedRecord(RandomGenerator random) {
+    boolean isExposed = random.nextDouble() < 0.4;
+    long pressure = Math.round(Math.clamp(random.nextGaussian(135, 18), 100, 170));
+    long change = Math.round(random.nextGaussian(isExposed ? 2.5 : -1.5, 3));
+    double rate = Math.exp(0.2 * change) / 10_000;
+    return addPressure(createRecord(isExposed, false, pressure + change, rate, random), pressure);
   }
 
   /** Over 16 groups need a table fit. Nearly all events have the highest value of the number. */

@@ -1,8 +1,13 @@
 package org.ruvale.query.fit;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.hipparchus.linear.ArrayRealVector;
 import org.hipparchus.linear.RealMatrix;
@@ -99,6 +104,12 @@ final class FitSummary {
   private static final double MIN_CONFOUNDING_LOG_RATIO = 0.7;
 
   private static final double CONFOUNDING_LOG_RATIO_RANGE = 1.3;
+
+  /** A level with less of the total weight is rare. */
+  private static final double MAX_RARE_LEVEL_SHARE = 0.1;
+
+  /** The last step of rare levels covers only about half of their distance to the optimum. */
+  private static final double RARE_LEVELS_STEP_FACTOR = 2;
 
   private final ModelFit fit;
   private final List<Column> columns;
@@ -210,6 +221,9 @@ final class FitSummary {
                     ? (computeInteractionError(column) + computeConfoundingError(column, slopes))
                         / square(width)
                     : 0);
+        if (method != FitSchedule.Method.MODEL_WEIGHTS) {
+          variance += computeRareLevelsError(column) / square(width);
+        }
         variance +=
             square(
                 baseline
@@ -382,6 +396,32 @@ final class FitSummary {
       }
     }
     return error / information.getSumOfSquares(column);
+  }
+
+  /**
+   * Returns the same for the other terms that have several rare levels. Noise hides each level's
+   * score and damps its steps, but the sum of their scores shows that they have not converged.
+   */
+  private double computeRareLevelsError(int column) {
+    RealVector centredScore = score.centreColumns(information);
+    Map<Integer, List<Integer>> rareLevelsByTerm =
+        IntStream.range(0, fit.design().getCovariateCount())
+            .filter(other -> columns.get(other).termIndex() != columns.get(column).termIndex())
+            .filter(other -> !columns.get(other).isNumber())
+            .filter(
+                other -> information.getMean(other) < MAX_RARE_LEVEL_SHARE || !levels.get(other))
+            .boxed()
+            .collect(groupingBy(other -> columns.get(other).termIndex(), TreeMap::new, toList()));
+    double error = 0;
+    for (List<Integer> rareLevels : rareLevelsByTerm.values()) {
+      double signal = square(rareLevels.stream().mapToDouble(centredScore::getEntry).sum());
+      double noise =
+          rareLevels.stream().mapToDouble(i -> score.contrasts().get(i).variance() / 4).sum();
+      if (rareLevels.size() > 1 && signal > square(MIN_SIGNAL_TO_NOISE) * noise) {
+        error += signal / rareLevels.stream().mapToDouble(information::getSumOfSquares).sum();
+      }
+    }
+    return square(RARE_LEVELS_STEP_FACTOR) * error / information.getSumOfSquares(column);
   }
 
   /** Returns a column's last step; for an interval, relative to the mean step of all intervals. */
