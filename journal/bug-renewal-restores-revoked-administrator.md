@@ -15,3 +15,5 @@ A new key in each renewal would not do: it would give the holder of the revoked 
 the removed key again; it now expects the refusal, and makes its other assertions with a new key.
 
 **Cost.** A removed node needs a new key to return. Revoking an administrator's replaced certificate also revokes the current one.
+
+The first reproduction of the readmitted node that shufflers ignored admits a removed node's old request again. That is now refused, so it needs a new key.

@@ -15,3 +15,5 @@ connections, and then close idle ones after 5 s. The monitoring server has a thr
 **Test.** `SiteTest.stalledRequestsWithoutATokenBlockNeitherTheApiNorMonitoring`.
 
 **Cost.** A limit of 4,096 connections for each server. Clients that keep that many active still need a firewall.
+
+The first reproduction starts only control and a site. It now also needs a shuffler, for which a [new site waits](bug-two-empty-replicas.md).
