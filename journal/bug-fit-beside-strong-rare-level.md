@@ -49,3 +49,7 @@ On 33 other designs, the misses fell from 50 to 10 of 150, and the intervals wer
 `ConfoundingTest.newtonPoissonFitCoversBesideSixRareLevels` and `newtonCoxFitCoversBesideSixRareLevels` missed in 14 and 16 of 20 runs without it.
 
 **Still open** with few events, where noise hides the sum too. `newtonFitWithFewEventsCoversBesideSixRareLevels` is expected to fail.
+
+**Also open** if the levels are separate Boolean covariates, since the allowance sums the scores of one term only. In an independent test on a cluster, 38 of 41 Poisson and Cox intervals missed R's value,
+against 3 of 42 for the same records as one term. Summing across terms was not tried. `newtonFitCoversBesideSixRareBooleans` is expected to fail.
+That test also measured a cost: beside ten balanced bins, the exposure's interval is about 3 times as wide.

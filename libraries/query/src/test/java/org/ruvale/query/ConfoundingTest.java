@@ -115,12 +115,31 @@ class ConfoundingTest {
     assertCoverageBesideSixRareLevels("Poisson", 0.46, 1.6, 32_000);
   }
 
+  @ExpectedToFail(
+      value = "The allowance for several rare levels sums the scores of one term only",
+      withExceptions = AssertionError.class)
+  @Test
+  void newtonFitCoversBesideSixRareBooleans() {
+    String booleans =
+        "x1: cost = 1, x2: cost = 2, x3: cost = 3, x4: cost = 4, x5: cost = 5, x6: cost = 6";
+
+    assertCoverageBesideSixRareLevels("Poisson", booleans, 0.27, 1.9, 15_000);
+  }
+
   /** Six levels of {@code x}, each of about 1% of the persons, have the same {@code logRatio}. */
   private static void assertCoverageBesideSixRareLevels(
       String model, double exposedLevelShare, double logRatio, double meanEventDays) {
-    String covariates =
-        "x: {value: cost, bins: [0, 1, 2, 3, 4, 5, 6, 7]}, y: "
-            + formatWinsorized("pressure", 90, 180);
+    String bins = "x: {value: cost, bins: [0, 1, 2, 3, 4, 5, 6, 7]}";
+    assertCoverageBesideSixRareLevels(model, bins, exposedLevelShare, logRatio, meanEventDays);
+  }
+
+  private static void assertCoverageBesideSixRareLevels(
+      String model,
+      String levelTerms,
+      double exposedLevelShare,
+      double logRatio,
+      double meanEventDays) {
+    String covariates = levelTerms + ", y: " + formatWinsorized("pressure", 90, 180);
 
     Coverage coverage =
         simulateFits(
