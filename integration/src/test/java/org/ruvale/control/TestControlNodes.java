@@ -1,7 +1,7 @@
 package org.ruvale.control;
 
 import java.time.InstantSource;
-import org.ruvale.protocol.node.NodeContext;
+import org.ruvale.node.NodeContext;
 
 /** Creates control members whose system clock a test sets. */
 public final class TestControlNodes {

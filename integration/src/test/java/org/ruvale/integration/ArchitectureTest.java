@@ -9,7 +9,7 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.ruvale.protocol.mix.TransportCipher;
+import org.ruvale.mix.TransportCipher;
 
 /** The trust boundaries, as rules on which code may use which. */
 class ArchitectureTest {
@@ -37,20 +37,20 @@ class ArchitectureTest {
         .belongToAnyOf(TransportCipher.class)
         .should()
         .onlyBeAccessed()
-        .byAnyPackage(listPackages("site", "linker", "protocol.mix", "verification"))
+        .byAnyPackage(listPackages("site", "linker", "mix", "verification"))
         .check(CLASSES);
   }
 
   @Test
   void onlySitesAndAggregatorsHandleShares() {
     checkUsers("mpc", "circuit", "site", "aggregator", "verification");
-    checkUsers("protocol.sharing", "site", "aggregator", "verification");
+    checkUsers("sharing", "site", "aggregator", "verification");
     checkUsers("circuit", "site", "aggregator", "verification");
   }
 
   @Test
   void onlyShufflersAndAggregatorsReadLayouts() {
-    checkUsers("protocol.layout", "shuffler", "aggregator", "verification");
+    checkUsers("layout", "shuffler", "aggregator", "verification");
   }
 
   @Test
@@ -60,7 +60,7 @@ class ArchitectureTest {
         .resideInAnyPackage(listPackages("linker", "linkage"))
         .should()
         .dependOnClassesThat()
-        .resideInAnyPackage(listPackages("query", "protocol.control"))
+        .resideInAnyPackage(listPackages("query", "controlclient"))
         .check(CLASSES);
   }
 
@@ -89,8 +89,24 @@ class ArchitectureTest {
         .resideInAnyPackage(listPackages("query", "mpc", "circuit", "linkage"))
         .should()
         .dependOnClassesThat()
+        .resideInAnyPackage("java.net..", "java.nio.channels..", "io.grpc..")
+        .orShould()
+        .dependOnClassesThat()
         .resideInAnyPackage(
-            "java.net..", "java.nio.channels..", "io.grpc..", "org.ruvale.protocol..")
+            listPackages(
+                "admission",
+                "config",
+                "controlclient",
+                "error",
+                "file",
+                "layout",
+                "mix",
+                "node",
+                "rpc",
+                "security",
+                "sharing",
+                "version",
+                "wire"))
         .check(CLASSES);
   }
 

@@ -17,16 +17,16 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.ruvale.protocol.control.Budget;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.control.ProjectClient;
-import org.ruvale.protocol.wire.ControlProject;
-import org.ruvale.protocol.wire.ControlQuery;
-import org.ruvale.protocol.wire.ControlRequest;
-import org.ruvale.protocol.wire.ControlResponse;
-import org.ruvale.protocol.wire.ControlServiceGrpc;
+import org.ruvale.controlclient.Budget;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.controlclient.ProjectClient;
 import org.ruvale.site.audit.AuditApi;
 import org.ruvale.site.audit.AuditLog;
+import org.ruvale.wire.ControlProject;
+import org.ruvale.wire.ControlQuery;
+import org.ruvale.wire.ControlRequest;
+import org.ruvale.wire.ControlResponse;
+import org.ruvale.wire.ControlServiceGrpc;
 
 class AuditMemoryTest {
   private static final int QUERY_COUNT = 1200;

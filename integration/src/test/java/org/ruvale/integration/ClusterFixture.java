@@ -19,9 +19,9 @@ import org.ruvale.cluster.provision.CertificateAuthority;
 import org.ruvale.cluster.provision.MembershipRequest;
 import org.ruvale.cluster.provision.NodeDirectory;
 import org.ruvale.cluster.provision.Profiles;
-import org.ruvale.protocol.config.ConfigFiles;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.security.OrganizationKeys;
+import org.ruvale.config.ConfigFiles;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.security.OrganizationKeys;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 

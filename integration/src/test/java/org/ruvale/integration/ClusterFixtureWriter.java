@@ -18,10 +18,10 @@ import org.ruvale.client.QueryOptions;
 import org.ruvale.client.QueryResponse;
 import org.ruvale.cluster.ClusterOptions;
 import org.ruvale.cluster.NodeProcess;
+import org.ruvale.config.ConfigFiles;
+import org.ruvale.config.Role;
 import org.ruvale.integration.ClusterFixture.Expectations;
 import org.ruvale.integration.ClusterFixture.ExpectedCount;
-import org.ruvale.protocol.config.ConfigFiles;
-import org.ruvale.protocol.config.Role;
 import org.ruvale.synthetic.Identifiers;
 
 /**

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.cluster.PortAllocator;
-import org.ruvale.protocol.config.NodeDescriptor;
+import org.ruvale.config.NodeDescriptor;
 import tools.jackson.databind.JsonNode;
 
 /** Uses a cluster through the {@code ruvale} command alone. */

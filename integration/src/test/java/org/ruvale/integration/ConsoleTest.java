@@ -25,7 +25,7 @@ import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogEntry;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.QueryOptions;
-import org.ruvale.protocol.security.PemFiles;
+import org.ruvale.security.PemFiles;
 import tools.jackson.databind.JsonNode;
 
 /** Drives the web console in a browser. Each test signs in to a new project. */

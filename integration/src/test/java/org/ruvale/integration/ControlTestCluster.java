@@ -11,10 +11,10 @@ import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.NodeState;
 import org.ruvale.cluster.provision.NodeDirectory;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.rpc.RpcChannels;
-import org.ruvale.protocol.security.TlsIdentity;
+import org.ruvale.config.Role;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.rpc.RpcChannels;
+import org.ruvale.security.TlsIdentity;
 
 /** A provisioned network of which only control runs. Tests act as the other nodes. */
 final class ControlTestCluster implements AutoCloseable {

@@ -22,16 +22,16 @@ import org.ruvale.client.QueryOptions;
 import org.ruvale.client.RefusalException;
 import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.layout.Layout;
-import org.ruvale.protocol.layout.LayoutReader;
-import org.ruvale.protocol.layout.SegmentFile;
-import org.ruvale.protocol.wire.LayoutManifest;
+import org.ruvale.config.Role;
+import org.ruvale.layout.Layout;
+import org.ruvale.layout.LayoutReader;
+import org.ruvale.layout.SegmentFile;
 import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.synthetic.Population;
 import org.ruvale.synthetic.PopulationWriter;
 import org.ruvale.verification.ClassHistogram;
 import org.ruvale.verification.evaluation.LinkReader.Snapshot;
+import org.ruvale.wire.LayoutManifest;
 import tools.jackson.databind.JsonNode;
 
 /** Epochs expire by age alone, and their files and cached memory go unless a query pins them. */

@@ -21,8 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.PortAllocator;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.config.NodeDescriptor;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.NodeDescriptor;
 import tools.jackson.databind.JsonNode;
 
 /** Follows docs/operators.md: each organization has its own directory and shares no secret. */

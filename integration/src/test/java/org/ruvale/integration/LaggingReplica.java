@@ -9,16 +9,16 @@ import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import java.nio.file.Path;
 import java.time.Clock;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.node.TestNodeContexts;
-import org.ruvale.protocol.security.Principal;
-import org.ruvale.protocol.wire.ControlServiceGrpc;
-import org.ruvale.protocol.wire.SiteShareRequest;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.node.NodeContext;
+import org.ruvale.node.TestNodeContexts;
+import org.ruvale.security.Principal;
 import org.ruvale.site.audit.AuditLog;
 import org.ruvale.site.audit.ShareAuthorizer;
+import org.ruvale.wire.ControlServiceGrpc;
+import org.ruvale.wire.SiteShareRequest;
 
 /** A site replica's authorizer that has read control's state once, and whose watch then fails. */
 final class LaggingReplica implements AutoCloseable {

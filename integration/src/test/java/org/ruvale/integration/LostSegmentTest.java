@@ -22,7 +22,7 @@ import org.ruvale.client.GatewayClient;
 import org.ruvale.client.QueryOptions;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.NodeState;
-import org.ruvale.protocol.config.Role;
+import org.ruvale.config.Role;
 import org.ruvale.site.SiteDirectory;
 import tools.jackson.databind.JsonNode;
 

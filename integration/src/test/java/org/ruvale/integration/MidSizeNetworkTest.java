@@ -5,8 +5,8 @@ import static org.ruvale.integration.TestCluster.SITES;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import org.ruvale.protocol.config.LinkageSettings;
-import org.ruvale.protocol.config.Role;
+import org.ruvale.config.LinkageSettings;
+import org.ruvale.config.Role;
 import org.ruvale.synthetic.Population;
 import org.ruvale.synthetic.PopulationWriter;
 import tools.jackson.databind.JsonNode;

@@ -19,7 +19,7 @@ import org.ruvale.client.Profile;
 import org.ruvale.client.RefusalException;
 import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
-import org.ruvale.protocol.config.Role;
+import org.ruvale.config.Role;
 import org.ruvale.synthetic.Population;
 import tools.jackson.databind.json.JsonMapper;
 

@@ -39,10 +39,10 @@ import org.ruvale.cluster.ClusterOptions;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.provision.NetworkEditor;
 import org.ruvale.cluster.provision.NodeDirectory;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.security.TlsIdentity;
-import org.ruvale.protocol.wire.AggregatorFailure.Kind;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.security.TlsIdentity;
+import org.ruvale.wire.AggregatorFailure.Kind;
 
 /** Two workers' party links, over real sockets in one process. */
 @Timeout(120)

@@ -28,9 +28,9 @@ import org.ruvale.client.Profile;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.provision.NetworkAuthority;
 import org.ruvale.cluster.provision.Profiles;
-import org.ruvale.protocol.config.ConfigFiles;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.security.PemFiles;
+import org.ruvale.config.ConfigFiles;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.security.PemFiles;
 import tools.jackson.databind.JsonNode;
 
 /**

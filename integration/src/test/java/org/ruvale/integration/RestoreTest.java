@@ -27,9 +27,9 @@ import org.ruvale.client.RefusalException;
 import org.ruvale.cluster.AdminClient;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.NodeState;
-import org.ruvale.protocol.config.ConfigFiles;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.control.StandbySites;
+import org.ruvale.config.ConfigFiles;
+import org.ruvale.config.Role;
+import org.ruvale.controlclient.StandbySites;
 import org.ruvale.site.SiteDirectory;
 import tools.jackson.databind.JsonNode;
 

@@ -19,7 +19,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.QueryOptions;
 import org.ruvale.cluster.NodeProcess;
-import org.ruvale.protocol.config.Role;
+import org.ruvale.config.Role;
 import tools.jackson.databind.JsonNode;
 
 /** A restore of control after changes of which no worker or gateway has a copy. */

@@ -11,20 +11,20 @@ import java.io.InputStream;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.rpc.RpcChannels;
-import org.ruvale.protocol.wire.AggregatorServiceGrpc;
-import org.ruvale.protocol.wire.LayoutServiceGrpc;
-import org.ruvale.protocol.wire.LinkerPeerServiceGrpc;
-import org.ruvale.protocol.wire.LinkerServiceGrpc;
-import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
-import org.ruvale.protocol.wire.SitePeerServiceGrpc;
-import org.ruvale.protocol.wire.SiteServiceGrpc;
-import org.ruvale.protocol.wire.StandbyChunkServiceGrpc;
-import org.ruvale.protocol.wire.StandbyStoreServiceGrpc;
-import org.ruvale.protocol.wire.StorageServiceGrpc;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
+import org.ruvale.rpc.RpcChannels;
+import org.ruvale.wire.AggregatorServiceGrpc;
+import org.ruvale.wire.LayoutServiceGrpc;
+import org.ruvale.wire.LinkerPeerServiceGrpc;
+import org.ruvale.wire.LinkerServiceGrpc;
+import org.ruvale.wire.ShufflerTaskServiceGrpc;
+import org.ruvale.wire.SitePeerServiceGrpc;
+import org.ruvale.wire.SiteServiceGrpc;
+import org.ruvale.wire.StandbyChunkServiceGrpc;
+import org.ruvale.wire.StandbyStoreServiceGrpc;
+import org.ruvale.wire.StorageServiceGrpc;
 
 /** Who may call each RPC of the nodes that hold data. {@link ControlClusterTest} covers control. */
 final class RpcRules {

@@ -20,7 +20,7 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.provision.NodeDirectory;
-import org.ruvale.protocol.security.PemFiles;
+import org.ruvale.security.PemFiles;
 
 /**
  * A mock gateway on loopback that refuses each request with the next code, and repeats the last.

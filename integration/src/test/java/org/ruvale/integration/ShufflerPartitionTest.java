@@ -22,17 +22,17 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.layout.LayoutReader;
-import org.ruvale.protocol.node.Failpoints;
-import org.ruvale.protocol.wire.LayoutManifest;
+import org.ruvale.config.Role;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.layout.LayoutReader;
+import org.ruvale.node.Failpoints;
 import org.ruvale.shuffler.epoch.LinkageRegisters;
 import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.synthetic.Population;
 import org.ruvale.synthetic.PopulationWriter;
 import org.ruvale.verification.NodeConnection;
 import org.ruvale.verification.evaluation.LinkReader;
+import org.ruvale.wire.LayoutManifest;
 
 /**
  * Four shufflers divide the files and the work, and the persons do not depend on their failures.

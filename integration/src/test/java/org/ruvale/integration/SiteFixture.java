@@ -19,7 +19,7 @@ import org.ruvale.client.GatewayClient;
 import org.ruvale.client.HttpsClients;
 import org.ruvale.client.IngestOptions;
 import org.ruvale.cluster.NodeProcess;
-import org.ruvale.protocol.config.Role;
+import org.ruvale.config.Role;
 
 /** A loaded cluster of two sites for each subclass, and the requests that their tests share. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)

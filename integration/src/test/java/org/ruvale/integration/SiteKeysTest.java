@@ -28,12 +28,12 @@ import org.ruvale.client.SiteClient;
 import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.NodeState;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.security.OrganizationKeys;
-import org.ruvale.protocol.wire.SiteKeyRing;
-import org.ruvale.protocol.wire.SiteKeyVersion;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
+import org.ruvale.security.OrganizationKeys;
 import org.ruvale.verification.NodeConnection;
+import org.ruvale.wire.SiteKeyRing;
+import org.ruvale.wire.SiteKeyVersion;
 import tools.jackson.databind.JsonNode;
 
 /** A site's ingest tokens and linkage keys, on real processes. */

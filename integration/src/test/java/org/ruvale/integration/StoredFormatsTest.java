@@ -19,10 +19,10 @@ import org.ruvale.client.QueryOptions;
 import org.ruvale.client.QueryResponse;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.NodeProcess;
+import org.ruvale.config.ConfigFiles;
+import org.ruvale.config.Role;
 import org.ruvale.integration.ClusterFixture.Expectations;
 import org.ruvale.integration.ClusterFixture.ExpectedCount;
-import org.ruvale.protocol.config.ConfigFiles;
-import org.ruvale.protocol.config.Role;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 

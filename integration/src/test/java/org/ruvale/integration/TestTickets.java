@@ -4,14 +4,14 @@ import com.google.crypto.tink.InsecureSecretKeyAccess;
 import com.google.protobuf.ByteString;
 import java.time.Instant;
 import java.util.List;
-import org.ruvale.protocol.admission.AdmittedPlans;
-import org.ruvale.protocol.control.AdmissionTickets;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.security.OrganizationKeys;
-import org.ruvale.protocol.wire.AdmissionTicket;
-import org.ruvale.protocol.wire.ControlQuery;
-import org.ruvale.protocol.wire.ControlUpdate;
+import org.ruvale.admission.AdmittedPlans;
+import org.ruvale.controlclient.AdmissionTickets;
+import org.ruvale.controlclient.NetworkState;
 import org.ruvale.query.CompiledQuery;
+import org.ruvale.security.OrganizationKeys;
+import org.ruvale.wire.AdmissionTicket;
+import org.ruvale.wire.ControlQuery;
+import org.ruvale.wire.ControlUpdate;
 
 /** Issues the tickets that control would, from the sites' own keys. */
 final class TestTickets {

@@ -12,7 +12,7 @@ import org.ruvale.client.GatewayClient;
 import org.ruvale.client.QueryOptions;
 import org.ruvale.client.QueryResponse;
 import org.ruvale.client.RefusalException;
-import org.ruvale.protocol.config.ConfigFiles;
+import org.ruvale.config.ConfigFiles;
 import org.ruvale.verification.evaluation.LinkReader;
 import tools.jackson.databind.JsonNode;
 

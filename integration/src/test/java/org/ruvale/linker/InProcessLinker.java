@@ -14,9 +14,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.ruvale.linker.search.LinkWorker;
 import org.ruvale.linker.shard.ShardStore;
-import org.ruvale.protocol.wire.NodeServiceGrpc;
-import org.ruvale.protocol.wire.NodeStatus;
-import org.ruvale.protocol.wire.NodeStatusRequest;
+import org.ruvale.wire.NodeServiceGrpc;
+import org.ruvale.wire.NodeStatus;
+import org.ruvale.wire.NodeStatusRequest;
 
 /** A linker's real services on an in-process gRPC server, with transport keys in the clear. */
 public final class InProcessLinker implements AutoCloseable {

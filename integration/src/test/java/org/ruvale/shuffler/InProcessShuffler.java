@@ -9,9 +9,6 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.ruvale.protocol.wire.NodeServiceGrpc;
-import org.ruvale.protocol.wire.NodeStatus;
-import org.ruvale.protocol.wire.NodeStatusRequest;
 import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.shuffler.layout.SegmentTasks;
 import org.ruvale.shuffler.ledger.LedgerTasks;
@@ -21,6 +18,9 @@ import org.ruvale.shuffler.runtime.HealthMonitor;
 import org.ruvale.shuffler.runtime.ShufflerPool;
 import org.ruvale.storage.FileStore;
 import org.ruvale.storage.ReplicatedStore;
+import org.ruvale.wire.NodeServiceGrpc;
+import org.ruvale.wire.NodeStatus;
+import org.ruvale.wire.NodeStatusRequest;
 
 /**
  * A shuffler's real files and tasks on an in-process gRPC server that is named by its directory.

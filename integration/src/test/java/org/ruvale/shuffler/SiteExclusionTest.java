@@ -16,19 +16,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.cluster.ClusterOptions;
 import org.ruvale.cluster.LocalCluster;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.wire.NodeServiceGrpc;
-import org.ruvale.protocol.wire.NodeStatus;
-import org.ruvale.protocol.wire.NodeStatusRequest;
-import org.ruvale.protocol.wire.SiteCiphertextRun;
-import org.ruvale.protocol.wire.SiteCollisionCounts;
-import org.ruvale.protocol.wire.SiteCollisionRequest;
-import org.ruvale.protocol.wire.SiteEncodingRequest;
-import org.ruvale.protocol.wire.SiteServiceGrpc;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.controlclient.NetworkState;
 import org.ruvale.shuffler.mix.SiteClient;
 import org.ruvale.shuffler.mix.SiteUnavailableException;
 import org.ruvale.shuffler.runtime.HealthMonitor;
+import org.ruvale.wire.NodeServiceGrpc;
+import org.ruvale.wire.NodeStatus;
+import org.ruvale.wire.NodeStatusRequest;
+import org.ruvale.wire.SiteCiphertextRun;
+import org.ruvale.wire.SiteCollisionCounts;
+import org.ruvale.wire.SiteCollisionRequest;
+import org.ruvale.wire.SiteEncodingRequest;
+import org.ruvale.wire.SiteServiceGrpc;
 
 class SiteExclusionTest {
   @Test

@@ -18,11 +18,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.ruvale.layout.LayoutReader;
 import org.ruvale.linker.InProcessLinker;
-import org.ruvale.protocol.layout.LayoutReader;
-import org.ruvale.protocol.wire.ControlEpoch;
-import org.ruvale.protocol.wire.ControlWatermark;
-import org.ruvale.protocol.wire.LayoutManifest;
 import org.ruvale.shuffler.epoch.EpochBuilder;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
 import org.ruvale.shuffler.epoch.LinkageStatus;
@@ -38,6 +35,9 @@ import org.ruvale.shuffler.linkers.Shards;
 import org.ruvale.shuffler.mix.Mixer;
 import org.ruvale.shuffler.mix.RowRange;
 import org.ruvale.shuffler.runtime.HealthMonitor;
+import org.ruvale.wire.ControlEpoch;
+import org.ruvale.wire.ControlWatermark;
+import org.ruvale.wire.LayoutManifest;
 
 /**
  * A shuffler's mixer, jobs and layout editor with real linkers and two more shufflers, in one

@@ -11,16 +11,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.ruvale.layout.RowIds;
 import org.ruvale.linker.InProcessLinker;
-import org.ruvale.protocol.layout.RowIds;
-import org.ruvale.protocol.mix.TransportCipher;
-import org.ruvale.protocol.wire.SiteCiphertextRun;
-import org.ruvale.protocol.wire.SiteCollisionCounts;
-import org.ruvale.protocol.wire.SiteCollisionRequest;
-import org.ruvale.protocol.wire.SiteEncodingRequest;
+import org.ruvale.mix.TransportCipher;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.mix.EncodingSource;
 import org.ruvale.shuffler.mix.RowRange;
+import org.ruvale.wire.SiteCiphertextRun;
+import org.ruvale.wire.SiteCollisionCounts;
+import org.ruvale.wire.SiteCollisionRequest;
+import org.ruvale.wire.SiteEncodingRequest;
 
 /** The rows of three sites, in memory. A record's site follows from its id. */
 final class TestSites implements EncodingSource {

@@ -41,17 +41,17 @@ import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.NodeState;
 import org.ruvale.cluster.provision.NodeDirectory;
+import org.ruvale.config.Role;
 import org.ruvale.control.state.ControlState;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.control.ControlException;
-import org.ruvale.protocol.control.Credentials;
-import org.ruvale.protocol.rpc.RpcChannels;
-import org.ruvale.protocol.security.TlsIdentity;
-import org.ruvale.protocol.wire.ControlEmpty;
-import org.ruvale.protocol.wire.ControlLogEntry;
-import org.ruvale.protocol.wire.ControlRequest;
-import org.ruvale.protocol.wire.ControlResponse;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.controlclient.ControlException;
+import org.ruvale.controlclient.Credentials;
+import org.ruvale.rpc.RpcChannels;
+import org.ruvale.security.TlsIdentity;
+import org.ruvale.wire.ControlEmpty;
+import org.ruvale.wire.ControlLogEntry;
+import org.ruvale.wire.ControlRequest;
+import org.ruvale.wire.ControlResponse;
 
 /**
  * Measures five control members with {@code -Druvale.resultCount=N} stored results: the ledger's

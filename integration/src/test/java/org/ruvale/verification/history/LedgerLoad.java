@@ -7,21 +7,21 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.ruvale.protocol.control.Credentials;
-import org.ruvale.protocol.wire.ControlAcquireLease;
-import org.ruvale.protocol.wire.ControlAddToken;
-import org.ruvale.protocol.wire.ControlAdmitQuery;
-import org.ruvale.protocol.wire.ControlAttempt;
-import org.ruvale.protocol.wire.ControlBatch;
-import org.ruvale.protocol.wire.ControlBudget;
-import org.ruvale.protocol.wire.ControlCredential;
-import org.ruvale.protocol.wire.ControlEpoch;
-import org.ruvale.protocol.wire.ControlPublishEpoch;
-import org.ruvale.protocol.wire.ControlQuery;
-import org.ruvale.protocol.wire.ControlRequest;
-import org.ruvale.protocol.wire.ControlResponse;
-import org.ruvale.protocol.wire.ControlSetBudget;
-import org.ruvale.protocol.wire.ControlStoreResult;
+import org.ruvale.controlclient.Credentials;
+import org.ruvale.wire.ControlAcquireLease;
+import org.ruvale.wire.ControlAddToken;
+import org.ruvale.wire.ControlAdmitQuery;
+import org.ruvale.wire.ControlAttempt;
+import org.ruvale.wire.ControlBatch;
+import org.ruvale.wire.ControlBudget;
+import org.ruvale.wire.ControlCredential;
+import org.ruvale.wire.ControlEpoch;
+import org.ruvale.wire.ControlPublishEpoch;
+import org.ruvale.wire.ControlQuery;
+import org.ruvale.wire.ControlRequest;
+import org.ruvale.wire.ControlResponse;
+import org.ruvale.wire.ControlSetBudget;
+import org.ruvale.wire.ControlStoreResult;
 
 /** The commands of released queries, with texts and results of the size of a small count's. */
 record LedgerLoad(Function<ControlRequest.Builder, ControlResponse> control) {

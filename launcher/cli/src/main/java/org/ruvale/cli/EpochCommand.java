@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
 import org.ruvale.cluster.AdminClient;
-import org.ruvale.protocol.control.EpochSchedule;
+import org.ruvale.controlclient.EpochSchedule;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 

@@ -15,7 +15,7 @@ import java.util.Objects;
 import java.util.ServiceLoader;
 import java.util.function.Supplier;
 import org.ruvale.client.RefusalException;
-import org.ruvale.protocol.Versions;
+import org.ruvale.version.Versions;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParseResult;

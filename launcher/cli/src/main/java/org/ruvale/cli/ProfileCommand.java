@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.cluster.provision.MembershipRequest;
 import org.ruvale.cluster.provision.NodeDirectory;
 import org.ruvale.cluster.provision.Profiles;
-import org.ruvale.protocol.config.NetworkConfig;
+import org.ruvale.config.NetworkConfig;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -2,10 +2,10 @@ package org.ruvale.cli;
 
 import java.util.Map;
 import org.ruvale.aggregator.AggregatorNode;
+import org.ruvale.config.ConfigException;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.Role;
 import org.ruvale.control.ControlSettings;
-import org.ruvale.protocol.config.ConfigException;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.config.Role;
 import org.ruvale.shuffler.epoch.ShufflerSettings;
 
 /** Validates the {@code settings} of a network description, whose types only the roles know. */

@@ -10,16 +10,16 @@ import java.util.Map;
 import org.ruvale.client.Profile;
 import org.ruvale.cluster.provision.NodeDirectory;
 import org.ruvale.cluster.provision.Profiles;
-import org.ruvale.protocol.config.ConfigException;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.control.Budget;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.control.EpochSchedule;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.control.ProjectClient;
-import org.ruvale.protocol.rpc.RpcChannels;
-import org.ruvale.protocol.security.TlsIdentity;
-import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.config.ConfigException;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.controlclient.Budget;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.controlclient.EpochSchedule;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.controlclient.ProjectClient;
+import org.ruvale.rpc.RpcChannels;
+import org.ruvale.security.TlsIdentity;
+import org.ruvale.wire.ControlWatermark;
 
 /**
  * A connection to the network with the administrator's certificate of a profile or local cluster.

@@ -17,13 +17,13 @@ import org.ruvale.cluster.provision.MembershipRequest;
 import org.ruvale.cluster.provision.NetworkEditor;
 import org.ruvale.cluster.provision.NodeDirectory;
 import org.ruvale.cluster.provision.Profiles;
-import org.ruvale.protocol.config.ConfigException;
-import org.ruvale.protocol.config.ConfigFiles;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.config.NetworkValidator;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.security.OrganizationKeys;
+import org.ruvale.config.ConfigException;
+import org.ruvale.config.ConfigFiles;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.NetworkValidator;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
+import org.ruvale.security.OrganizationKeys;
 import tools.jackson.databind.JsonNode;
 
 /** Provisions every organization of a local cluster in one directory. */

@@ -15,11 +15,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.cluster.provision.CertificateAuthority;
-import org.ruvale.protocol.config.ConfigFiles;
-import org.ruvale.protocol.config.LinkageSettings;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.config.PrivacyLimits;
-import org.ruvale.protocol.config.Role;
+import org.ruvale.config.ConfigFiles;
+import org.ruvale.config.LinkageSettings;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.PrivacyLimits;
+import org.ruvale.config.Role;
 import org.ruvale.query.schema.DataDictionary;
 import tools.jackson.databind.JsonNode;
 

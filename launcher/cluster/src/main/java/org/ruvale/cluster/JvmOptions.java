@@ -11,12 +11,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import org.ruvale.protocol.config.ConfigException;
-import org.ruvale.protocol.config.ConfigFiles;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.config.NodeConfig;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
+import org.ruvale.config.ConfigException;
+import org.ruvale.config.ConfigFiles;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.NodeConfig;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
 
 /** The JVM options of every node, in production as in local clusters, tests and benchmarks. */
 public final class JvmOptions {
@@ -80,7 +80,7 @@ public final class JvmOptions {
                 "java/util/concurrent/*.*", "java/util/stream/*.*", "java/lang/VirtualThread.*",
                 "org/ruvale/query/*.*", "org/ruvale/circuit/expression/*.*",
                 "org/ruvale/site/SiteService.*", "org/ruvale/site/audit/*.*",
-                "org/ruvale/site/share/ColumnShareSource$*.*", "org/ruvale/protocol/node/*.*",
+                "org/ruvale/site/share/ColumnShareSource$*.*", "org/ruvale/node/*.*",
                 "org/ruvale/site/share/ColumnShareSource.lambda*", "org/ruvale/mpc/circuit/Bit*.*",
                 "org/ruvale/mpc/circuit/Program*.*", "org/ruvale/mpc/circuit/PlaintextCircuit.*",
                 "java/lang/invoke/MethodType.*", "java/lang/ClassLoader.*",

@@ -14,10 +14,10 @@ import java.util.stream.Stream;
 import org.ruvale.client.Profile;
 import org.ruvale.cluster.provision.NodeDirectory;
 import org.ruvale.cluster.provision.Profiles;
-import org.ruvale.protocol.config.ConfigException;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
+import org.ruvale.config.ConfigException;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
 
 /**
  * A whole network in one directory, for demonstrations, tests and benchmarks. The directory holds

@@ -3,9 +3,9 @@ package org.ruvale.cluster;
 import com.google.common.collect.ImmutableMultiset;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
 
 /**
  * The resources of a machine or container, and the nodes that share them.

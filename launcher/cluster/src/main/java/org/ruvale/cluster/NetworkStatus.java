@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.wire.NodeServiceGrpc;
-import org.ruvale.protocol.wire.NodeStatus;
-import org.ruvale.protocol.wire.NodeStatusRequest;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
+import org.ruvale.wire.NodeServiceGrpc;
+import org.ruvale.wire.NodeStatus;
+import org.ruvale.wire.NodeStatusRequest;
 
 /** The readiness of every node, as an administrator sees it over the network. */
 public record NetworkStatus(List<Member> nodes) {

@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.ruvale.cluster.provision.NodeDirectory;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
 
 /** The operating system process of one node of a local cluster. */
 public final class NodeProcess {

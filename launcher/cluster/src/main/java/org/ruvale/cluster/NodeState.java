@@ -3,8 +3,8 @@ package org.ruvale.cluster;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
 import tools.jackson.databind.JsonNode;
 
 /**

@@ -15,7 +15,7 @@ import java.util.Optional;
 import java.util.Scanner;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.ruvale.protocol.config.ConfigException;
+import org.ruvale.config.ConfigException;
 
 /**
  * Finds free loopback ports below the kernel's ephemeral range, in port groups. The process keeps

@@ -6,15 +6,15 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.ruvale.protocol.control.Budget;
-import org.ruvale.protocol.control.ProjectClient;
-import org.ruvale.protocol.file.AtomicFiles;
-import org.ruvale.protocol.wire.ControlBudget;
-import org.ruvale.protocol.wire.ControlProject;
-import org.ruvale.protocol.wire.ControlProjectCopy;
-import org.ruvale.protocol.wire.ControlRequest;
-import org.ruvale.protocol.wire.ControlToken;
-import org.ruvale.protocol.wire.LedgerJournalEntry;
+import org.ruvale.controlclient.Budget;
+import org.ruvale.controlclient.ProjectClient;
+import org.ruvale.file.AtomicFiles;
+import org.ruvale.wire.ControlBudget;
+import org.ruvale.wire.ControlProject;
+import org.ruvale.wire.ControlProjectCopy;
+import org.ruvale.wire.ControlRequest;
+import org.ruvale.wire.ControlToken;
+import org.ruvale.wire.LedgerJournalEntry;
 
 /**
  * Revocations and exhaustions, with a copy in the administrator's profile. Workers and gateways

@@ -14,22 +14,22 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.ruvale.cluster.provision.NodeDirectory;
-import org.ruvale.protocol.config.ConfigException;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.config.NodeConfig;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.control.LedgerJournal;
-import org.ruvale.protocol.control.Restores;
-import org.ruvale.protocol.file.AtomicFiles;
-import org.ruvale.protocol.node.Node;
-import org.ruvale.protocol.rpc.RpcChannels;
-import org.ruvale.protocol.security.TlsIdentity;
-import org.ruvale.protocol.wire.ControlAdvanceRestore;
-import org.ruvale.protocol.wire.ControlRequest;
-import org.ruvale.protocol.wire.ControlRestore;
-import org.ruvale.protocol.wire.ControlRestore.Phase;
+import org.ruvale.config.ConfigException;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.NodeConfig;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.controlclient.LedgerJournal;
+import org.ruvale.controlclient.Restores;
+import org.ruvale.file.AtomicFiles;
+import org.ruvale.node.Node;
+import org.ruvale.rpc.RpcChannels;
+import org.ruvale.security.TlsIdentity;
+import org.ruvale.wire.ControlAdvanceRestore;
+import org.ruvale.wire.ControlRequest;
+import org.ruvale.wire.ControlRestore;
+import org.ruvale.wire.ControlRestore.Phase;
 
 /** The steps of a restore of control, after its members have started on the backup. */
 public record RestoreProcedure(AdminClient admin) {

@@ -12,9 +12,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.cluster.provision.NetworkAuthority;
-import org.ruvale.protocol.config.ConfigFiles;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.config.Role;
+import org.ruvale.config.ConfigFiles;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.Role;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 

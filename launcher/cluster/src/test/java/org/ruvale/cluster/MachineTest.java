@@ -6,7 +6,7 @@ import com.google.common.collect.ImmutableMultiset;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.ruvale.protocol.config.Role;
+import org.ruvale.config.Role;
 
 class MachineTest {
   private static final ImmutableMultiset<Role> LOCAL_CLUSTER =

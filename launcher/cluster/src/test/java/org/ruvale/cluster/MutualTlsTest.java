@@ -21,19 +21,19 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.cluster.provision.NetworkEditor;
 import org.ruvale.cluster.provision.NodeDirectory;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.rpc.AccessPolicy;
-import org.ruvale.protocol.rpc.RpcChannels;
-import org.ruvale.protocol.rpc.RpcServer;
-import org.ruvale.protocol.security.TlsIdentity;
-import org.ruvale.protocol.wire.ControlServiceGrpc;
-import org.ruvale.protocol.wire.ControlUpdate;
-import org.ruvale.protocol.wire.ControlWatchRequest;
-import org.ruvale.protocol.wire.NodeServiceGrpc;
-import org.ruvale.protocol.wire.NodeStatus;
-import org.ruvale.protocol.wire.NodeStatusRequest;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
+import org.ruvale.rpc.AccessPolicy;
+import org.ruvale.rpc.RpcChannels;
+import org.ruvale.rpc.RpcServer;
+import org.ruvale.security.TlsIdentity;
+import org.ruvale.wire.ControlServiceGrpc;
+import org.ruvale.wire.ControlUpdate;
+import org.ruvale.wire.ControlWatchRequest;
+import org.ruvale.wire.NodeServiceGrpc;
+import org.ruvale.wire.NodeStatus;
+import org.ruvale.wire.NodeStatusRequest;
 
 /** Calls a site's RPC server, which allows only shufflers, with several identities. */
 class MutualTlsTest {

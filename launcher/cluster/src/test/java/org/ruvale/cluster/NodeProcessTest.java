@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.cluster.provision.NodeDirectory;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
 
 class NodeProcessTest {
   @Test

@@ -13,7 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.ruvale.protocol.file.AtomicFiles;
+import org.ruvale.file.AtomicFiles;
 
 /**
  * A directory of immutable, versioned, checksummed files. A file appears whole and durable, or not

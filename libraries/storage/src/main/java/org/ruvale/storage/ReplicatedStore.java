@@ -22,10 +22,10 @@ import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.ruvale.protocol.wire.StorageCopyRequest;
-import org.ruvale.protocol.wire.StorageReadRequest;
-import org.ruvale.protocol.wire.StorageReadResponse;
-import org.ruvale.protocol.wire.StorageServiceGrpc;
+import org.ruvale.wire.StorageCopyRequest;
+import org.ruvale.wire.StorageReadRequest;
+import org.ruvale.wire.StorageReadResponse;
+import org.ruvale.wire.StorageServiceGrpc;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

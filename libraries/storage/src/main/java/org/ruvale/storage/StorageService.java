@@ -9,11 +9,11 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
-import org.ruvale.protocol.wire.StorageCopyRequest;
-import org.ruvale.protocol.wire.StorageCopyResponse;
-import org.ruvale.protocol.wire.StorageReadRequest;
-import org.ruvale.protocol.wire.StorageReadResponse;
-import org.ruvale.protocol.wire.StorageServiceGrpc;
+import org.ruvale.wire.StorageCopyRequest;
+import org.ruvale.wire.StorageCopyResponse;
+import org.ruvale.wire.StorageReadRequest;
+import org.ruvale.wire.StorageReadResponse;
+import org.ruvale.wire.StorageServiceGrpc;
 
 /** Serves the peers of a {@link ReplicatedStore}. */
 final class StorageService extends StorageServiceGrpc.StorageServiceImplBase {

@@ -5,7 +5,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.ruvale.protocol.file.AtomicFiles;
+import org.ruvale.file.AtomicFiles;
 
 /** A file that is deleted on close unless it was durably renamed to its final name. */
 public final class TemporaryFile extends OutputStream {

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import org.ruvale.admission.AdmittedPlans;
 import org.ruvale.aggregator.column.RowShareStore;
 import org.ruvale.aggregator.column.SliceShareCache;
 import org.ruvale.aggregator.layout.LayoutCache;
@@ -25,15 +26,14 @@ import org.ruvale.aggregator.session.Worker;
 import org.ruvale.aggregator.standby.StandbyContributions;
 import org.ruvale.aggregator.standby.StandbyServices;
 import org.ruvale.aggregator.standby.StandbyStore;
-import org.ruvale.protocol.admission.AdmittedPlans;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.control.LedgerJournal;
-import org.ruvale.protocol.layout.LayoutReader;
-import org.ruvale.protocol.layout.ShufflerFileClient;
-import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.node.RoleServer;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.Role;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.controlclient.LedgerJournal;
+import org.ruvale.layout.LayoutReader;
+import org.ruvale.layout.ShufflerFileClient;
+import org.ruvale.node.NodeContext;
+import org.ruvale.node.RoleServer;
 
 /** One worker of an aggregator operator. Its state is its keys, caches, and standby shares. */
 public final class AggregatorNode implements RoleServer {

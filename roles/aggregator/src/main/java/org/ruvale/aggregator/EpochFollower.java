@@ -5,11 +5,11 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import org.ruvale.aggregator.layout.LayoutCache;
 import org.ruvale.aggregator.layout.Shard;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.node.Backoff;
-import org.ruvale.protocol.node.Loops;
-import org.ruvale.protocol.wire.ControlEpoch;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.node.Backoff;
+import org.ruvale.node.Loops;
+import org.ruvale.wire.ControlEpoch;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

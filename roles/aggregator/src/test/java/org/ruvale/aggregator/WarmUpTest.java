@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.ruvale.protocol.control.NetworkState;
+import org.ruvale.controlclient.NetworkState;
 
 class WarmUpTest {
   @Test

@@ -1,6 +1,6 @@
 package org.ruvale.control;
 
-import org.ruvale.protocol.config.ConfigException;
+import org.ruvale.config.ConfigException;
 
 /**
  * Network-wide settings of control.

@@ -7,17 +7,17 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import org.ruvale.config.ConfigException;
 import org.ruvale.control.raft.SnapshotSource;
-import org.ruvale.protocol.config.ConfigException;
-import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.wire.ControlEmpty;
-import org.ruvale.protocol.wire.ControlForwardedRequest;
-import org.ruvale.protocol.wire.ControlPeerPollReport;
-import org.ruvale.protocol.wire.ControlPeerPollRequest;
-import org.ruvale.protocol.wire.ControlPeerServiceGrpc;
-import org.ruvale.protocol.wire.ControlResponse;
-import org.ruvale.protocol.wire.ControlSnapshot;
-import org.ruvale.protocol.wire.ControlSnapshotRead;
+import org.ruvale.node.NodeContext;
+import org.ruvale.wire.ControlEmpty;
+import org.ruvale.wire.ControlForwardedRequest;
+import org.ruvale.wire.ControlPeerPollReport;
+import org.ruvale.wire.ControlPeerPollRequest;
+import org.ruvale.wire.ControlPeerServiceGrpc;
+import org.ruvale.wire.ControlResponse;
+import org.ruvale.wire.ControlSnapshot;
+import org.ruvale.wire.ControlSnapshotRead;
 
 /** Calls another control node. */
 record PeerClient(NodeContext context, String peer) implements SnapshotSource {

@@ -5,21 +5,21 @@ import io.grpc.stub.StreamObserver;
 import java.io.IOException;
 import java.time.InstantSource;
 import javax.security.auth.x500.X500Principal;
+import org.ruvale.config.Role;
 import org.ruvale.control.raft.RaftMember;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.rpc.AccessPolicy;
-import org.ruvale.protocol.rpc.Caller;
-import org.ruvale.protocol.security.Principal;
-import org.ruvale.protocol.wire.ControlClockReading;
-import org.ruvale.protocol.wire.ControlEmpty;
-import org.ruvale.protocol.wire.ControlForwardedRequest;
-import org.ruvale.protocol.wire.ControlPeerPollReport;
-import org.ruvale.protocol.wire.ControlPeerPollRequest;
-import org.ruvale.protocol.wire.ControlPeerServiceGrpc;
-import org.ruvale.protocol.wire.ControlResponse;
-import org.ruvale.protocol.wire.ControlSnapshot;
-import org.ruvale.protocol.wire.ControlSnapshotChunk;
-import org.ruvale.protocol.wire.ControlSnapshotRead;
+import org.ruvale.rpc.AccessPolicy;
+import org.ruvale.rpc.Caller;
+import org.ruvale.security.Principal;
+import org.ruvale.wire.ControlClockReading;
+import org.ruvale.wire.ControlEmpty;
+import org.ruvale.wire.ControlForwardedRequest;
+import org.ruvale.wire.ControlPeerPollReport;
+import org.ruvale.wire.ControlPeerPollRequest;
+import org.ruvale.wire.ControlPeerServiceGrpc;
+import org.ruvale.wire.ControlResponse;
+import org.ruvale.wire.ControlSnapshot;
+import org.ruvale.wire.ControlSnapshotChunk;
+import org.ruvale.wire.ControlSnapshotRead;
 
 /** Answers the other control nodes. */
 final class PeerService extends ControlPeerServiceGrpc.ControlPeerServiceImplBase {

@@ -11,13 +11,13 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.config.Role;
 import org.ruvale.control.state.ControlState;
 import org.ruvale.control.state.Visibility;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.node.Loops;
-import org.ruvale.protocol.wire.ControlUpdate;
-import org.ruvale.protocol.wire.ControlWatchRequest;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.node.Loops;
+import org.ruvale.wire.ControlUpdate;
+import org.ruvale.wire.ControlWatchRequest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -2,6 +2,8 @@ package org.ruvale.gateway;
 
 import io.javalin.Javalin;
 import java.util.Map;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.controlclient.LedgerJournal;
 import org.ruvale.gateway.admission.LedgerClient;
 import org.ruvale.gateway.admission.QueryAdopter;
 import org.ruvale.gateway.admission.QueryRunner;
@@ -11,10 +13,8 @@ import org.ruvale.gateway.execution.QueryExecutor;
 import org.ruvale.gateway.execution.WorkerQueryExecutor;
 import org.ruvale.gateway.http.GatewayApi;
 import org.ruvale.gateway.http.NetworkStatus;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.control.LedgerJournal;
-import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.node.RoleServer;
+import org.ruvale.node.NodeContext;
+import org.ruvale.node.RoleServer;
 
 /** The gateway role: the researchers' HTTPS API. All its state is in control. */
 public final class GatewayNode implements RoleServer {

@@ -8,18 +8,18 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Map;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
 import org.ruvale.linker.search.LinkWorker;
 import org.ruvale.linker.shard.ShardStore;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.mix.TransportCipher;
-import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.node.RoleServer;
-import org.ruvale.protocol.rpc.AccessPolicy;
-import org.ruvale.protocol.wire.LinkerEmpty;
-import org.ruvale.protocol.wire.LinkerMix;
-import org.ruvale.protocol.wire.LinkerPeerServiceGrpc;
-import org.ruvale.protocol.wire.LinkerServiceGrpc;
+import org.ruvale.mix.TransportCipher;
+import org.ruvale.node.NodeContext;
+import org.ruvale.node.RoleServer;
+import org.ruvale.rpc.AccessPolicy;
+import org.ruvale.wire.LinkerEmpty;
+import org.ruvale.wire.LinkerMix;
+import org.ruvale.wire.LinkerPeerServiceGrpc;
+import org.ruvale.wire.LinkerServiceGrpc;
 
 /**
  * A linker: it stores shards of the encodings and computes clusters. It talks to shufflers and to

@@ -11,16 +11,16 @@ import org.ruvale.linker.shard.Frame;
 import org.ruvale.linker.shard.Shard;
 import org.ruvale.linker.shard.ShardStore;
 import org.ruvale.linker.shard.StagedMix;
-import org.ruvale.protocol.wire.LinkerBlocks;
-import org.ruvale.protocol.wire.LinkerBlocksRequest;
-import org.ruvale.protocol.wire.LinkerEmpty;
-import org.ruvale.protocol.wire.LinkerEncodings;
-import org.ruvale.protocol.wire.LinkerEncodingsRequest;
-import org.ruvale.protocol.wire.LinkerFrames;
-import org.ruvale.protocol.wire.LinkerFramesRequest;
-import org.ruvale.protocol.wire.LinkerPeerServiceGrpc;
-import org.ruvale.protocol.wire.LinkerShardCount;
-import org.ruvale.protocol.wire.LinkerStagedFramesRequest;
+import org.ruvale.wire.LinkerBlocks;
+import org.ruvale.wire.LinkerBlocksRequest;
+import org.ruvale.wire.LinkerEmpty;
+import org.ruvale.wire.LinkerEncodings;
+import org.ruvale.wire.LinkerEncodingsRequest;
+import org.ruvale.wire.LinkerFrames;
+import org.ruvale.wire.LinkerFramesRequest;
+import org.ruvale.wire.LinkerPeerServiceGrpc;
+import org.ruvale.wire.LinkerShardCount;
+import org.ruvale.wire.LinkerStagedFramesRequest;
 
 /** Serves this linker's shards to the other linkers. */
 final class LinkerPeerService extends LinkerPeerServiceGrpc.LinkerPeerServiceImplBase {

@@ -23,19 +23,19 @@ import org.ruvale.linker.shard.ShardRouter;
 import org.ruvale.linker.shard.ShardStore;
 import org.ruvale.linker.shard.Sharding;
 import org.ruvale.linker.shard.StagedMix;
-import org.ruvale.protocol.node.Failpoints;
-import org.ruvale.protocol.wire.LinkerCopyRequest;
-import org.ruvale.protocol.wire.LinkerEmpty;
-import org.ruvale.protocol.wire.LinkerFitRequest;
-import org.ruvale.protocol.wire.LinkerFitResponse;
-import org.ruvale.protocol.wire.LinkerLinkRequest;
-import org.ruvale.protocol.wire.LinkerLinkResponse;
-import org.ruvale.protocol.wire.LinkerMix;
-import org.ruvale.protocol.wire.LinkerRetainRequest;
-import org.ruvale.protocol.wire.LinkerServiceGrpc;
-import org.ruvale.protocol.wire.LinkerShards;
-import org.ruvale.protocol.wire.LinkerShardsRequest;
-import org.ruvale.protocol.wire.LinkerView;
+import org.ruvale.node.Failpoints;
+import org.ruvale.wire.LinkerCopyRequest;
+import org.ruvale.wire.LinkerEmpty;
+import org.ruvale.wire.LinkerFitRequest;
+import org.ruvale.wire.LinkerFitResponse;
+import org.ruvale.wire.LinkerLinkRequest;
+import org.ruvale.wire.LinkerLinkResponse;
+import org.ruvale.wire.LinkerMix;
+import org.ruvale.wire.LinkerRetainRequest;
+import org.ruvale.wire.LinkerServiceGrpc;
+import org.ruvale.wire.LinkerShards;
+import org.ruvale.wire.LinkerShardsRequest;
+import org.ruvale.wire.LinkerView;
 
 /** Serves the shufflers, under the token of the lease holder. */
 final class LinkerService extends LinkerServiceGrpc.LinkerServiceImplBase {

@@ -2,11 +2,11 @@ package org.ruvale.shuffler;
 
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.control.ControlException;
-import org.ruvale.protocol.node.DiskProbe;
-import org.ruvale.protocol.wire.ControlLease;
+import org.ruvale.controlclient.ControlException;
+import org.ruvale.node.DiskProbe;
 import org.ruvale.shuffler.epoch.EpochPublisher;
 import org.ruvale.shuffler.epoch.ShufflerContext;
+import org.ruvale.wire.ControlLease;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -5,15 +5,15 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.layout.Layout;
-import org.ruvale.protocol.layout.LayoutReader;
-import org.ruvale.protocol.wire.ControlEpoch;
-import org.ruvale.protocol.wire.ShufflerLedgerFile;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.layout.Layout;
+import org.ruvale.layout.LayoutReader;
 import org.ruvale.shuffler.epoch.LinkageRegisters;
 import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.shuffler.ledger.LedgerFile;
 import org.ruvale.storage.FileStore;
+import org.ruvale.wire.ControlEpoch;
+import org.ruvale.wire.ShufflerLedgerFile;
 
 /** Reads layouts from the data directories of shufflers, which may be running. For evaluation. */
 public final class OfflineLayouts {
@@ -30,8 +30,7 @@ public final class OfflineLayouts {
   }
 
   /**
-   * Returns the {@linkplain org.ruvale.protocol.layout.RowIds row id} of each serial that the
-   * linkers store.
+   * Returns the {@linkplain org.ruvale.layout.RowIds row id} of each serial that the linkers store.
    *
    * @param state control's state as a shuffler sees it
    */

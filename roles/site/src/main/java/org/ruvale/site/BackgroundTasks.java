@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import org.ruvale.protocol.node.Loops;
+import org.ruvale.node.Loops;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -3,9 +3,9 @@ package org.ruvale.site;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int32Value;
 import com.google.protobuf.InvalidProtocolBufferException;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.security.OrganizationKeys;
-import org.ruvale.protocol.wire.ControlRegister;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.security.OrganizationKeys;
+import org.ruvale.wire.ControlRegister;
 
 /**
  * Selects the site's bearer token. A register keeps the highest version that any replica has had in

@@ -6,12 +6,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.control.ControlException;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.control.Restores;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.file.AtomicFiles;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.controlclient.ControlException;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.controlclient.Restores;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.file.AtomicFiles;
 
 /**
  * Distinguishes a new site from one that has lost all its disks. Both have empty directories, and a

@@ -10,11 +10,11 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.error.RefusedException;
-import org.ruvale.protocol.wire.SiteHistoryRequest;
-import org.ruvale.protocol.wire.SiteHistoryResponse;
-import org.ruvale.protocol.wire.SitePeerServiceGrpc;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.error.RefusedException;
+import org.ruvale.wire.SiteHistoryRequest;
+import org.ruvale.wire.SiteHistoryResponse;
+import org.ruvale.wire.SitePeerServiceGrpc;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

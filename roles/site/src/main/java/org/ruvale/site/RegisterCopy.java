@@ -10,15 +10,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BinaryOperator;
 import java.util.function.ToLongFunction;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.control.SitePolicies;
-import org.ruvale.protocol.file.AtomicFiles;
-import org.ruvale.protocol.wire.ControlRegister;
-import org.ruvale.protocol.wire.SitePolicy;
-import org.ruvale.protocol.wire.SiteUnchangedUploads;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.controlclient.SitePolicies;
+import org.ruvale.file.AtomicFiles;
 import org.ruvale.site.ingest.UnchangedUploads;
 import org.ruvale.site.log.BackupFiles;
+import org.ruvale.wire.ControlRegister;
+import org.ruvale.wire.SitePolicy;
+import org.ruvale.wire.SiteUnchangedUploads;
 
 /**
  * Keeps one of the site's registers equal in control and in a file of the replica, with a copy in

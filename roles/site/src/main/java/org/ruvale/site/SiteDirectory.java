@@ -16,7 +16,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import org.ruvale.protocol.file.AtomicFiles;
+import org.ruvale.file.AtomicFiles;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.site.input.Header;
 import org.ruvale.site.segment.RowGroup;

@@ -2,11 +2,11 @@ package org.ruvale.site;
 
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
-import org.ruvale.protocol.wire.SiteHistoryRequest;
-import org.ruvale.protocol.wire.SiteHistoryResponse;
-import org.ruvale.protocol.wire.SitePeerServiceGrpc;
-import org.ruvale.protocol.wire.SiteSettingsRequest;
-import org.ruvale.protocol.wire.SiteSettingsResponse;
+import org.ruvale.wire.SiteHistoryRequest;
+import org.ruvale.wire.SiteHistoryResponse;
+import org.ruvale.wire.SitePeerServiceGrpc;
+import org.ruvale.wire.SiteSettingsRequest;
+import org.ruvale.wire.SiteSettingsResponse;
 
 /** Answers the other replicas of the site. */
 final class SitePeerService extends SitePeerServiceGrpc.SitePeerServiceImplBase {

@@ -12,7 +12,7 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Function;
-import org.ruvale.protocol.security.SecretKeys;
+import org.ruvale.security.SecretKeys;
 import org.ruvale.site.input.NumericText;
 
 /**

@@ -7,7 +7,7 @@ import com.google.common.hash.Hashing;
 import com.google.crypto.tink.util.SecretBytes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.ruvale.protocol.security.SecretKeys;
+import org.ruvale.security.SecretKeys;
 
 class SiteSecretsTest {
   @Test

@@ -30,7 +30,7 @@ import org.ruvale.client.SiteClient;
 import org.ruvale.cluster.AdminClient;
 import org.ruvale.cluster.ClusterOptions;
 import org.ruvale.cluster.LocalCluster;
-import org.ruvale.protocol.node.TaskGroup;
+import org.ruvale.node.TaskGroup;
 import org.ruvale.synthetic.Population;
 import org.ruvale.synthetic.PopulationWriter;
 import org.ruvale.verification.evaluation.LinkReader;

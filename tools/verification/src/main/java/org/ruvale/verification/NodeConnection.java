@@ -3,11 +3,11 @@ package org.ruvale.verification;
 import java.nio.file.Path;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.provision.NodeDirectory;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.rpc.RpcChannels;
-import org.ruvale.protocol.security.TlsIdentity;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.Role;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.rpc.RpcChannels;
+import org.ruvale.security.TlsIdentity;
 
 /** Connects to a local cluster with the certificate of one of its nodes, to see what that sees. */
 public final class NodeConnection implements AutoCloseable {

@@ -37,11 +37,11 @@ import org.bouncycastle.pkcs.PKCS10CertificationRequest;
 import org.bouncycastle.pkcs.PKCSException;
 import org.bouncycastle.pkcs.jcajce.JcaPKCS10CertificationRequest;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.config.ConfigException;
-import org.ruvale.protocol.file.AtomicFiles;
-import org.ruvale.protocol.security.PemFiles;
-import org.ruvale.protocol.security.Principal;
-import org.ruvale.protocol.security.SecretFiles;
+import org.ruvale.config.ConfigException;
+import org.ruvale.file.AtomicFiles;
+import org.ruvale.security.PemFiles;
+import org.ruvale.security.Principal;
+import org.ruvale.security.SecretFiles;
 
 /** Issues the network's certificates. It sees public keys only. */
 public final class CertificateAuthority {

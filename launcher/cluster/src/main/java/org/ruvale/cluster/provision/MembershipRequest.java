@@ -4,12 +4,12 @@ import java.nio.file.Path;
 import java.security.KeyPair;
 import org.bouncycastle.pkcs.jcajce.JcaPKCS10CertificationRequestBuilder;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.config.ConfigException;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.security.OrganizationKeys;
-import org.ruvale.protocol.security.Principal;
-import org.ruvale.protocol.security.SecretFiles;
+import org.ruvale.config.ConfigException;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
+import org.ruvale.security.OrganizationKeys;
+import org.ruvale.security.Principal;
+import org.ruvale.security.SecretFiles;
 
 /**
  * What an organization sends to the network's authority to get a certificate. It holds no secret.

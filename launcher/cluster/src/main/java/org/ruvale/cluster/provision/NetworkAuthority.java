@@ -21,15 +21,15 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import javax.security.auth.x500.X500Principal;
-import org.ruvale.protocol.config.ConfigException;
-import org.ruvale.protocol.config.ConfigFiles;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.config.NetworkValidator;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.file.AtomicFiles;
-import org.ruvale.protocol.security.PemFiles;
-import org.ruvale.protocol.security.Principal;
+import org.ruvale.config.ConfigException;
+import org.ruvale.config.ConfigFiles;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.NetworkValidator;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
+import org.ruvale.file.AtomicFiles;
+import org.ruvale.security.PemFiles;
+import org.ruvale.security.Principal;
 
 /**
  * The directory of the organization that keeps the network description and the CA key. Its

@@ -7,12 +7,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.config.ConfigException;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Organization;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.security.PemFiles;
+import org.ruvale.config.ConfigException;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Organization;
+import org.ruvale.config.Role;
+import org.ruvale.security.PemFiles;
 
 /** Builds the next version of a network description. */
 public final class NetworkEditor {

@@ -8,14 +8,14 @@ import java.security.PublicKey;
 import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.config.ConfigException;
-import org.ruvale.protocol.config.ConfigFiles;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.config.NodeConfig;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.file.AtomicFiles;
-import org.ruvale.protocol.security.OrganizationKeys;
-import org.ruvale.protocol.security.PemFiles;
+import org.ruvale.config.ConfigException;
+import org.ruvale.config.ConfigFiles;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.NodeConfig;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.file.AtomicFiles;
+import org.ruvale.security.OrganizationKeys;
+import org.ruvale.security.PemFiles;
 import tools.jackson.databind.JsonNode;
 
 /** The conventional files of one node: configuration, credentials and data directory. */

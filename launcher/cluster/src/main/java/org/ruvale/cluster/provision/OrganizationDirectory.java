@@ -11,15 +11,15 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.client.Profile;
-import org.ruvale.protocol.config.ConfigException;
-import org.ruvale.protocol.config.ConfigFiles;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.file.AtomicFiles;
-import org.ruvale.protocol.security.OrganizationKeys;
-import org.ruvale.protocol.security.PemFiles;
-import org.ruvale.protocol.security.Principal;
+import org.ruvale.config.ConfigException;
+import org.ruvale.config.ConfigFiles;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
+import org.ruvale.file.AtomicFiles;
+import org.ruvale.security.OrganizationKeys;
+import org.ruvale.security.PemFiles;
+import org.ruvale.security.Principal;
 import tools.jackson.databind.JsonNode;
 
 /**

@@ -8,12 +8,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.ruvale.client.Profile;
-import org.ruvale.protocol.config.ConfigException;
-import org.ruvale.protocol.config.ConfigFiles;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.file.AtomicFiles;
+import org.ruvale.config.ConfigException;
+import org.ruvale.config.ConfigFiles;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
+import org.ruvale.file.AtomicFiles;
 
 /** Derives a user's profile from the network description. */
 public final class Profiles {

@@ -2,7 +2,7 @@ package org.ruvale.cluster.provision;
 
 import java.nio.file.Path;
 import java.util.List;
-import org.ruvale.protocol.config.ConfigFiles;
+import org.ruvale.config.ConfigFiles;
 import tools.jackson.databind.JsonNode;
 
 /** The membership requests of one organization, in one file. */

@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.aggregator.layout.ChunkRows;
 import org.ruvale.aggregator.layout.PlaneView;
 import org.ruvale.mpc.party.ShareChecksum;
-import org.ruvale.protocol.sharing.ColumnSharing;
+import org.ruvale.sharing.ColumnSharing;
 
 /**
  * This operator's XOR share of one chunk of a site's column.

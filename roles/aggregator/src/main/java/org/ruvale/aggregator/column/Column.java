@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import org.ruvale.mpc.party.Peer;
-import org.ruvale.protocol.sharing.ColumnSharing;
 import org.ruvale.query.expression.RecordExpression;
+import org.ruvale.sharing.ColumnSharing;
 
 /**
  * A record column that sites share 2-of-2.

@@ -8,10 +8,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.wire.NodeServiceGrpc;
-import org.ruvale.protocol.wire.NodeStatusRequest;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.node.NodeContext;
+import org.ruvale.wire.NodeServiceGrpc;
+import org.ruvale.wire.NodeStatusRequest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

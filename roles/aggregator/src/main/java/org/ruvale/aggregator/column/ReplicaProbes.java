@@ -2,7 +2,7 @@ package org.ruvale.aggregator.column;
 
 import com.google.common.base.Ticker;
 import java.time.Duration;
-import org.ruvale.protocol.node.FailureDetector;
+import org.ruvale.node.FailureDetector;
 
 /**
  * The probes of one site replica. Suspicion causes only a hedged request, so one late probe is

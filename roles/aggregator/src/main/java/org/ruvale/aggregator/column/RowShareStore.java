@@ -9,9 +9,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.ruvale.aggregator.column.ShareCall.ColumnRange;
-import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.sharing.ColumnSharing;
-import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.node.NodeContext;
+import org.ruvale.sharing.ColumnSharing;
+import org.ruvale.wire.ControlWatermark;
 
 /**
  * The sites' 2-of-2 shares in row order, from a bounded cache or else from the sites. A site's rows

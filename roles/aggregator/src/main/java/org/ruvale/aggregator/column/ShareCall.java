@@ -10,18 +10,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.control.AdmissionTickets;
-import org.ruvale.protocol.node.Failpoints;
-import org.ruvale.protocol.sharing.ColumnSharing;
-import org.ruvale.protocol.sharing.MaskStreams;
-import org.ruvale.protocol.wire.AggregatorEvaluateRequest;
-import org.ruvale.protocol.wire.ControlWatermark;
-import org.ruvale.protocol.wire.SiteColumnChunk;
-import org.ruvale.protocol.wire.SiteColumnChunk.ShareCase;
-import org.ruvale.protocol.wire.SiteColumnRequest;
-import org.ruvale.protocol.wire.SiteServiceGrpc;
-import org.ruvale.protocol.wire.SiteShareRequest;
-import org.ruvale.protocol.wire.SiteShareResponse;
+import org.ruvale.controlclient.AdmissionTickets;
+import org.ruvale.node.Failpoints;
+import org.ruvale.sharing.ColumnSharing;
+import org.ruvale.sharing.MaskStreams;
+import org.ruvale.wire.AggregatorEvaluateRequest;
+import org.ruvale.wire.ControlWatermark;
+import org.ruvale.wire.SiteColumnChunk;
+import org.ruvale.wire.SiteColumnChunk.ShareCase;
+import org.ruvale.wire.SiteColumnRequest;
+import org.ruvale.wire.SiteServiceGrpc;
+import org.ruvale.wire.SiteShareRequest;
+import org.ruvale.wire.SiteShareResponse;
 
 /** One streaming call to a site replica. It accepts exactly the chunks that the epoch requires. */
 final class ShareCall implements ClientResponseObserver<SiteShareRequest, SiteShareResponse> {

@@ -1,8 +1,8 @@
 package org.ruvale.aggregator.column;
 
 import java.util.List;
-import org.ruvale.protocol.wire.AggregatorEvaluateRequest;
-import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.wire.AggregatorEvaluateRequest;
+import org.ruvale.wire.ControlWatermark;
 
 /**
  * The row-order shares that one worker needs.

@@ -15,11 +15,11 @@ import java.util.Queue;
 import java.util.concurrent.Semaphore;
 import org.ruvale.aggregator.column.ShareCall.ColumnRange;
 import org.ruvale.aggregator.link.SessionFailure;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.wire.AggregatorFailure.Kind;
-import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
+import org.ruvale.node.NodeContext;
+import org.ruvale.wire.AggregatorFailure.Kind;
+import org.ruvale.wire.ControlWatermark;
 
 /** Fetches column shares from a site, with a hedged request when a replica stalls. */
 final class SiteClient implements AutoCloseable {

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
-import org.ruvale.protocol.layout.SegmentFile;
+import org.ruvale.layout.SegmentFile;
 
 /**
  * A layout cut into chunks, which cover each live person exactly once. Every worker derives the

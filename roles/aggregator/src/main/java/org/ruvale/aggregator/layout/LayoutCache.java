@@ -12,10 +12,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.control.EpochNumber;
-import org.ruvale.protocol.layout.LayoutReader;
-import org.ruvale.protocol.node.Caches;
-import org.ruvale.protocol.wire.ControlEpoch;
+import org.ruvale.controlclient.EpochNumber;
+import org.ruvale.layout.LayoutReader;
+import org.ruvale.node.Caches;
+import org.ruvale.wire.ControlEpoch;
 
 /**
  * The indexed layouts of the latest epoch and of recently used ones. A new epoch indexes only its

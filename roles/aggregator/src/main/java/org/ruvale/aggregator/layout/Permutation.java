@@ -11,7 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.ruvale.mpc.circuit.SharedArrayPool;
 import org.ruvale.mpc.party.CorruptShareException;
-import org.ruvale.protocol.node.Failpoints;
+import org.ruvale.node.Failpoints;
 
 /**
  * Moves bit planes from row order into the slots of some slices. Eight planes travel together as

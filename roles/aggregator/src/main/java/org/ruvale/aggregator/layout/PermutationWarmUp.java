@@ -4,8 +4,8 @@ import static org.ruvale.aggregator.layout.SourceChunks.CHUNK_ROWS;
 
 import java.util.Arrays;
 import java.util.List;
+import org.ruvale.layout.SegmentFile.SlotRows;
 import org.ruvale.mpc.party.Prg;
-import org.ruvale.protocol.layout.SegmentFile.SlotRows;
 
 /** Runs the loops of a {@link Permutation} on generated rows, for the JIT compiler. */
 public final class PermutationWarmUp {

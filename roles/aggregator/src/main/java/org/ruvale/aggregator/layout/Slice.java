@@ -8,9 +8,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import org.ruvale.layout.SegmentFile;
+import org.ruvale.layout.SegmentFile.SlotRows;
 import org.ruvale.mpc.party.Prg;
-import org.ruvale.protocol.layout.SegmentFile;
-import org.ruvale.protocol.layout.SegmentFile.SlotRows;
 
 /**
  * Consecutive persons of one bucket, with the index of the permutation that fills their slots. It

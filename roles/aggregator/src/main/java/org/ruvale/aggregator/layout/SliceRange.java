@@ -3,8 +3,8 @@ package org.ruvale.aggregator.layout;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.ruvale.protocol.layout.SegmentFile;
-import org.ruvale.protocol.layout.SegmentFile.BucketHeader;
+import org.ruvale.layout.SegmentFile;
+import org.ruvale.layout.SegmentFile.BucketHeader;
 
 /**
  * The persons of a {@link Slice}, which every worker knows without reading their rows.

@@ -1,8 +1,8 @@
 package org.ruvale.aggregator.layout;
 
 import java.util.Arrays;
-import org.ruvale.protocol.layout.SegmentFile.SlotRows;
-import org.ruvale.protocol.sharing.ColumnSharing;
+import org.ruvale.layout.SegmentFile.SlotRows;
+import org.ruvale.sharing.ColumnSharing;
 
 /** Numbers the chunks of consecutive site rows that one slice can refer to. */
 final class SourceChunks {

@@ -22,12 +22,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.node.FailureDetector;
-import org.ruvale.protocol.node.Loops;
-import org.ruvale.protocol.security.TlsIdentity;
-import org.ruvale.protocol.wire.AggregatorFailure;
-import org.ruvale.protocol.wire.AggregatorSignal;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.node.FailureDetector;
+import org.ruvale.node.Loops;
+import org.ruvale.security.TlsIdentity;
+import org.ruvale.wire.AggregatorFailure;
+import org.ruvale.wire.AggregatorSignal;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

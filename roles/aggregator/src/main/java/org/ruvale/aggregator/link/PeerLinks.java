@@ -9,10 +9,10 @@ import java.nio.channels.SocketChannel;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.node.FailureDetector;
-import org.ruvale.protocol.security.TlsIdentity;
-import org.ruvale.protocol.wire.AggregatorSignal;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.node.FailureDetector;
+import org.ruvale.security.TlsIdentity;
+import org.ruvale.wire.AggregatorSignal;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -13,7 +13,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.rpc.RpcChannels;
+import org.ruvale.rpc.RpcChannels;
 
 /**
  * An ordered byte stream to and from one worker. Each direction has a connection of its own from

@@ -1,7 +1,7 @@
 package org.ruvale.aggregator.link;
 
-import org.ruvale.protocol.wire.AggregatorFailure;
-import org.ruvale.protocol.wire.AggregatorFailure.Kind;
+import org.ruvale.wire.AggregatorFailure;
+import org.ruvale.wire.AggregatorFailure.Kind;
 
 /** Ends a session on all of its workers, which report the same failure to the gateway. */
 public final class SessionFailure extends RuntimeException {

@@ -9,9 +9,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.wire.AggregatorFailure;
-import org.ruvale.protocol.wire.AggregatorSignal;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.wire.AggregatorFailure;
+import org.ruvale.wire.AggregatorSignal;
 
 /** The streams of one session. The first failure on any of its workers fails all of them. */
 public final class SessionLinks implements AutoCloseable {

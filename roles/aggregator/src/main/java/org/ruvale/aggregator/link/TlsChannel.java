@@ -19,10 +19,10 @@ import javax.net.ssl.SSLEngineResult.Status;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import jdk.net.ExtendedSocketOptions;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.security.Principal;
-import org.ruvale.protocol.security.TlsIdentity;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
+import org.ruvale.security.Principal;
+import org.ruvale.security.TlsIdentity;
 
 /**
  * A mutual-TLS connection between two workers, which one thread uses at a time. Any thread may

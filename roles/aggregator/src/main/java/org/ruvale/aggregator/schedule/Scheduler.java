@@ -10,7 +10,7 @@ import org.ruvale.aggregator.AggregatorSettings;
 import org.ruvale.aggregator.link.LinkDelays;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.link.SessionLinks;
-import org.ruvale.protocol.wire.AggregatorFailure.Kind;
+import org.ruvale.wire.AggregatorFailure.Kind;
 
 /**
  * Admits queries by memory and starts their batches by priority. Only the leader of a triple uses

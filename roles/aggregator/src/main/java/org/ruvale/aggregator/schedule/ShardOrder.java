@@ -4,7 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 import org.ruvale.aggregator.link.SessionLinks;
-import org.ruvale.protocol.config.NodeDescriptor;
+import org.ruvale.config.NodeDescriptor;
 
 /**
  * Admits a query's shards in the order of their leaders' names, on which all gateways agree. A

@@ -8,13 +8,13 @@ import java.util.List;
 import java.util.Set;
 import org.ruvale.aggregator.layout.Shard;
 import org.ruvale.aggregator.link.SessionFailure;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.wire.AggregatorEvaluateRequest;
-import org.ruvale.protocol.wire.AggregatorShard;
+import org.ruvale.wire.AggregatorEvaluateRequest;
+import org.ruvale.wire.AggregatorShard;
 
 /**
  * A worker's position in an attempt.

@@ -17,7 +17,7 @@ import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Replicator;
 import org.ruvale.mpc.party.Replicator.PairShare;
 import org.ruvale.mpc.party.SharedPlane;
-import org.ruvale.protocol.node.Failpoints;
+import org.ruvale.node.Failpoints;
 
 /**
  * Assembles the circuit's inputs from cached shares and from newly replicated ones. Batches can use

@@ -4,7 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.ruvale.aggregator.link.PeerStream;
 import org.ruvale.aggregator.link.SessionFailure;
-import org.ruvale.protocol.wire.AggregatorFailure.Kind;
+import org.ruvale.wire.AggregatorFailure.Kind;
 
 /** Checks that the sums of an attempt count each chunk of the layout exactly once. */
 final class ChunkCoverage {

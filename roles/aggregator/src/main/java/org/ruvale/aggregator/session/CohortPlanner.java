@@ -13,7 +13,7 @@ import org.ruvale.circuit.RedundantCircuit;
 import org.ruvale.circuit.compact.Capacity;
 import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.Party;
-import org.ruvale.protocol.wire.ControlQuery;
+import org.ruvale.wire.ControlQuery;
 
 /** Opens the capacities of a shard's chunks, and gives each chunk its cheapest route. */
 record CohortPlanner(Task task, QueryCircuit circuit) {

@@ -6,7 +6,7 @@ import java.util.List;
 import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.column.SiteContribution;
 import org.ruvale.aggregator.standby.StandbyContributions;
-import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.wire.ControlWatermark;
 
 /** Fetches the sites' 2-of-2 shares in row order, with standby shares as the fallback. */
 public record ContributionSource(LiveContributions live, StandbyContributions standby) {

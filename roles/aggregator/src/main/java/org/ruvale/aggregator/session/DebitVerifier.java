@@ -5,15 +5,15 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.ruvale.aggregator.link.SessionFailure;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.control.ControlException;
-import org.ruvale.protocol.control.EpochNumber;
-import org.ruvale.protocol.control.LedgerJournal;
-import org.ruvale.protocol.control.QueryId;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.node.Failpoints;
-import org.ruvale.protocol.wire.AggregatorFailure.Kind;
-import org.ruvale.protocol.wire.ControlQuery;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.controlclient.ControlException;
+import org.ruvale.controlclient.EpochNumber;
+import org.ruvale.controlclient.LedgerJournal;
+import org.ruvale.controlclient.QueryId;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.node.Failpoints;
+import org.ruvale.wire.AggregatorFailure.Kind;
+import org.ruvale.wire.ControlQuery;
 
 /** Checks a query's debit, before a worker opens anything or computes an output share. */
 public record DebitVerifier(String workerName, ControlClient control, LedgerJournal debits) {

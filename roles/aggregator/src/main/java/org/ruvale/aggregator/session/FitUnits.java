@@ -12,7 +12,7 @@ import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.schedule.PrioritySemaphore;
 import org.ruvale.circuit.RedundantCircuit;
 import org.ruvale.circuit.tally.UnitPlanes;
-import org.ruvale.protocol.wire.AggregatorFailure.Kind;
+import org.ruvale.wire.AggregatorFailure.Kind;
 
 /**
  * The units of a shard's Newton fits. A cohort's size is secret until the debit, so no refusal can

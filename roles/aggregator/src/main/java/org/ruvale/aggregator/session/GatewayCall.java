@@ -9,10 +9,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.mpc.party.SharedPlane;
-import org.ruvale.protocol.node.Failpoints;
-import org.ruvale.protocol.wire.AggregatorEvaluateResponse;
-import org.ruvale.protocol.wire.AggregatorFailure.Kind;
-import org.ruvale.protocol.wire.AggregatorOutput;
+import org.ruvale.node.Failpoints;
+import org.ruvale.wire.AggregatorEvaluateResponse;
+import org.ruvale.wire.AggregatorFailure.Kind;
+import org.ruvale.wire.AggregatorOutput;
 
 /** The worker's end of one {@code Evaluate} call. Only the session's thread sends. */
 final class GatewayCall implements Session.Caller {

@@ -12,8 +12,8 @@ import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.link.TripleLink;
 import org.ruvale.mpc.party.PairKeys;
 import org.ruvale.mpc.party.Peer;
-import org.ruvale.protocol.wire.AggregatorFailure.Kind;
-import org.ruvale.protocol.wire.AggregatorHello;
+import org.ruvale.wire.AggregatorFailure.Kind;
+import org.ruvale.wire.AggregatorHello;
 
 /** The three workers check that they compute the same task, and find their common cached shares. */
 record Handshake(Task task, TripleChannel channel) {

@@ -13,8 +13,8 @@ import org.ruvale.aggregator.column.SiteContribution;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.mpc.party.Peer;
-import org.ruvale.protocol.wire.AggregatorFailure;
-import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.wire.AggregatorFailure;
+import org.ruvale.wire.ControlWatermark;
 
 /** Shares that the sites compute on request, checked against the other holder's. */
 public record LiveContributions(RowShareStore store) {

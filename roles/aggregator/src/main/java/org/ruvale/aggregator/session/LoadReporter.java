@@ -7,8 +7,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.ruvale.protocol.node.Loops;
-import org.ruvale.protocol.wire.AggregatorLoad;
+import org.ruvale.node.Loops;
+import org.ruvale.wire.AggregatorLoad;
 
 /** Streams the worker's load to the gateways. A stream is cheaper than polling calls. */
 final class LoadReporter {

@@ -8,9 +8,9 @@ import java.util.stream.IntStream;
 import org.ruvale.aggregator.column.ChunkShare;
 import org.ruvale.aggregator.layout.ChunkRows;
 import org.ruvale.aggregator.link.PeerStream;
-import org.ruvale.protocol.sharing.ColumnSharing;
-import org.ruvale.protocol.wire.AggregatorPackedColumn;
-import org.ruvale.protocol.wire.AggregatorRowRequest.ColumnRows;
+import org.ruvale.sharing.ColumnSharing;
+import org.ruvale.wire.AggregatorPackedColumn;
+import org.ruvale.wire.AggregatorRowRequest.ColumnRows;
 
 /**
  * The transfer of some rows of one site's column to another shard.

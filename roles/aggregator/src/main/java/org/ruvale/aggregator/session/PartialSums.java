@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.ruvale.aggregator.link.PeerStream;
 import org.ruvale.aggregator.link.SessionFailure;
-import org.ruvale.protocol.wire.AggregatorFailure.Kind;
+import org.ruvale.wire.AggregatorFailure.Kind;
 
 /** This operator's additive shares, modulo 2^64, of the sums over some persons. Thread-safe. */
 final class PartialSums {

@@ -14,8 +14,8 @@ import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.column.SiteContribution;
 import org.ruvale.aggregator.link.PeerStream;
 import org.ruvale.aggregator.link.SessionLinks;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.wire.ControlWatermark;
 
 /**
  * Divides a session's fetch among one operator's shards. Each site is called by one of them, chosen

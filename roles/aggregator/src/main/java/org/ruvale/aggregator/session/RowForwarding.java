@@ -18,13 +18,13 @@ import org.ruvale.aggregator.layout.ChunkRows;
 import org.ruvale.aggregator.layout.RowSet;
 import org.ruvale.aggregator.link.PeerStream;
 import org.ruvale.aggregator.link.SessionFailure;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.wire.AggregatorFailure;
-import org.ruvale.protocol.wire.AggregatorRowRequest;
-import org.ruvale.protocol.wire.AggregatorRowRequest.ColumnRows;
-import org.ruvale.protocol.wire.AggregatorSiteRows;
-import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.node.NodeContext;
+import org.ruvale.wire.AggregatorFailure;
+import org.ruvale.wire.AggregatorRowRequest;
+import org.ruvale.wire.AggregatorRowRequest.ColumnRows;
+import org.ruvale.wire.AggregatorSiteRows;
+import org.ruvale.wire.ControlWatermark;
 
 /**
  * Both ends of an {@link AggregatorRowRequest}, between two workers of one operator. The sizes of

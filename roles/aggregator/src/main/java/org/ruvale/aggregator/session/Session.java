@@ -37,10 +37,10 @@ import org.ruvale.circuit.compact.Capacity;
 import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
-import org.ruvale.protocol.node.Failpoints;
-import org.ruvale.protocol.wire.AggregatorFailure.Kind;
-import org.ruvale.protocol.wire.AggregatorHello;
-import org.ruvale.protocol.wire.ControlQuery;
+import org.ruvale.node.Failpoints;
+import org.ruvale.wire.AggregatorFailure.Kind;
+import org.ruvale.wire.AggregatorHello;
+import org.ruvale.wire.ControlQuery;
 
 /**
  * One worker's steps in one attempt of a query. They run on a virtual thread, which hands all

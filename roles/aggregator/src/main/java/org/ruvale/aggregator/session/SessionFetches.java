@@ -18,7 +18,7 @@ import org.ruvale.aggregator.column.RowShareStore;
 import org.ruvale.aggregator.column.ShareRequest;
 import org.ruvale.aggregator.link.SessionLinks;
 import org.ruvale.mpc.party.CorruptShareException;
-import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.wire.ControlWatermark;
 
 /** Fetches each column of a site once in a session, whichever shards need it. Thread-safe. */
 final class SessionFetches {

@@ -10,15 +10,15 @@ import java.util.function.BooleanSupplier;
 import org.ruvale.aggregator.column.SliceShareCache;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.link.SessionLinks;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.rpc.AccessPolicy;
-import org.ruvale.protocol.wire.AggregatorEvaluateRequest;
-import org.ruvale.protocol.wire.AggregatorEvaluateResponse;
-import org.ruvale.protocol.wire.AggregatorFailure.Kind;
-import org.ruvale.protocol.wire.AggregatorLoad;
-import org.ruvale.protocol.wire.AggregatorLoadRequest;
-import org.ruvale.protocol.wire.AggregatorServiceGrpc;
+import org.ruvale.config.Role;
+import org.ruvale.node.NodeContext;
+import org.ruvale.rpc.AccessPolicy;
+import org.ruvale.wire.AggregatorEvaluateRequest;
+import org.ruvale.wire.AggregatorEvaluateResponse;
+import org.ruvale.wire.AggregatorFailure.Kind;
+import org.ruvale.wire.AggregatorLoad;
+import org.ruvale.wire.AggregatorLoadRequest;
+import org.ruvale.wire.AggregatorServiceGrpc;
 
 /** The RPCs with which gateways run sessions on this worker. */
 public final class SessionService extends AggregatorServiceGrpc.AggregatorServiceImplBase {

@@ -17,8 +17,8 @@ import org.ruvale.aggregator.column.SliceShareCache.Entry;
 import org.ruvale.aggregator.layout.Slice;
 import org.ruvale.circuit.record.Derivation;
 import org.ruvale.mpc.party.SharedPlane;
-import org.ruvale.protocol.wire.ControlEpoch;
-import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.wire.ControlEpoch;
+import org.ruvale.wire.ControlWatermark;
 
 /**
  * The cached shares that one session can use. It references them, so an eviction does not affect

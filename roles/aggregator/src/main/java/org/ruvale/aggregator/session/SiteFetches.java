@@ -9,8 +9,8 @@ import java.util.concurrent.CompletableFuture;
 import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.column.SiteContribution;
 import org.ruvale.aggregator.link.SessionFailure;
-import org.ruvale.protocol.wire.AggregatorFailure.Kind;
-import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.wire.AggregatorFailure.Kind;
+import org.ruvale.wire.ControlWatermark;
 
 /** One session's requests to the sites. Only the session's thread uses it. */
 public final class SiteFetches {

@@ -14,11 +14,11 @@ import org.ruvale.aggregator.layout.Chunk;
 import org.ruvale.aggregator.layout.RowSet;
 import org.ruvale.aggregator.layout.ShardLayout;
 import org.ruvale.aggregator.layout.Slice;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.wire.AggregatorEvaluateRequest;
-import org.ruvale.protocol.wire.ControlEpoch;
-import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.config.NetworkConfig;
 import org.ruvale.query.CompiledQuery;
+import org.ruvale.wire.AggregatorEvaluateRequest;
+import org.ruvale.wire.ControlEpoch;
+import org.ruvale.wire.ControlWatermark;
 
 /**
  * What a session computes, as this worker has derived it from the query's text and from control.

@@ -7,25 +7,25 @@ import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.ruvale.admission.AdmittedPlans;
 import org.ruvale.aggregator.layout.LayoutCache;
 import org.ruvale.aggregator.layout.Shard;
 import org.ruvale.aggregator.layout.ShardLayout;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.link.SessionLinks;
-import org.ruvale.protocol.admission.AdmittedPlans;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.control.ControlException;
-import org.ruvale.protocol.control.EpochNumber;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.control.SitePolicies;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.wire.AggregatorEvaluateRequest;
-import org.ruvale.protocol.wire.AggregatorFailure.Kind;
-import org.ruvale.protocol.wire.ControlEpoch;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.controlclient.ControlException;
+import org.ruvale.controlclient.EpochNumber;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.controlclient.SitePolicies;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.node.NodeContext;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.InvalidQueryException;
+import org.ruvale.wire.AggregatorEvaluateRequest;
+import org.ruvale.wire.AggregatorFailure.Kind;
+import org.ruvale.wire.ControlEpoch;
 
 /** Turns a gateway's request into a task. It trusts the gateway for nothing but the query text. */
 public record TaskLoader(NodeContext context, ControlClient control, LayoutCache layouts) {

@@ -13,18 +13,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.sharing.MaskStreams;
-import org.ruvale.protocol.sharing.StandbyChunks;
-import org.ruvale.protocol.sharing.StandbyLayout;
-import org.ruvale.protocol.wire.NodeServiceGrpc;
-import org.ruvale.protocol.wire.NodeStatusRequest;
-import org.ruvale.protocol.wire.StandbyChunk;
-import org.ruvale.protocol.wire.StandbyChunkRequest;
-import org.ruvale.protocol.wire.StandbyChunkServiceGrpc;
-import org.ruvale.protocol.wire.StandbyShare;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
+import org.ruvale.node.NodeContext;
+import org.ruvale.sharing.MaskStreams;
+import org.ruvale.sharing.StandbyChunks;
+import org.ruvale.sharing.StandbyLayout;
+import org.ruvale.wire.NodeServiceGrpc;
+import org.ruvale.wire.NodeStatusRequest;
+import org.ruvale.wire.StandbyChunk;
+import org.ruvale.wire.StandbyChunkRequest;
+import org.ruvale.wire.StandbyChunkServiceGrpc;
+import org.ruvale.wire.StandbyShare;
 
 /**
  * Obtains this operator's two shares of a chunk: from the site, from another worker of the

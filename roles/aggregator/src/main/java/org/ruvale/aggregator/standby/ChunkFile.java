@@ -10,16 +10,16 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
-import org.ruvale.protocol.sharing.ColumnSharing;
-import org.ruvale.protocol.sharing.MaskStreams;
-import org.ruvale.protocol.sharing.StandbyChunks;
-import org.ruvale.protocol.wire.StandbyChunk;
-import org.ruvale.protocol.wire.StandbyFileHeader;
-import org.ruvale.protocol.wire.StandbyShare;
+import org.ruvale.sharing.ColumnSharing;
+import org.ruvale.sharing.MaskStreams;
+import org.ruvale.sharing.StandbyChunks;
 import org.ruvale.storage.FileFormat;
 import org.ruvale.storage.FileOutput;
 import org.ruvale.storage.FileStore;
 import org.ruvale.storage.MappedFile;
+import org.ruvale.wire.StandbyChunk;
+import org.ruvale.wire.StandbyFileHeader;
+import org.ruvale.wire.StandbyShare;
 
 /**
  * This operator's two shares of a chunk, on disk. A query reads only the planes that it needs, and

@@ -2,7 +2,7 @@ package org.ruvale.aggregator.standby;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.ruvale.protocol.sharing.ColumnSharing;
+import org.ruvale.sharing.ColumnSharing;
 
 /** The first {@code rowCount} rows of a chunk. Each version is shared under its own masks. */
 record ChunkVersion(int chunkIndex, int rowCount) {

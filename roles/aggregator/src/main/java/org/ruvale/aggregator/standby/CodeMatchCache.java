@@ -5,8 +5,8 @@ import com.google.common.cache.CacheBuilder;
 import java.util.Comparator;
 import java.util.List;
 import org.ruvale.mpc.party.SharedPlane;
-import org.ruvale.protocol.sharing.ColumnSharing;
 import org.ruvale.query.expression.Input;
+import org.ruvale.sharing.ColumnSharing;
 
 /**
  * The replicated results of {@code has_code} calls, which are most of the gates of a record

@@ -25,10 +25,10 @@ import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.ShareChecksum;
 import org.ruvale.mpc.party.ShareEquality;
 import org.ruvale.mpc.party.SharedPlane;
-import org.ruvale.protocol.sharing.StandbyLayout;
-import org.ruvale.protocol.sharing.StandbyLayout.Placement;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.expression.Input;
+import org.ruvale.sharing.StandbyLayout;
+import org.ruvale.sharing.StandbyLayout.Placement;
 
 /**
  * Record columns as a circuit on the planes of one chunk of standby shares. It uses the compiler

@@ -1,6 +1,6 @@
 package org.ruvale.aggregator.standby;
 
-import static org.ruvale.protocol.sharing.ColumnSharing.CHUNK_ROWS;
+import static org.ruvale.sharing.ColumnSharing.CHUNK_ROWS;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -23,8 +23,8 @@ import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.ShareChecksum;
 import org.ruvale.mpc.party.SharedPlane;
-import org.ruvale.protocol.sharing.ColumnSharing;
-import org.ruvale.protocol.wire.AggregatorFailure.Kind;
+import org.ruvale.sharing.ColumnSharing;
+import org.ruvale.wire.AggregatorFailure.Kind;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

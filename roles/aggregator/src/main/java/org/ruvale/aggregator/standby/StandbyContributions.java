@@ -14,10 +14,10 @@ import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.session.SiteFetches;
 import org.ruvale.aggregator.session.Task;
 import org.ruvale.aggregator.session.TripleChannel;
-import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.wire.AggregatorFailure.Kind;
-import org.ruvale.protocol.wire.ControlWatermark;
-import org.ruvale.protocol.wire.StandbyVote;
+import org.ruvale.node.NodeContext;
+import org.ruvale.wire.AggregatorFailure.Kind;
+import org.ruvale.wire.ControlWatermark;
+import org.ruvale.wire.StandbyVote;
 
 /**
  * Computes a site's contribution from its standby shares if it does not answer or has set {@code

@@ -10,13 +10,13 @@ import java.util.Map;
 import java.util.Optional;
 import org.ruvale.aggregator.column.Column;
 import org.ruvale.aggregator.standby.CodeMatchCache.Entry;
-import org.ruvale.protocol.sharing.StandbyLayout;
-import org.ruvale.protocol.wire.ControlWatermark;
-import org.ruvale.protocol.wire.StandbySiteVote;
-import org.ruvale.protocol.wire.StandbyVote;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.expression.Input;
 import org.ruvale.query.schema.DataDictionary;
+import org.ruvale.sharing.StandbyLayout;
+import org.ruvale.wire.ControlWatermark;
+import org.ruvale.wire.StandbySiteVote;
+import org.ruvale.wire.StandbyVote;
 
 /**
  * The standby shares and cached matches with which this worker can replace one site in a session.

@@ -9,17 +9,17 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.node.DiskProbe;
-import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.rpc.AccessPolicy;
-import org.ruvale.protocol.rpc.Caller;
-import org.ruvale.protocol.wire.StandbyChunk;
-import org.ruvale.protocol.wire.StandbyChunkRequest;
-import org.ruvale.protocol.wire.StandbyChunkServiceGrpc;
-import org.ruvale.protocol.wire.StandbyStoreRequest;
-import org.ruvale.protocol.wire.StandbyStoreResponse;
-import org.ruvale.protocol.wire.StandbyStoreServiceGrpc;
+import org.ruvale.config.Role;
+import org.ruvale.node.DiskProbe;
+import org.ruvale.node.NodeContext;
+import org.ruvale.rpc.AccessPolicy;
+import org.ruvale.rpc.Caller;
+import org.ruvale.wire.StandbyChunk;
+import org.ruvale.wire.StandbyChunkRequest;
+import org.ruvale.wire.StandbyChunkServiceGrpc;
+import org.ruvale.wire.StandbyStoreRequest;
+import org.ruvale.wire.StandbyStoreResponse;
+import org.ruvale.wire.StandbyStoreServiceGrpc;
 
 /** A worker's RPCs for standby shares: sites ask it to store them, and workers to copy them. */
 public final class StandbyServices {

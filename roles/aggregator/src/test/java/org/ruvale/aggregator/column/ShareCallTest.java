@@ -8,11 +8,11 @@ import io.grpc.Status;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.ruvale.protocol.sharing.ColumnSharing;
-import org.ruvale.protocol.sharing.MaskStreams;
-import org.ruvale.protocol.wire.ControlWatermark;
-import org.ruvale.protocol.wire.SiteColumnChunk;
-import org.ruvale.protocol.wire.SiteShareResponse;
+import org.ruvale.sharing.ColumnSharing;
+import org.ruvale.sharing.MaskStreams;
+import org.ruvale.wire.ControlWatermark;
+import org.ruvale.wire.SiteColumnChunk;
+import org.ruvale.wire.SiteShareResponse;
 
 /** A site's response counts only if it has exactly the rows of the query's epoch. */
 class ShareCallTest {

@@ -17,17 +17,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.ruvale.protocol.control.EpochNumber;
-import org.ruvale.protocol.layout.Layout;
-import org.ruvale.protocol.layout.LayoutFileSource;
-import org.ruvale.protocol.layout.LayoutReader;
-import org.ruvale.protocol.layout.RowIds;
-import org.ruvale.protocol.layout.Segment;
-import org.ruvale.protocol.layout.SegmentBuilder;
-import org.ruvale.protocol.wire.ControlEpoch;
-import org.ruvale.protocol.wire.LayoutManifest;
-import org.ruvale.protocol.wire.LayoutTombstones;
-import org.ruvale.protocol.wire.ShufflerRangesRequest;
+import org.ruvale.controlclient.EpochNumber;
+import org.ruvale.layout.Layout;
+import org.ruvale.layout.LayoutFileSource;
+import org.ruvale.layout.LayoutReader;
+import org.ruvale.layout.RowIds;
+import org.ruvale.layout.Segment;
+import org.ruvale.layout.SegmentBuilder;
+import org.ruvale.wire.ControlEpoch;
+import org.ruvale.wire.LayoutManifest;
+import org.ruvale.wire.LayoutTombstones;
+import org.ruvale.wire.ShufflerRangesRequest;
 
 class LayoutCacheTest {
   private final Map<ByteString, byte[]> files = new HashMap<>();

@@ -18,15 +18,15 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ruvale.layout.Bucket;
+import org.ruvale.layout.LayoutFileSource;
+import org.ruvale.layout.LayoutReader;
+import org.ruvale.layout.MaskedSegment;
+import org.ruvale.layout.RowIds;
+import org.ruvale.layout.Segment;
+import org.ruvale.layout.SegmentFile;
 import org.ruvale.mpc.party.CorruptShareException;
-import org.ruvale.protocol.layout.Bucket;
-import org.ruvale.protocol.layout.LayoutFileSource;
-import org.ruvale.protocol.layout.LayoutReader;
-import org.ruvale.protocol.layout.MaskedSegment;
-import org.ruvale.protocol.layout.RowIds;
-import org.ruvale.protocol.layout.Segment;
-import org.ruvale.protocol.layout.SegmentFile;
-import org.ruvale.protocol.sharing.ColumnSharing;
+import org.ruvale.sharing.ColumnSharing;
 
 public class PermutationTest {
   private static final int[] SITE_ROW_COUNTS = {150_001, 70, 65_536};

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 import org.ruvale.aggregator.link.SessionFailure;
-import org.ruvale.protocol.wire.AggregatorFailure.Kind;
+import org.ruvale.wire.AggregatorFailure.Kind;
 
 class FitUnitsTest {
   @Test

@@ -6,7 +6,7 @@ import io.grpc.stub.StreamObserver;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.ruvale.protocol.wire.AggregatorEvaluateResponse;
+import org.ruvale.wire.AggregatorEvaluateResponse;
 
 class GatewayCallTest {
   private static final Duration HEARTBEAT_TIMEOUT = Duration.ofSeconds(2);

@@ -12,8 +12,8 @@ import org.ruvale.aggregator.column.SliceShareCache;
 import org.ruvale.aggregator.layout.Chunk;
 import org.ruvale.aggregator.layout.PermutationTest;
 import org.ruvale.aggregator.layout.Slice;
-import org.ruvale.protocol.wire.ControlEpoch;
-import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.wire.ControlEpoch;
+import org.ruvale.wire.ControlWatermark;
 
 class ShareInventoryTest {
   private final SliceShareCache cache = new SliceShareCache(1 << 20);

@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
 import org.junit.jupiter.api.Test;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.control.SitePolicies;
-import org.ruvale.protocol.wire.ControlRegister;
-import org.ruvale.protocol.wire.ControlUpdate;
-import org.ruvale.protocol.wire.SitePolicy;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.controlclient.SitePolicies;
+import org.ruvale.wire.ControlRegister;
+import org.ruvale.wire.ControlUpdate;
+import org.ruvale.wire.SitePolicy;
 
 class TaskLoaderTest {
   private static final NetworkState ALLOWING = NetworkState.EMPTY;

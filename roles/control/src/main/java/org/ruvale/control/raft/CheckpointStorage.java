@@ -22,8 +22,8 @@ import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.control.state.ControlState;
 import org.ruvale.control.state.Directories;
-import org.ruvale.protocol.file.AtomicFiles;
-import org.ruvale.protocol.node.Failpoints;
+import org.ruvale.file.AtomicFiles;
+import org.ruvale.node.Failpoints;
 
 /** Ratis snapshots as checkpoint directories named {@code snapshot-TERM-INDEX}. */
 final class CheckpointStorage implements StateMachineStorage {

@@ -19,9 +19,9 @@ import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.control.state.ControlState;
-import org.ruvale.protocol.node.Failpoints;
-import org.ruvale.protocol.wire.ControlLogEntry;
-import org.ruvale.protocol.wire.ControlResponse;
+import org.ruvale.node.Failpoints;
+import org.ruvale.wire.ControlLogEntry;
+import org.ruvale.wire.ControlResponse;
 
 /** Connects {@link ControlState} to Ratis. An exception in it closes the Ratis server. */
 final class ControlStateMachine extends BaseStateMachine {

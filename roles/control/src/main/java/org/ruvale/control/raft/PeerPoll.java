@@ -2,7 +2,7 @@ package org.ruvale.control.raft;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.ruvale.protocol.wire.ControlPeerPollReport;
+import org.ruvale.wire.ControlPeerPollReport;
 
 /**
  * The answers that a starting member has received from the others. With n = 2f + 1 members, every

@@ -1,8 +1,8 @@
 package org.ruvale.control.raft;
 
 import java.util.Optional;
-import org.ruvale.protocol.wire.ControlPeerPollReport;
-import org.ruvale.protocol.wire.ControlPeerPollRequest;
+import org.ruvale.wire.ControlPeerPollReport;
+import org.ruvale.wire.ControlPeerPollRequest;
 
 /** Sends peer poll requests to other members. */
 @FunctionalInterface

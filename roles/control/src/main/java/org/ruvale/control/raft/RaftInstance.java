@@ -36,10 +36,10 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.ProtoUtils;
 import org.ruvale.control.state.ControlState;
-import org.ruvale.protocol.wire.ControlLogEntry;
-import org.ruvale.protocol.wire.ControlPeerPollReport;
-import org.ruvale.protocol.wire.ControlPeerPollRequest;
-import org.ruvale.protocol.wire.ControlResponse;
+import org.ruvale.wire.ControlLogEntry;
+import org.ruvale.wire.ControlPeerPollReport;
+import org.ruvale.wire.ControlPeerPollRequest;
+import org.ruvale.wire.ControlResponse;
 
 /**
  * One start of the Ratis server, behind a message filter that is closed until {@link #joinGroup}.

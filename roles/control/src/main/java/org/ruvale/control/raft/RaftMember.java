@@ -22,11 +22,11 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.control.state.ControlState;
-import org.ruvale.protocol.node.Loops;
-import org.ruvale.protocol.wire.ControlLogEntry;
-import org.ruvale.protocol.wire.ControlPeerPollReport;
-import org.ruvale.protocol.wire.ControlPeerPollRequest;
-import org.ruvale.protocol.wire.ControlResponse;
+import org.ruvale.node.Loops;
+import org.ruvale.wire.ControlLogEntry;
+import org.ruvale.wire.ControlPeerPollReport;
+import org.ruvale.wire.ControlPeerPollRequest;
+import org.ruvale.wire.ControlResponse;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -21,11 +21,11 @@ import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslProvider;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
 import org.ruvale.control.ControlSettings;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.security.Principal;
+import org.ruvale.node.NodeContext;
+import org.ruvale.security.Principal;
 
 /**
  * How one member runs.

@@ -14,7 +14,7 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.wire.ControlPeerPollRequest;
+import org.ruvale.wire.ControlPeerPollRequest;
 
 /**
  * Confirms that a leader still leads, by asking a majority for their term. Ratis's own linearizable

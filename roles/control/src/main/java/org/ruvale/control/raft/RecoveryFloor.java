@@ -4,7 +4,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.ruvale.protocol.wire.ControlPeerPollReport;
+import org.ruvale.wire.ControlPeerPollReport;
 
 /**
  * An upper bound on what a member may have promised before it started: votes in terms up to {@code

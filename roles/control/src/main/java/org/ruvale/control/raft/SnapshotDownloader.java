@@ -26,11 +26,11 @@ import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.control.state.Directories;
-import org.ruvale.protocol.file.AtomicFiles;
-import org.ruvale.protocol.node.Backoff;
-import org.ruvale.protocol.wire.ControlSnapshot;
-import org.ruvale.protocol.wire.ControlSnapshotFile;
-import org.ruvale.protocol.wire.ControlSnapshotRead;
+import org.ruvale.file.AtomicFiles;
+import org.ruvale.node.Backoff;
+import org.ruvale.wire.ControlSnapshot;
+import org.ruvale.wire.ControlSnapshotFile;
+import org.ruvale.wire.ControlSnapshotRead;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

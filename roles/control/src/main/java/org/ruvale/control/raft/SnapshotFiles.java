@@ -15,8 +15,8 @@ import java.util.function.Supplier;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.wire.ControlSnapshot;
-import org.ruvale.protocol.wire.ControlSnapshotRead;
+import org.ruvale.wire.ControlSnapshot;
+import org.ruvale.wire.ControlSnapshotRead;
 
 /**
  * Serves a member's snapshots by content. Consecutive snapshots share most table files, so a

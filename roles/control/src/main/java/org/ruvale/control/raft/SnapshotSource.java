@@ -2,8 +2,8 @@ package org.ruvale.control.raft;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
-import org.ruvale.protocol.wire.ControlSnapshot;
-import org.ruvale.protocol.wire.ControlSnapshotRead;
+import org.ruvale.wire.ControlSnapshot;
+import org.ruvale.wire.ControlSnapshotRead;
 
 /** A member's snapshots, as another member downloads them. */
 public interface SnapshotSource {

@@ -1,10 +1,10 @@
 package org.ruvale.control.state;
 
-import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_DEBITED;
-import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_ENDED;
-import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_REFUSED;
-import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
-import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
+import static org.ruvale.wire.ControlQueryState.CONTROL_QUERY_DEBITED;
+import static org.ruvale.wire.ControlQueryState.CONTROL_QUERY_ENDED;
+import static org.ruvale.wire.ControlQueryState.CONTROL_QUERY_REFUSED;
+import static org.ruvale.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
+import static org.ruvale.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
@@ -12,17 +12,17 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.ruvale.protocol.control.Budget;
-import org.ruvale.protocol.control.ControlDigests;
-import org.ruvale.protocol.control.ControlException;
-import org.ruvale.protocol.control.EpochNumber;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.wire.ControlAdmitQuery;
-import org.ruvale.protocol.wire.ControlEpoch;
-import org.ruvale.protocol.wire.ControlLogEntry;
-import org.ruvale.protocol.wire.ControlProject;
-import org.ruvale.protocol.wire.ControlQuery;
+import org.ruvale.controlclient.Budget;
+import org.ruvale.controlclient.ControlDigests;
+import org.ruvale.controlclient.ControlException;
+import org.ruvale.controlclient.EpochNumber;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.wire.ControlAdmitQuery;
+import org.ruvale.wire.ControlEpoch;
+import org.ruvale.wire.ControlLogEntry;
+import org.ruvale.wire.ControlProject;
+import org.ruvale.wire.ControlQuery;
 
 /**
  * One submission. It finds the project's entry with the same identity and epoch, whatever that

@@ -4,12 +4,12 @@ import com.google.protobuf.UInt64Value;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
-import org.ruvale.protocol.control.ControlDigests;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.wire.ControlBatch;
-import org.ruvale.protocol.wire.ControlDeferredRows;
-import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.controlclient.ControlDigests;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.wire.ControlBatch;
+import org.ruvale.wire.ControlDeferredRows;
+import org.ruvale.wire.ControlWatermark;
 
 /** Each site's append-only sequence of batches. */
 record BatchLog(Transaction transaction) {

@@ -3,11 +3,11 @@ package org.ruvale.control.state;
 import com.google.errorprone.annotations.FormatMethod;
 import com.google.errorprone.annotations.FormatString;
 import java.util.Locale;
-import org.ruvale.protocol.control.Budget;
-import org.ruvale.protocol.control.ControlException;
-import org.ruvale.protocol.control.ProjectClient;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.wire.ControlBudget;
+import org.ruvale.controlclient.Budget;
+import org.ruvale.controlclient.ControlException;
+import org.ruvale.controlclient.ProjectClient;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.wire.ControlBudget;
 
 /** Refusals that leave the state unchanged. */
 final class Checks {

@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.wire.ControlQuery;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.wire.ControlQuery;
 
 /**
  * Applies a client's submission or cancellation once, although its copies pass through several

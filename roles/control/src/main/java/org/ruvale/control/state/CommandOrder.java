@@ -1,8 +1,8 @@
 package org.ruvale.control.state;
 
 import com.google.protobuf.UInt64Value;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.wire.ControlRequest;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.wire.ControlRequest;
 
 /**
  * Refuses a command that another change of its subject has overtaken. A sender that still waits

@@ -1,9 +1,9 @@
 package org.ruvale.control.state;
 
 import java.time.Duration;
-import org.ruvale.protocol.control.AuditEntries;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.wire.ControlLogEntry;
+import org.ruvale.controlclient.AuditEntries;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.wire.ControlLogEntry;
 
 /**
  * The two times of a log entry. With a minority of wrong clocks, {@code time_millis} is never too

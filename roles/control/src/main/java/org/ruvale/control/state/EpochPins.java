@@ -3,12 +3,12 @@ package org.ruvale.control.state;
 import com.google.protobuf.StringValue;
 import java.time.Duration;
 import java.util.List;
-import org.ruvale.protocol.control.AuditEntries;
-import org.ruvale.protocol.control.ControlException;
-import org.ruvale.protocol.wire.ControlEpochPin;
-import org.ruvale.protocol.wire.ControlLogEntry;
-import org.ruvale.protocol.wire.ControlPinEpoch;
-import org.ruvale.protocol.wire.ControlProject;
+import org.ruvale.controlclient.AuditEntries;
+import org.ruvale.controlclient.ControlException;
+import org.ruvale.wire.ControlEpochPin;
+import org.ruvale.wire.ControlLogEntry;
+import org.ruvale.wire.ControlPinEpoch;
+import org.ruvale.wire.ControlProject;
 
 /** Each project's pinned epoch. No renewal keeps one for longer than the network's limit. */
 record EpochPins(Transaction transaction) {

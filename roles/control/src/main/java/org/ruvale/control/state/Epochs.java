@@ -7,16 +7,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
-import org.ruvale.protocol.control.ControlDigests;
-import org.ruvale.protocol.control.EpochSchedule;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.wire.ControlEpoch;
-import org.ruvale.protocol.wire.ControlLogEntry;
-import org.ruvale.protocol.wire.ControlRegister;
-import org.ruvale.protocol.wire.ControlUpdate;
-import org.ruvale.protocol.wire.ControlWatermark;
-import org.ruvale.protocol.wire.ShufflerSiteStatus;
+import org.ruvale.controlclient.ControlDigests;
+import org.ruvale.controlclient.EpochSchedule;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.wire.ControlEpoch;
+import org.ruvale.wire.ControlLogEntry;
+import org.ruvale.wire.ControlRegister;
+import org.ruvale.wire.ControlUpdate;
+import org.ruvale.wire.ControlWatermark;
+import org.ruvale.wire.ShufflerSiteStatus;
 
 /**
  * Published epochs. Admission accepts those from the start of the retention window on. An older one

@@ -1,10 +1,10 @@
 package org.ruvale.control.state;
 
-import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_DEBITED;
-import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_ENDED;
-import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_REFUSED;
-import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
-import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
+import static org.ruvale.wire.ControlQueryState.CONTROL_QUERY_DEBITED;
+import static org.ruvale.wire.ControlQueryState.CONTROL_QUERY_ENDED;
+import static org.ruvale.wire.ControlQueryState.CONTROL_QUERY_REFUSED;
+import static org.ruvale.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
+import static org.ruvale.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.BytesValue;
@@ -12,18 +12,18 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
-import org.ruvale.protocol.control.Budget;
-import org.ruvale.protocol.control.QueryStates;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.wire.ControlAdoptQuery;
-import org.ruvale.protocol.wire.ControlAttempt;
-import org.ruvale.protocol.wire.ControlCancelQuery;
-import org.ruvale.protocol.wire.ControlError;
-import org.ruvale.protocol.wire.ControlLogEntry;
-import org.ruvale.protocol.wire.ControlProject;
-import org.ruvale.protocol.wire.ControlQuery;
-import org.ruvale.protocol.wire.ControlRefundQuery;
-import org.ruvale.protocol.wire.ControlStoreResult;
+import org.ruvale.controlclient.Budget;
+import org.ruvale.controlclient.QueryStates;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.wire.ControlAdoptQuery;
+import org.ruvale.wire.ControlAttempt;
+import org.ruvale.wire.ControlCancelQuery;
+import org.ruvale.wire.ControlError;
+import org.ruvale.wire.ControlLogEntry;
+import org.ruvale.wire.ControlProject;
+import org.ruvale.wire.ControlQuery;
+import org.ruvale.wire.ControlRefundQuery;
+import org.ruvale.wire.ControlStoreResult;
 
 /**
  * A query's states after its {@link Admission}. A reserved query is refused (refunded) or debited.

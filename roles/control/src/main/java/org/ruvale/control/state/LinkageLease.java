@@ -1,7 +1,7 @@
 package org.ruvale.control.state;
 
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.wire.ControlLease;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.wire.ControlLease;
 
 /** The shufflers' lease. Time only decides when it moves; the token alone makes writes safe. */
 record LinkageLease(Transaction transaction) {

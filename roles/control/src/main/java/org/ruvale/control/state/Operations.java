@@ -1,17 +1,17 @@
 package org.ruvale.control.state;
 
-import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
+import static org.ruvale.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
 
-import org.ruvale.protocol.wire.ControlCancelQuery;
-import org.ruvale.protocol.wire.ControlFindBatch;
-import org.ruvale.protocol.wire.ControlListBatches;
-import org.ruvale.protocol.wire.ControlLogEntry;
-import org.ruvale.protocol.wire.ControlPublishEpoch;
-import org.ruvale.protocol.wire.ControlQuery;
-import org.ruvale.protocol.wire.ControlRequest;
-import org.ruvale.protocol.wire.ControlResponse;
-import org.ruvale.protocol.wire.ControlUpdate;
-import org.ruvale.protocol.wire.ControlWriteRegisters;
+import org.ruvale.wire.ControlCancelQuery;
+import org.ruvale.wire.ControlFindBatch;
+import org.ruvale.wire.ControlListBatches;
+import org.ruvale.wire.ControlLogEntry;
+import org.ruvale.wire.ControlPublishEpoch;
+import org.ruvale.wire.ControlQuery;
+import org.ruvale.wire.ControlRequest;
+import org.ruvale.wire.ControlResponse;
+import org.ruvale.wire.ControlUpdate;
+import org.ruvale.wire.ControlWriteRegisters;
 
 /** Dispatches each request of control.proto to the part of the state that it concerns. */
 record Operations(Transaction transaction) {

@@ -3,13 +3,13 @@ package org.ruvale.control.state;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.control.EpochSchedule;
-import org.ruvale.protocol.control.Restores;
-import org.ruvale.protocol.security.Principal;
-import org.ruvale.protocol.wire.ControlRegister;
-import org.ruvale.protocol.wire.ControlRequest;
-import org.ruvale.protocol.wire.LedgerJournalEntry;
+import org.ruvale.config.Role;
+import org.ruvale.controlclient.EpochSchedule;
+import org.ruvale.controlclient.Restores;
+import org.ruvale.security.Principal;
+import org.ruvale.wire.ControlRegister;
+import org.ruvale.wire.ControlRequest;
+import org.ruvale.wire.LedgerJournalEntry;
 
 /** What each role may ask of control. {@link Visibility} filters the answers. */
 public final class Permissions {

@@ -2,14 +2,14 @@ package org.ruvale.control.state;
 
 import com.google.protobuf.BoolValue;
 import java.util.Optional;
-import org.ruvale.protocol.control.Budget;
-import org.ruvale.protocol.control.Restores;
-import org.ruvale.protocol.wire.ControlLogEntry;
-import org.ruvale.protocol.wire.ControlProject;
-import org.ruvale.protocol.wire.ControlProjectCopy;
-import org.ruvale.protocol.wire.ControlRequest;
-import org.ruvale.protocol.wire.ControlSetBudget;
-import org.ruvale.protocol.wire.ControlToken;
+import org.ruvale.controlclient.Budget;
+import org.ruvale.controlclient.Restores;
+import org.ruvale.wire.ControlLogEntry;
+import org.ruvale.wire.ControlProject;
+import org.ruvale.wire.ControlProjectCopy;
+import org.ruvale.wire.ControlRequest;
+import org.ruvale.wire.ControlSetBudget;
+import org.ruvale.wire.ControlToken;
 
 /**
  * The registers from which workers and gateways journal each project's grant, exhaustion, revoked

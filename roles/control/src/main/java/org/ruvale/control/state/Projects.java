@@ -4,16 +4,16 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import org.ruvale.protocol.control.Budget;
-import org.ruvale.protocol.control.ControlException;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.wire.ControlAddToken;
-import org.ruvale.protocol.wire.ControlCredential;
-import org.ruvale.protocol.wire.ControlLogEntry;
-import org.ruvale.protocol.wire.ControlProject;
-import org.ruvale.protocol.wire.ControlRevokeTokens;
-import org.ruvale.protocol.wire.ControlSetBudget;
-import org.ruvale.protocol.wire.ControlToken;
+import org.ruvale.controlclient.Budget;
+import org.ruvale.controlclient.ControlException;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.wire.ControlAddToken;
+import org.ruvale.wire.ControlCredential;
+import org.ruvale.wire.ControlLogEntry;
+import org.ruvale.wire.ControlProject;
+import org.ruvale.wire.ControlRevokeTokens;
+import org.ruvale.wire.ControlSetBudget;
+import org.ruvale.wire.ControlToken;
 
 /** Projects with their budgets and members' tokens, and the network's cap on grants. */
 record Projects(Transaction transaction) {

@@ -1,6 +1,6 @@
 package org.ruvale.control.state;
 
-import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_REFUSED;
+import static org.ruvale.wire.ControlQueryState.CONTROL_QUERY_REFUSED;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.StringValue;
@@ -9,13 +9,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.ruvale.protocol.control.ControlDigests;
-import org.ruvale.protocol.control.ControlException;
-import org.ruvale.protocol.control.QueryStates;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.wire.ControlListQueries;
-import org.ruvale.protocol.wire.ControlQuery;
-import org.ruvale.protocol.wire.ControlResponse;
+import org.ruvale.controlclient.ControlDigests;
+import org.ruvale.controlclient.ControlException;
+import org.ruvale.controlclient.QueryStates;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.wire.ControlListQueries;
+import org.ruvale.wire.ControlQuery;
+import org.ruvale.wire.ControlResponse;
 
 /** The stored ledger entries, with the indexes that follow from each. */
 record QueryTable(Transaction transaction) {

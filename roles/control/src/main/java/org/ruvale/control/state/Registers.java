@@ -3,10 +3,10 @@ package org.ruvale.control.state;
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
 import java.util.List;
-import org.ruvale.protocol.control.ControlException;
-import org.ruvale.protocol.control.SitePolicies;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.wire.ControlRegister;
+import org.ruvale.controlclient.ControlException;
+import org.ruvale.controlclient.SitePolicies;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.wire.ControlRegister;
 
 /** Versioned compare-and-set values. {@link Permissions} decides who may access each key. */
 record Registers(Transaction transaction) {

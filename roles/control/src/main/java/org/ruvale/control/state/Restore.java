@@ -1,34 +1,34 @@
 package org.ruvale.control.state;
 
-import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_ENDED;
-import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
+import static org.ruvale.wire.ControlQueryState.CONTROL_QUERY_ENDED;
+import static org.ruvale.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
 
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.ruvale.protocol.control.ControlException;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.control.QueryStates;
-import org.ruvale.protocol.control.Restores;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.wire.ControlAdvanceRestore;
-import org.ruvale.protocol.wire.ControlAttempt;
-import org.ruvale.protocol.wire.ControlEpoch;
-import org.ruvale.protocol.wire.ControlLogEntry;
-import org.ruvale.protocol.wire.ControlPosition;
-import org.ruvale.protocol.wire.ControlProject;
-import org.ruvale.protocol.wire.ControlQuery;
-import org.ruvale.protocol.wire.ControlRefundQuery;
-import org.ruvale.protocol.wire.ControlRegister;
-import org.ruvale.protocol.wire.ControlRequest;
-import org.ruvale.protocol.wire.ControlResetReport;
-import org.ruvale.protocol.wire.ControlRestore;
-import org.ruvale.protocol.wire.ControlRestore.Phase;
-import org.ruvale.protocol.wire.ControlRestoreReport;
-import org.ruvale.protocol.wire.ControlStoreResult;
-import org.ruvale.protocol.wire.ControlWatermark;
-import org.ruvale.protocol.wire.LedgerJournalEntry;
+import org.ruvale.controlclient.ControlException;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.controlclient.QueryStates;
+import org.ruvale.controlclient.Restores;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.wire.ControlAdvanceRestore;
+import org.ruvale.wire.ControlAttempt;
+import org.ruvale.wire.ControlEpoch;
+import org.ruvale.wire.ControlLogEntry;
+import org.ruvale.wire.ControlPosition;
+import org.ruvale.wire.ControlProject;
+import org.ruvale.wire.ControlQuery;
+import org.ruvale.wire.ControlRefundQuery;
+import org.ruvale.wire.ControlRegister;
+import org.ruvale.wire.ControlRequest;
+import org.ruvale.wire.ControlResetReport;
+import org.ruvale.wire.ControlRestore;
+import org.ruvale.wire.ControlRestore.Phase;
+import org.ruvale.wire.ControlRestoreReport;
+import org.ruvale.wire.ControlStoreResult;
+import org.ruvale.wire.ControlWatermark;
+import org.ruvale.wire.LedgerJournalEntry;
 
 /**
  * The recovery of what a backup lacks. Workers send the debits that they confirmed, and gateways

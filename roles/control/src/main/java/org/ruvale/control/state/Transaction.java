@@ -11,7 +11,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.ruvale.protocol.wire.ControlUpdate;
+import org.ruvale.wire.ControlUpdate;
 
 /** The reads and buffered writes of one request. A refused command's writes are discarded. */
 final class Transaction {

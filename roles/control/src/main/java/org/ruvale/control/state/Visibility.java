@@ -2,16 +2,16 @@ package org.ruvale.control.state;
 
 import java.util.List;
 import java.util.Optional;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.security.Principal;
-import org.ruvale.protocol.wire.ControlBatch;
-import org.ruvale.protocol.wire.ControlEpoch;
-import org.ruvale.protocol.wire.ControlQuery;
-import org.ruvale.protocol.wire.ControlRegister;
-import org.ruvale.protocol.wire.ControlResponse;
-import org.ruvale.protocol.wire.ControlUpdate;
-import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.config.Role;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.security.Principal;
+import org.ruvale.wire.ControlBatch;
+import org.ruvale.wire.ControlEpoch;
+import org.ruvale.wire.ControlQuery;
+import org.ruvale.wire.ControlRegister;
+import org.ruvale.wire.ControlResponse;
+import org.ruvale.wire.ControlUpdate;
+import org.ruvale.wire.ControlWatermark;
 
 /**
  * Removes from answers what the caller's role must not learn. Sites see nothing of linkage or of

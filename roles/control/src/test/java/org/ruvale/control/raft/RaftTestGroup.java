@@ -29,14 +29,14 @@ import org.apache.ratis.protocol.RaftPeer;
 import org.ruvale.control.ControlSettings;
 import org.ruvale.control.state.ControlState;
 import org.ruvale.control.state.Directories;
-import org.ruvale.protocol.wire.ControlLogEntry;
-import org.ruvale.protocol.wire.ControlPeerPollReport;
-import org.ruvale.protocol.wire.ControlPeerPollRequest;
-import org.ruvale.protocol.wire.ControlRegister;
-import org.ruvale.protocol.wire.ControlRequest;
-import org.ruvale.protocol.wire.ControlSnapshot;
-import org.ruvale.protocol.wire.ControlSnapshotRead;
-import org.ruvale.protocol.wire.ControlWriteRegisters;
+import org.ruvale.wire.ControlLogEntry;
+import org.ruvale.wire.ControlPeerPollReport;
+import org.ruvale.wire.ControlPeerPollRequest;
+import org.ruvale.wire.ControlRegister;
+import org.ruvale.wire.ControlRequest;
+import org.ruvale.wire.ControlSnapshot;
+import org.ruvale.wire.ControlSnapshotRead;
+import org.ruvale.wire.ControlWriteRegisters;
 
 /** Members in this process, on loopback ports and real directories. */
 final class RaftTestGroup implements AutoCloseable {

@@ -29,9 +29,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.control.ControlSettings;
 import org.ruvale.control.state.Directories;
-import org.ruvale.protocol.control.Budget;
-import org.ruvale.protocol.wire.ControlRequest;
-import org.ruvale.protocol.wire.ControlSetBudget;
+import org.ruvale.controlclient.Budget;
+import org.ruvale.wire.ControlRequest;
+import org.ruvale.wire.ControlSetBudget;
 
 @Execution(ExecutionMode.CONCURRENT)
 class RecoveryTest {

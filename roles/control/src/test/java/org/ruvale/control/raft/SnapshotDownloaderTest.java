@@ -17,8 +17,8 @@ import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.control.state.Directories;
-import org.ruvale.protocol.wire.ControlSnapshot;
-import org.ruvale.protocol.wire.ControlSnapshotRead;
+import org.ruvale.wire.ControlSnapshot;
+import org.ruvale.wire.ControlSnapshotRead;
 
 class SnapshotDownloaderTest {
   private static final int FILE_BYTES = 600_000;

@@ -21,21 +21,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.ruvale.protocol.control.Budget;
-import org.ruvale.protocol.control.ControlException;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.wire.ControlAdvanceRestore;
-import org.ruvale.protocol.wire.ControlBudget;
-import org.ruvale.protocol.wire.ControlEmpty;
-import org.ruvale.protocol.wire.ControlProject;
-import org.ruvale.protocol.wire.ControlQuery;
-import org.ruvale.protocol.wire.ControlQueryState;
-import org.ruvale.protocol.wire.ControlRequest;
-import org.ruvale.protocol.wire.ControlRequest.OperationCase;
-import org.ruvale.protocol.wire.ControlRestore.Phase;
-import org.ruvale.protocol.wire.ControlSetBudget;
-import org.ruvale.protocol.wire.LedgerJournalEntry;
-import org.ruvale.protocol.wire.ShufflerSiteStatus;
+import org.ruvale.controlclient.Budget;
+import org.ruvale.controlclient.ControlException;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.wire.ControlAdvanceRestore;
+import org.ruvale.wire.ControlBudget;
+import org.ruvale.wire.ControlEmpty;
+import org.ruvale.wire.ControlProject;
+import org.ruvale.wire.ControlQuery;
+import org.ruvale.wire.ControlQueryState;
+import org.ruvale.wire.ControlRequest;
+import org.ruvale.wire.ControlRequest.OperationCase;
+import org.ruvale.wire.ControlRestore.Phase;
+import org.ruvale.wire.ControlSetBudget;
+import org.ruvale.wire.LedgerJournalEntry;
+import org.ruvale.wire.ShufflerSiteStatus;
 
 /** Applies commands in a random order, with every field drawn from a few plausible values. */
 class RandomCommandsTest {

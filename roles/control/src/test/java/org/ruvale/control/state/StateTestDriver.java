@@ -12,20 +12,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
-import org.ruvale.protocol.control.ControlException;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.wire.ControlAcquireLease;
-import org.ruvale.protocol.wire.ControlBatch;
-import org.ruvale.protocol.wire.ControlEmpty;
-import org.ruvale.protocol.wire.ControlEpoch;
-import org.ruvale.protocol.wire.ControlLease;
-import org.ruvale.protocol.wire.ControlLogEntry;
-import org.ruvale.protocol.wire.ControlPublishEpoch;
-import org.ruvale.protocol.wire.ControlRegister;
-import org.ruvale.protocol.wire.ControlRequest;
-import org.ruvale.protocol.wire.ControlResponse;
-import org.ruvale.protocol.wire.ControlWriteRegisters;
+import org.ruvale.controlclient.ControlException;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.wire.ControlAcquireLease;
+import org.ruvale.wire.ControlBatch;
+import org.ruvale.wire.ControlEmpty;
+import org.ruvale.wire.ControlEpoch;
+import org.ruvale.wire.ControlLease;
+import org.ruvale.wire.ControlLogEntry;
+import org.ruvale.wire.ControlPublishEpoch;
+import org.ruvale.wire.ControlRegister;
+import org.ruvale.wire.ControlRequest;
+import org.ruvale.wire.ControlResponse;
+import org.ruvale.wire.ControlWriteRegisters;
 
 /** Applies requests to a {@link ControlState} as consecutive log entries, with a settable clock. */
 final class StateTestDriver implements AutoCloseable {

@@ -12,21 +12,21 @@ import java.util.List;
 import java.util.Optional;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
-import org.ruvale.protocol.control.Budget;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.control.LedgerJournal;
-import org.ruvale.protocol.control.QueryId;
-import org.ruvale.protocol.control.QueryStates;
-import org.ruvale.protocol.wire.ControlAdmitQuery;
-import org.ruvale.protocol.wire.ControlAdoptQuery;
-import org.ruvale.protocol.wire.ControlAttempt;
-import org.ruvale.protocol.wire.ControlEmpty;
-import org.ruvale.protocol.wire.ControlError;
-import org.ruvale.protocol.wire.ControlQuery;
-import org.ruvale.protocol.wire.ControlRefundQuery;
-import org.ruvale.protocol.wire.ControlRequest;
-import org.ruvale.protocol.wire.ControlResponse;
-import org.ruvale.protocol.wire.ControlStoreResult;
+import org.ruvale.controlclient.Budget;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.controlclient.LedgerJournal;
+import org.ruvale.controlclient.QueryId;
+import org.ruvale.controlclient.QueryStates;
+import org.ruvale.wire.ControlAdmitQuery;
+import org.ruvale.wire.ControlAdoptQuery;
+import org.ruvale.wire.ControlAttempt;
+import org.ruvale.wire.ControlEmpty;
+import org.ruvale.wire.ControlError;
+import org.ruvale.wire.ControlQuery;
+import org.ruvale.wire.ControlRefundQuery;
+import org.ruvale.wire.ControlRequest;
+import org.ruvale.wire.ControlResponse;
+import org.ruvale.wire.ControlStoreResult;
 
 /** The gateway's operations on control's ledger. Those that return a response concern one query. */
 public record LedgerClient(ControlClient control, LedgerJournal journal) {

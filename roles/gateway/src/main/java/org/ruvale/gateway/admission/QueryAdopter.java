@@ -9,11 +9,11 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import org.ruvale.protocol.node.Backoff;
-import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.wire.ControlAttempt;
-import org.ruvale.protocol.wire.ControlQuery;
-import org.ruvale.protocol.wire.ControlResponse;
+import org.ruvale.node.Backoff;
+import org.ruvale.node.NodeContext;
+import org.ruvale.wire.ControlAttempt;
+import org.ruvale.wire.ControlQuery;
+import org.ruvale.wire.ControlResponse;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

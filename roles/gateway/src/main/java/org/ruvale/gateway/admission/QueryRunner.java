@@ -1,6 +1,6 @@
 package org.ruvale.gateway.admission;
 
-import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_DEBITED;
+import static org.ruvale.wire.ControlQueryState.CONTROL_QUERY_DEBITED;
 
 import com.google.common.collect.Comparators;
 import io.micrometer.core.instrument.Timer;
@@ -14,23 +14,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.ruvale.admission.AdmittedPlans;
+import org.ruvale.controlclient.ControlException;
+import org.ruvale.controlclient.EpochNumber;
+import org.ruvale.controlclient.QueryId;
+import org.ruvale.controlclient.QueryStates;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.error.RefusedException;
 import org.ruvale.gateway.execution.ExecutionRequest;
 import org.ruvale.gateway.execution.QueryExecutor;
-import org.ruvale.protocol.admission.AdmittedPlans;
-import org.ruvale.protocol.control.ControlException;
-import org.ruvale.protocol.control.EpochNumber;
-import org.ruvale.protocol.control.QueryId;
-import org.ruvale.protocol.control.QueryStates;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.error.RefusedException;
-import org.ruvale.protocol.node.Failpoints;
-import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.wire.ControlAttempt;
-import org.ruvale.protocol.wire.ControlError;
-import org.ruvale.protocol.wire.ControlQuery;
-import org.ruvale.protocol.wire.ControlResponse;
+import org.ruvale.node.Failpoints;
+import org.ruvale.node.NodeContext;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.InvalidQueryException;
+import org.ruvale.wire.ControlAttempt;
+import org.ruvale.wire.ControlError;
+import org.ruvale.wire.ControlQuery;
+import org.ruvale.wire.ControlResponse;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

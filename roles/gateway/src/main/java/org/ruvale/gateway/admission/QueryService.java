@@ -1,6 +1,6 @@
 package org.ruvale.gateway.admission;
 
-import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
+import static org.ruvale.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
@@ -9,24 +9,24 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.ruvale.admission.AdmittedPlans;
+import org.ruvale.controlclient.ControlException;
+import org.ruvale.controlclient.QueryId;
+import org.ruvale.controlclient.QueryStates;
+import org.ruvale.error.ErrorCode;
 import org.ruvale.gateway.execution.OverloadedException;
 import org.ruvale.gateway.execution.QueryExecutor;
-import org.ruvale.protocol.admission.AdmittedPlans;
-import org.ruvale.protocol.control.ControlException;
-import org.ruvale.protocol.control.QueryId;
-import org.ruvale.protocol.control.QueryStates;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.node.Backoff;
-import org.ruvale.protocol.node.Failpoints;
-import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.wire.ControlAdmitQuery;
-import org.ruvale.protocol.wire.ControlQuery;
-import org.ruvale.protocol.wire.ControlResponse;
+import org.ruvale.node.Backoff;
+import org.ruvale.node.Failpoints;
+import org.ruvale.node.NodeContext;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.InvalidQueryException;
 import org.ruvale.query.QueryCompiler;
 import org.ruvale.query.QuerySettings;
 import org.ruvale.query.syntax.CanonicalQuery;
+import org.ruvale.wire.ControlAdmitQuery;
+import org.ruvale.wire.ControlQuery;
+import org.ruvale.wire.ControlResponse;
 import tools.jackson.databind.node.ObjectNode;
 
 /**

@@ -8,10 +8,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.wire.NodeServiceGrpc;
-import org.ruvale.protocol.wire.NodeStatusRequest;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.node.NodeContext;
+import org.ruvale.wire.NodeServiceGrpc;
+import org.ruvale.wire.NodeStatusRequest;
 
 /** Asks other nodes whether they are ready. An answer is at most a second old. */
 public final class ReadinessProbe {

@@ -1,21 +1,21 @@
 package org.ruvale.gateway.admission;
 
-import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
-import static org.ruvale.protocol.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
+import static org.ruvale.wire.ControlQueryState.CONTROL_QUERY_RELEASED;
+import static org.ruvale.wire.ControlQueryState.CONTROL_QUERY_RESERVED;
 
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.ruvale.protocol.control.Budget;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.control.QueryStates;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.wire.ControlEpoch;
-import org.ruvale.protocol.wire.ControlQuery;
-import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.controlclient.Budget;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.controlclient.QueryStates;
+import org.ruvale.error.ErrorCode;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.result.ResultBuilder;
+import org.ruvale.wire.ControlEpoch;
+import org.ruvale.wire.ControlQuery;
+import org.ruvale.wire.ControlWatermark;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;

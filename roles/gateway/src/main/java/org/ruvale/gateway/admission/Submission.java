@@ -1,15 +1,15 @@
 package org.ruvale.gateway.admission;
 
 import java.time.Duration;
-import org.ruvale.protocol.admission.AdmittedPlans;
-import org.ruvale.protocol.control.Budget;
-import org.ruvale.protocol.control.ControlDigests;
-import org.ruvale.protocol.control.EpochNumber;
-import org.ruvale.protocol.wire.ControlAdmitQuery;
-import org.ruvale.protocol.wire.ControlCredential;
+import org.ruvale.admission.AdmittedPlans;
+import org.ruvale.controlclient.Budget;
+import org.ruvale.controlclient.ControlDigests;
+import org.ruvale.controlclient.EpochNumber;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.QuerySettings;
 import org.ruvale.query.syntax.CanonicalQuery;
+import org.ruvale.wire.ControlAdmitQuery;
+import org.ruvale.wire.ControlCredential;
 
 /**
  * A query as a client has sent it.

@@ -1,7 +1,7 @@
 package org.ruvale.gateway.admission;
 
-import org.ruvale.protocol.control.QueryId;
-import org.ruvale.protocol.wire.ControlError;
+import org.ruvale.controlclient.QueryId;
+import org.ruvale.wire.ControlError;
 
 /** A debited query whose result could not be computed yet. A retry costs nothing. */
 public final class UnfinishedQueryException extends RuntimeException {

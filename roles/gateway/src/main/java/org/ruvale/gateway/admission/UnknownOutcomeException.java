@@ -2,8 +2,8 @@ package org.ruvale.gateway.admission;
 
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.control.QueryId;
-import org.ruvale.protocol.wire.ControlError;
+import org.ruvale.controlclient.QueryId;
+import org.ruvale.wire.ControlError;
 
 /**
  * A failure after which a query may be open in the ledger, so that a gateway may still debit it.

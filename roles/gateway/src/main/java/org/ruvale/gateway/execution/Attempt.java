@@ -12,12 +12,12 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.rpc.RpcChannels;
-import org.ruvale.protocol.wire.AggregatorEvaluateRequest;
-import org.ruvale.protocol.wire.AggregatorFailure;
-import org.ruvale.protocol.wire.AggregatorOutput;
-import org.ruvale.protocol.wire.AggregatorShard;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.rpc.RpcChannels;
+import org.ruvale.wire.AggregatorEvaluateRequest;
+import org.ruvale.wire.AggregatorFailure;
+import org.ruvale.wire.AggregatorOutput;
+import org.ruvale.wire.AggregatorShard;
 
 /** One run of a query on fixed triples, under a fresh session id. */
 final class Attempt {

@@ -2,10 +2,10 @@ package org.ruvale.gateway.execution;
 
 import java.time.Duration;
 import java.time.Instant;
-import org.ruvale.protocol.control.EpochNumber;
-import org.ruvale.protocol.control.QueryId;
-import org.ruvale.protocol.wire.AdmissionTicket;
-import org.ruvale.protocol.wire.AggregatorAdmittedPlan;
+import org.ruvale.controlclient.EpochNumber;
+import org.ruvale.controlclient.QueryId;
+import org.ruvale.wire.AdmissionTicket;
+import org.ruvale.wire.AggregatorAdmittedPlan;
 
 /**
  * An admitted query.

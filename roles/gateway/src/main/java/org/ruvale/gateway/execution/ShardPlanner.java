@@ -6,7 +6,7 @@ import static java.util.stream.Collectors.toList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import org.ruvale.protocol.config.NodeDescriptor;
+import org.ruvale.config.NodeDescriptor;
 
 /**
  * Divides triples on separate hosts into groups, each of which evaluates a query in shards. A

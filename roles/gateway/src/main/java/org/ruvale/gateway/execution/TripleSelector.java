@@ -13,8 +13,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.ruvale.config.NodeDescriptor;
 import org.ruvale.gateway.execution.WorkerStates.Health;
-import org.ruvale.protocol.config.NodeDescriptor;
 
 /** Chooses the triples for each attempt. */
 final class TripleSelector {

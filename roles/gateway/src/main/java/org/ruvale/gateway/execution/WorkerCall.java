@@ -5,12 +5,12 @@ import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.wire.AggregatorEvaluateRequest;
-import org.ruvale.protocol.wire.AggregatorEvaluateResponse;
-import org.ruvale.protocol.wire.AggregatorFailure;
-import org.ruvale.protocol.wire.AggregatorOutput;
-import org.ruvale.protocol.wire.AggregatorServiceGrpc;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.wire.AggregatorEvaluateRequest;
+import org.ruvale.wire.AggregatorEvaluateResponse;
+import org.ruvale.wire.AggregatorFailure;
+import org.ruvale.wire.AggregatorOutput;
+import org.ruvale.wire.AggregatorServiceGrpc;
 
 /**
  * The gateway's end of one {@code Evaluate} call. Its futures fail with a {@code FailedException}.

@@ -10,15 +10,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.node.FailureDetector;
-import org.ruvale.protocol.node.Loops;
-import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.wire.AggregatorLoad;
-import org.ruvale.protocol.wire.AggregatorLoadRequest;
-import org.ruvale.protocol.wire.AggregatorServiceGrpc;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
+import org.ruvale.node.FailureDetector;
+import org.ruvale.node.Loops;
+import org.ruvale.node.NodeContext;
+import org.ruvale.wire.AggregatorLoad;
+import org.ruvale.wire.AggregatorLoadRequest;
+import org.ruvale.wire.AggregatorServiceGrpc;
 
 /** Watches every worker's load reports, which are also its heartbeats. */
 final class WorkerMonitor implements WorkerStates, AutoCloseable {

@@ -2,7 +2,7 @@ package org.ruvale.gateway.execution;
 
 import com.google.common.base.Ticker;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.wire.AggregatorLoad;
+import org.ruvale.wire.AggregatorLoad;
 
 /** Moving averages of the cumulative counters in a worker's load reports. */
 final class WorkerSpeed {

@@ -1,7 +1,7 @@
 package org.ruvale.gateway.execution;
 
 import java.util.List;
-import org.ruvale.protocol.config.NodeDescriptor;
+import org.ruvale.config.NodeDescriptor;
 
 /** What a gateway knows about the aggregator workers. */
 interface WorkerStates {

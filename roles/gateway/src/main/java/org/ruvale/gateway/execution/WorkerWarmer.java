@@ -13,8 +13,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.ruvale.protocol.node.Loops;
-import org.ruvale.protocol.rpc.RpcChannels;
+import org.ruvale.node.Loops;
+import org.ruvale.rpc.RpcChannels;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -2,12 +2,12 @@ package org.ruvale.gateway.http;
 
 import com.google.common.base.Ascii;
 import java.util.List;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.control.AuditEntries;
-import org.ruvale.protocol.wire.ControlEpoch;
-import org.ruvale.protocol.wire.ControlQuery;
-import org.ruvale.protocol.wire.ControlResponse;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.controlclient.AuditEntries;
 import org.ruvale.query.schema.DataDictionary;
+import org.ruvale.wire.ControlEpoch;
+import org.ruvale.wire.ControlQuery;
+import org.ruvale.wire.ControlResponse;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;

@@ -1,17 +1,17 @@
 package org.ruvale.gateway.http;
 
 import io.javalin.http.HttpResponseException;
+import org.ruvale.controlclient.QueryId;
+import org.ruvale.controlclient.QueryStates;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.error.Problem;
+import org.ruvale.error.RefusedException;
 import org.ruvale.gateway.admission.UnfinishedQueryException;
 import org.ruvale.gateway.admission.UnknownOutcomeException;
 import org.ruvale.gateway.execution.OverloadedException;
-import org.ruvale.protocol.control.QueryId;
-import org.ruvale.protocol.control.QueryStates;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.error.Problem;
-import org.ruvale.protocol.error.RefusedException;
-import org.ruvale.protocol.wire.ControlError;
-import org.ruvale.protocol.wire.ControlQuery;
 import org.ruvale.query.InvalidQueryException;
+import org.ruvale.wire.ControlError;
+import org.ruvale.wire.ControlQuery;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

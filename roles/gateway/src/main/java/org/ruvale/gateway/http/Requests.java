@@ -17,9 +17,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.ruvale.protocol.control.Credentials;
-import org.ruvale.protocol.node.QueryParameters;
-import org.ruvale.protocol.wire.ControlCredential;
+import org.ruvale.controlclient.Credentials;
+import org.ruvale.node.QueryParameters;
+import org.ruvale.wire.ControlCredential;
 
 /** Reads and validates the parts of an HTTP request. */
 final class Requests {

@@ -5,7 +5,7 @@ import io.javalin.http.ContentType;
 import io.javalin.http.Context;
 import java.io.IOException;
 import java.util.Objects;
-import org.ruvale.protocol.node.QueryParameters;
+import org.ruvale.node.QueryParameters;
 import org.ruvale.query.result.ResultTable;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;

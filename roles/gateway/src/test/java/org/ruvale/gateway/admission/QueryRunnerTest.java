@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ruvale.protocol.wire.ControlQuery;
+import org.ruvale.wire.ControlQuery;
 
 class QueryRunnerTest {
   /** Control's clock is in 1970, so this machine's is far ahead of it. */

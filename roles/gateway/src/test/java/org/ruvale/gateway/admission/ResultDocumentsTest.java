@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import org.ruvale.protocol.wire.ControlEpoch;
-import org.ruvale.protocol.wire.ControlLinkageEstimates;
+import org.ruvale.wire.ControlEpoch;
+import org.ruvale.wire.ControlLinkageEstimates;
 import tools.jackson.databind.JsonNode;
 
 class ResultDocumentsTest {

@@ -7,9 +7,9 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.wire.AggregatorLoad;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
+import org.ruvale.wire.AggregatorLoad;
 
 /** Workers on separate hosts, and a virtual clock. */
 final class FakeWorkers extends Ticker implements WorkerStates {

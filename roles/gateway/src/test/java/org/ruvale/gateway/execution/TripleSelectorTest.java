@@ -12,9 +12,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ruvale.config.NodeDescriptor;
 import org.ruvale.gateway.execution.FakeWorkers.Activity;
 import org.ruvale.gateway.execution.WorkerStates.Health;
-import org.ruvale.protocol.config.NodeDescriptor;
 
 /** The choice of shards on separate hosts. A triple is named by its position, from 0. */
 class TripleSelectorTest {

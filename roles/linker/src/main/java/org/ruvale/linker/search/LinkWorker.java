@@ -18,10 +18,10 @@ import org.ruvale.linkage.LinkageStatistics;
 import org.ruvale.linkage.NetworkSize;
 import org.ruvale.linkage.QualityEstimate;
 import org.ruvale.linker.shard.ShardReader;
-import org.ruvale.protocol.wire.LinkerFitRequest;
-import org.ruvale.protocol.wire.LinkerFitResponse;
-import org.ruvale.protocol.wire.LinkerLinkRequest;
-import org.ruvale.protocol.wire.LinkerLinkResponse;
+import org.ruvale.wire.LinkerFitRequest;
+import org.ruvale.wire.LinkerFitResponse;
+import org.ruvale.wire.LinkerLinkRequest;
+import org.ruvale.wire.LinkerLinkResponse;
 
 /** Computes clusters, statistics and models. Thread-safe. */
 public final class LinkWorker {

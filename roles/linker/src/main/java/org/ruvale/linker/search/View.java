@@ -4,8 +4,8 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.linkage.ComponentLinker;
 import org.ruvale.linkage.LinkageModel;
-import org.ruvale.protocol.wire.LinkerPosition;
-import org.ruvale.protocol.wire.LinkerView;
+import org.ruvale.wire.LinkerPosition;
+import org.ruvale.wire.LinkerView;
 
 /**
  * The live records at one position, the changes since the previous clusters, and the model. The

@@ -4,12 +4,12 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.grpc.Channel;
 import java.util.Arrays;
-import org.ruvale.protocol.wire.LinkerBlocks;
-import org.ruvale.protocol.wire.LinkerBlocksRequest;
-import org.ruvale.protocol.wire.LinkerEncodings;
-import org.ruvale.protocol.wire.LinkerEncodingsRequest;
-import org.ruvale.protocol.wire.LinkerPeerServiceGrpc;
-import org.ruvale.protocol.wire.LinkerPosition;
+import org.ruvale.wire.LinkerBlocks;
+import org.ruvale.wire.LinkerBlocksRequest;
+import org.ruvale.wire.LinkerEncodings;
+import org.ruvale.wire.LinkerEncodingsRequest;
+import org.ruvale.wire.LinkerPeerServiceGrpc;
+import org.ruvale.wire.LinkerPosition;
 
 /** Reads another linker's shards. The calls inherit the deadline of the current RPC. */
 public record RemoteShardReader(Channel channel, LinkerPosition position) implements ShardReader {

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import org.ruvale.protocol.wire.LinkerPosition;
+import org.ruvale.wire.LinkerPosition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -6,9 +6,9 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.util.List;
-import org.ruvale.protocol.wire.LinkerFramesRequest;
-import org.ruvale.protocol.wire.LinkerPeerServiceGrpc;
-import org.ruvale.protocol.wire.LinkerPosition;
+import org.ruvale.wire.LinkerFramesRequest;
+import org.ruvale.wire.LinkerPeerServiceGrpc;
+import org.ruvale.wire.LinkerPosition;
 
 /** Brings an old, empty or diverged shard up to date from another linker's copy. */
 public final class ShardCopier {

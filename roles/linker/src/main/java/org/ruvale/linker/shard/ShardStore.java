@@ -15,7 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.wire.LinkerPosition;
+import org.ruvale.wire.LinkerPosition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -13,12 +13,12 @@ import java.util.HashMap;
 import java.util.Map;
 import org.ruvale.linkage.EncodingLayout;
 import org.ruvale.linkage.Encodings;
-import org.ruvale.protocol.mix.TransportCipher;
-import org.ruvale.protocol.wire.LinkerFrames;
-import org.ruvale.protocol.wire.LinkerMix;
-import org.ruvale.protocol.wire.LinkerPeerServiceGrpc;
-import org.ruvale.protocol.wire.LinkerPosition;
-import org.ruvale.protocol.wire.LinkerStagedFramesRequest;
+import org.ruvale.mix.TransportCipher;
+import org.ruvale.wire.LinkerFrames;
+import org.ruvale.wire.LinkerMix;
+import org.ruvale.wire.LinkerPeerServiceGrpc;
+import org.ruvale.wire.LinkerPosition;
+import org.ruvale.wire.LinkerStagedFramesRequest;
 
 /**
  * A decrypted mix, divided among the shards.

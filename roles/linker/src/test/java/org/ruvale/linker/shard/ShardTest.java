@@ -12,7 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.ruvale.protocol.wire.LinkerPosition;
+import org.ruvale.wire.LinkerPosition;
 
 class ShardTest {
   private static final LinkerPosition START = LinkerPosition.getDefaultInstance();

@@ -8,13 +8,13 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.node.TaskGroup;
-import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.node.TaskGroup;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.mix.Mixer;
 import org.ruvale.shuffler.mix.RowRange;
 import org.ruvale.shuffler.mix.SiteClient;
+import org.ruvale.wire.ControlWatermark;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

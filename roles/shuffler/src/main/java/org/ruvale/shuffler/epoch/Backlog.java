@@ -12,21 +12,21 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
-import org.ruvale.protocol.control.EpochSchedule;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.control.Restores;
-import org.ruvale.protocol.control.SitePolicies;
-import org.ruvale.protocol.control.StandbySites;
-import org.ruvale.protocol.wire.ControlBatch;
-import org.ruvale.protocol.wire.ControlDeferredRows;
-import org.ruvale.protocol.wire.ControlEpoch;
-import org.ruvale.protocol.wire.ControlRestore;
-import org.ruvale.protocol.wire.ControlWatermark;
-import org.ruvale.protocol.wire.ShufflerPlan;
-import org.ruvale.protocol.wire.ShufflerSiteStatus;
-import org.ruvale.protocol.wire.SitePolicy;
+import org.ruvale.controlclient.EpochSchedule;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.controlclient.Restores;
+import org.ruvale.controlclient.SitePolicies;
+import org.ruvale.controlclient.StandbySites;
 import org.ruvale.shuffler.mix.RowRange;
 import org.ruvale.shuffler.mix.StoredCiphertexts;
+import org.ruvale.wire.ControlBatch;
+import org.ruvale.wire.ControlDeferredRows;
+import org.ruvale.wire.ControlEpoch;
+import org.ruvale.wire.ControlRestore;
+import org.ruvale.wire.ControlWatermark;
+import org.ruvale.wire.ShufflerPlan;
+import org.ruvale.wire.ShufflerSiteStatus;
+import org.ruvale.wire.SitePolicy;
 
 /**
  * The batches that are in no epoch, in one state of control. Lists are by site index.

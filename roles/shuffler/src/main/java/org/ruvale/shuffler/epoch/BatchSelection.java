@@ -7,7 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import org.ruvale.protocol.wire.ControlBatch;
+import org.ruvale.wire.ControlBatch;
 
 /**
  * The deferred batches that an epoch takes, each whole and never without a batch that it requires.

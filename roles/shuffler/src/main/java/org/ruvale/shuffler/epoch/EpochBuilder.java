@@ -5,9 +5,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import org.ruvale.protocol.node.Failpoints;
-import org.ruvale.protocol.wire.ControlWatermark;
-import org.ruvale.protocol.wire.ShufflerGeneration;
+import org.ruvale.node.Failpoints;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.linkers.ClusterSet;
 import org.ruvale.shuffler.linkers.LinkJob;
@@ -16,6 +14,8 @@ import org.ruvale.shuffler.linkers.View;
 import org.ruvale.shuffler.mix.EncodingSource;
 import org.ruvale.shuffler.mix.Mixer;
 import org.ruvale.shuffler.mix.RowRange;
+import org.ruvale.wire.ControlWatermark;
+import org.ruvale.wire.ShufflerGeneration;
 
 /** Computes the clusters of the next epoch: incrementally, or from scratch in the background. */
 public record EpochBuilder(

@@ -11,18 +11,18 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.ruvale.protocol.control.EpochSchedule;
-import org.ruvale.protocol.wire.ControlBatch;
-import org.ruvale.protocol.wire.ControlWatermark;
-import org.ruvale.protocol.wire.ShufflerPlan;
-import org.ruvale.protocol.wire.ShufflerPostponement;
-import org.ruvale.protocol.wire.ShufflerPostponement.Cause;
+import org.ruvale.controlclient.EpochSchedule;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.mix.EncodingSource;
 import org.ruvale.shuffler.mix.Mixer;
 import org.ruvale.shuffler.mix.RowRange;
 import org.ruvale.shuffler.mix.SiteUnavailableException;
 import org.ruvale.shuffler.mix.StoredCiphertexts;
+import org.ruvale.wire.ControlBatch;
+import org.ruvale.wire.ControlWatermark;
+import org.ruvale.wire.ShufflerPlan;
+import org.ruvale.wire.ShufflerPostponement;
+import org.ruvale.wire.ShufflerPostponement.Cause;
 
 /**
  * Decides when an epoch is cut, and which rows it has. It keeps no state, so a successor decides

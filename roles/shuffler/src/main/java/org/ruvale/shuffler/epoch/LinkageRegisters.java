@@ -4,12 +4,12 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
 import java.io.IOException;
 import java.util.Optional;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.control.Restores;
-import org.ruvale.protocol.wire.ControlRegister;
-import org.ruvale.protocol.wire.ShufflerPlan;
-import org.ruvale.protocol.wire.ShufflerRestoreFloor;
-import org.ruvale.protocol.wire.ShufflerState;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.controlclient.Restores;
+import org.ruvale.wire.ControlRegister;
+import org.ruvale.wire.ShufflerPlan;
+import org.ruvale.wire.ShufflerRestoreFloor;
+import org.ruvale.wire.ShufflerState;
 
 /** The registers in which the lease holder keeps what a successor needs. */
 public final class LinkageRegisters {

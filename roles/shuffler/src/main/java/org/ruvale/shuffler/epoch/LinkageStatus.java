@@ -10,9 +10,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
-import org.ruvale.protocol.control.EpochSchedule;
-import org.ruvale.protocol.wire.ShufflerQuality;
+import org.ruvale.controlclient.EpochSchedule;
 import org.ruvale.shuffler.layout.StoredSegment;
+import org.ruvale.wire.ShufflerQuality;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -4,13 +4,13 @@ import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import org.ruvale.protocol.wire.LinkerFitRequest;
-import org.ruvale.protocol.wire.LinkerFitResponse;
-import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.linkers.LinkJob;
 import org.ruvale.shuffler.linkers.LinkerClient;
 import org.ruvale.shuffler.linkers.View;
+import org.ruvale.wire.LinkerFitRequest;
+import org.ruvale.wire.LinkerFitResponse;
+import org.ruvale.wire.ShufflerGeneration;
 
 /**
  * Selects the linkage model and estimates the quality of the links, without labels. A small network

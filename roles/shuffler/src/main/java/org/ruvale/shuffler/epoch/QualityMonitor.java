@@ -4,11 +4,11 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.ruvale.protocol.wire.ControlLinkageEstimates;
-import org.ruvale.protocol.wire.ShufflerGeneration;
-import org.ruvale.protocol.wire.ShufflerQuality;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
 import org.ruvale.shuffler.ledger.Generation;
+import org.ruvale.wire.ControlLinkageEstimates;
+import org.ruvale.wire.ShufflerGeneration;
+import org.ruvale.wire.ShufflerQuality;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -4,19 +4,19 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.control.EpochSchedule;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.wire.ControlBatch;
-import org.ruvale.protocol.wire.ShufflerGeneration;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.controlclient.EpochSchedule;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.node.NodeContext;
 import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.shuffler.files.UnpublishedFiles;
 import org.ruvale.shuffler.mix.SiteClient;
 import org.ruvale.shuffler.mix.StoredCiphertexts;
 import org.ruvale.shuffler.runtime.HealthMonitor;
+import org.ruvale.wire.ControlBatch;
+import org.ruvale.wire.ShufflerGeneration;
 
 /** The parts of a shuffler that outlive its leases. */
 public record ShufflerContext(

@@ -5,9 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.wire.ControlBatch;
-import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.wire.ControlBatch;
+import org.ruvale.wire.ControlWatermark;
 
 /** A cache of each site's committed batches that are in no epoch. Thread-safe. */
 public final class UnpublishedBatches {

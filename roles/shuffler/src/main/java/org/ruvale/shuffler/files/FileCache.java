@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ExecutionException;
-import org.ruvale.protocol.node.TaskGroup;
+import org.ruvale.node.TaskGroup;
 import org.ruvale.shuffler.runtime.ShufflerPool;
 
 /**

@@ -17,12 +17,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
-import org.ruvale.protocol.layout.LayoutFileSource;
-import org.ruvale.protocol.wire.LayoutServiceGrpc;
-import org.ruvale.protocol.wire.ShufflerFileChunk;
-import org.ruvale.protocol.wire.ShufflerFileRequest;
-import org.ruvale.protocol.wire.ShufflerRangesRequest;
+import org.ruvale.layout.LayoutFileSource;
 import org.ruvale.storage.MappedFile;
+import org.ruvale.wire.LayoutServiceGrpc;
+import org.ruvale.wire.ShufflerFileChunk;
+import org.ruvale.wire.ShufflerFileRequest;
+import org.ruvale.wire.ShufflerRangesRequest;
 
 /** Streams verified files to aggregators, which learn the digests of layout files only. */
 public final class LayoutService extends LayoutServiceGrpc.LayoutServiceImplBase {

@@ -6,10 +6,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import org.ruvale.protocol.wire.ShufflerEmpty;
-import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
-import org.ruvale.protocol.wire.ShufflerUnpublishedFiles;
 import org.ruvale.shuffler.runtime.ShufflerPool;
+import org.ruvale.wire.ShufflerEmpty;
+import org.ruvale.wire.ShufflerTaskServiceGrpc;
+import org.ruvale.wire.ShufflerUnpublishedFiles;
 
 /**
  * The lease holder's bound on the files that no epoch references yet. A large epoch or a relink

@@ -4,9 +4,9 @@ import com.google.common.collect.Streams;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.Future;
-import org.ruvale.protocol.node.TaskGroup;
-import org.ruvale.protocol.wire.ShufflerMaskedSegment;
+import org.ruvale.node.TaskGroup;
 import org.ruvale.shuffler.files.ShufflerFiles;
+import org.ruvale.wire.ShufflerMaskedSegment;
 
 /**
  * A merge of segments, which runs beside epochs and is adopted by a later one.

@@ -1,6 +1,6 @@
 package org.ruvale.shuffler.layout;
 
-import org.ruvale.protocol.wire.ShufflerClusters;
+import org.ruvale.wire.ShufflerClusters;
 
 /** Packs clusters into messages whose tasks have requests and responses below the message limit. */
 final class ClusterBatches {

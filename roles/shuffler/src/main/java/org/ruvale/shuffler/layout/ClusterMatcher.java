@@ -5,16 +5,16 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import org.ruvale.protocol.layout.RowIds;
-import org.ruvale.protocol.node.TaskGroup;
-import org.ruvale.protocol.wire.ShufflerClusters;
-import org.ruvale.protocol.wire.ShufflerMatchRequest;
-import org.ruvale.protocol.wire.ShufflerPersonRequest;
-import org.ruvale.protocol.wire.ShufflerPersons;
-import org.ruvale.protocol.wire.ShufflerSegmentSummary;
+import org.ruvale.layout.RowIds;
+import org.ruvale.node.TaskGroup;
 import org.ruvale.shuffler.files.KeyIndex;
 import org.ruvale.shuffler.ledger.LedgerFiles;
 import org.ruvale.shuffler.runtime.ShufflerPool;
+import org.ruvale.wire.ShufflerClusters;
+import org.ruvale.wire.ShufflerMatchRequest;
+import org.ruvale.wire.ShufflerPersonRequest;
+import org.ruvale.wire.ShufflerPersons;
+import org.ruvale.wire.ShufflerSegmentSummary;
 
 /** The task that joins a batch of clusters with the ledger, and then with each segment. */
 final class ClusterMatcher {

@@ -24,22 +24,22 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.layout.Bucket;
-import org.ruvale.protocol.layout.Layout;
-import org.ruvale.protocol.layout.LayoutReader;
-import org.ruvale.protocol.layout.RowIds;
-import org.ruvale.protocol.node.TaskGroup;
-import org.ruvale.protocol.wire.ControlEpoch;
-import org.ruvale.protocol.wire.LayoutManifest;
-import org.ruvale.protocol.wire.ShufflerLedgerFile;
-import org.ruvale.protocol.wire.ShufflerPersonRequest;
-import org.ruvale.protocol.wire.ShufflerPersons;
+import org.ruvale.layout.Bucket;
+import org.ruvale.layout.Layout;
+import org.ruvale.layout.LayoutReader;
+import org.ruvale.layout.RowIds;
+import org.ruvale.node.TaskGroup;
 import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.shuffler.layout.PersonFinder.Person;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.LedgerFiles;
 import org.ruvale.shuffler.linkers.ClusterSet;
 import org.ruvale.shuffler.runtime.OrderedTasks;
+import org.ruvale.wire.ControlEpoch;
+import org.ruvale.wire.LayoutManifest;
+import org.ruvale.wire.ShufflerLedgerFile;
+import org.ruvale.wire.ShufflerPersonRequest;
+import org.ruvale.wire.ShufflerPersons;
 
 /**
  * Turns one layout into the next. It assigns person ids and keeps the masks, while tasks on all

@@ -4,13 +4,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import org.ruvale.protocol.wire.ShufflerClusters;
-import org.ruvale.protocol.wire.ShufflerLedgerFile;
-import org.ruvale.protocol.wire.ShufflerMatchRequest;
-import org.ruvale.protocol.wire.ShufflerPersons;
-import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
 import org.ruvale.shuffler.runtime.OrderedTasks;
 import org.ruvale.shuffler.runtime.ShufflerPool;
+import org.ruvale.wire.ShufflerClusters;
+import org.ruvale.wire.ShufflerLedgerFile;
+import org.ruvale.wire.ShufflerMatchRequest;
+import org.ruvale.wire.ShufflerPersons;
+import org.ruvale.wire.ShufflerTaskServiceGrpc;
 
 /** Finds the persons of a layout who share a row with clusters, in batches on all shufflers. */
 record PersonFinder(

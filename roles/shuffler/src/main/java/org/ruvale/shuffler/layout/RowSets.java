@@ -3,8 +3,8 @@ package org.ruvale.shuffler.layout;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.BitSet;
 import java.util.List;
-import org.ruvale.protocol.layout.RowIds;
-import org.ruvale.protocol.wire.ShufflerRowSets;
+import org.ruvale.layout.RowIds;
+import org.ruvale.wire.ShufflerRowSets;
 
 /** Operations on sets of row ids, which are a bit set of row indexes for each site index. */
 final class RowSets {

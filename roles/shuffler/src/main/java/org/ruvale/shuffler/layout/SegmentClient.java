@@ -5,14 +5,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.ruvale.protocol.wire.ShufflerMaskedSegment;
-import org.ruvale.protocol.wire.ShufflerPersonRequest;
-import org.ruvale.protocol.wire.ShufflerPersons;
-import org.ruvale.protocol.wire.ShufflerRowSets;
-import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
 import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.shuffler.runtime.OrderedTasks;
 import org.ruvale.shuffler.runtime.ShufflerPool;
+import org.ruvale.wire.ShufflerMaskedSegment;
+import org.ruvale.wire.ShufflerPersonRequest;
+import org.ruvale.wire.ShufflerPersons;
+import org.ruvale.wire.ShufflerRowSets;
+import org.ruvale.wire.ShufflerTaskServiceGrpc;
 
 /** Reads segments on the shufflers that own them. Thread-safe. */
 record SegmentClient(ShufflerPool pool) {

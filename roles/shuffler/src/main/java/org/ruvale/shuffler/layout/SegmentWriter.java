@@ -4,18 +4,18 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import org.ruvale.protocol.layout.Bucket;
-import org.ruvale.protocol.wire.ShufflerClusters;
-import org.ruvale.protocol.wire.ShufflerLedgerFile;
-import org.ruvale.protocol.wire.ShufflerMaskedSegment;
-import org.ruvale.protocol.wire.ShufflerRowSets;
-import org.ruvale.protocol.wire.ShufflerSegmentRequest;
-import org.ruvale.protocol.wire.ShufflerSegmentSummary;
-import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
+import org.ruvale.layout.Bucket;
 import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.shuffler.runtime.OrderedTasks;
 import org.ruvale.shuffler.runtime.ShufflerPool;
 import org.ruvale.storage.StoredFile;
+import org.ruvale.wire.ShufflerClusters;
+import org.ruvale.wire.ShufflerLedgerFile;
+import org.ruvale.wire.ShufflerMaskedSegment;
+import org.ruvale.wire.ShufflerRowSets;
+import org.ruvale.wire.ShufflerSegmentRequest;
+import org.ruvale.wire.ShufflerSegmentSummary;
+import org.ruvale.wire.ShufflerTaskServiceGrpc;
 
 /**
  * Divides persons into segments of a bounded size, each of which another shuffler builds. Persons

@@ -7,12 +7,12 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
-import org.ruvale.protocol.control.LiveRowDigest;
-import org.ruvale.protocol.layout.LayoutReader;
-import org.ruvale.protocol.wire.LayoutManifest;
-import org.ruvale.protocol.wire.ShufflerSegmentSummary;
+import org.ruvale.controlclient.LiveRowDigest;
+import org.ruvale.layout.LayoutReader;
 import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.shuffler.runtime.OrderedTasks;
+import org.ruvale.wire.LayoutManifest;
+import org.ruvale.wire.ShufflerSegmentSummary;
 
 /**
  * Finds the live rows of a layout from its stored files, and not from the masks in the editor's

@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import java.util.Arrays;
 import java.util.BitSet;
-import org.ruvale.protocol.wire.ShufflerMaskedSegment;
-import org.ruvale.protocol.wire.ShufflerSegmentSummary;
+import org.ruvale.wire.ShufflerMaskedSegment;
+import org.ruvale.wire.ShufflerSegmentSummary;
 
 /** A segment of the layout that is being edited: its summary and a mutable mask, but no rows. */
 public final class StoredSegment {

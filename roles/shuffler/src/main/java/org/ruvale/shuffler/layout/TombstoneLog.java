@@ -10,9 +10,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
-import org.ruvale.protocol.layout.Layout;
-import org.ruvale.protocol.wire.LayoutTombstones;
+import org.ruvale.layout.Layout;
 import org.ruvale.shuffler.files.ShufflerFiles;
+import org.ruvale.wire.LayoutTombstones;
 
 /**
  * The tombstone files of a layout. A new file absorbs its predecessors while they are of a similar

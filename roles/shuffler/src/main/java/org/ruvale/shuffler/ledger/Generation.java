@@ -7,12 +7,12 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
-import org.ruvale.protocol.mix.CollisionEstimate;
-import org.ruvale.protocol.wire.ControlWatermark;
-import org.ruvale.protocol.wire.LinkerPosition;
-import org.ruvale.protocol.wire.ShufflerBlocks;
-import org.ruvale.protocol.wire.ShufflerGeneration;
-import org.ruvale.protocol.wire.SiteEncodingRequest;
+import org.ruvale.mix.CollisionEstimate;
+import org.ruvale.wire.ControlWatermark;
+import org.ruvale.wire.LinkerPosition;
+import org.ruvale.wire.ShufflerBlocks;
+import org.ruvale.wire.ShufflerGeneration;
+import org.ruvale.wire.SiteEncodingRequest;
 
 /**
  * A generation at one position. Its positions share one ledger, which can thus be longer than

@@ -10,16 +10,16 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import org.ruvale.protocol.wire.ShufflerLedgerFile;
-import org.ruvale.protocol.wire.ShufflerLedgerPart;
-import org.ruvale.protocol.wire.ShufflerLedgerRequest;
-import org.ruvale.protocol.wire.ShufflerRemovals;
-import org.ruvale.protocol.wire.ShufflerRowIds;
-import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
-import org.ruvale.protocol.wire.ShufflerTokens;
 import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.shuffler.runtime.OrderedTasks;
 import org.ruvale.shuffler.runtime.ShufflerPool;
+import org.ruvale.wire.ShufflerLedgerFile;
+import org.ruvale.wire.ShufflerLedgerPart;
+import org.ruvale.wire.ShufflerLedgerRequest;
+import org.ruvale.wire.ShufflerRemovals;
+import org.ruvale.wire.ShufflerRowIds;
+import org.ruvale.wire.ShufflerTaskServiceGrpc;
+import org.ruvale.wire.ShufflerTokens;
 
 /** The files of one ledger, each of which is read on the shuffler that owns it. Thread-safe. */
 public record LedgerFiles(ShufflerPool pool, List<ShufflerLedgerFile> files) {

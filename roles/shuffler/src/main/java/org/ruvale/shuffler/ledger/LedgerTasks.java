@@ -4,20 +4,20 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import org.ruvale.protocol.node.TaskGroup;
-import org.ruvale.protocol.wire.ShufflerFileRequest;
-import org.ruvale.protocol.wire.ShufflerLedgerMerge;
-import org.ruvale.protocol.wire.ShufflerLedgerPart;
-import org.ruvale.protocol.wire.ShufflerLedgerRequest;
-import org.ruvale.protocol.wire.ShufflerRemovals;
-import org.ruvale.protocol.wire.ShufflerRowIds;
-import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
-import org.ruvale.protocol.wire.ShufflerTokens;
+import org.ruvale.node.TaskGroup;
 import org.ruvale.shuffler.files.FileCache;
 import org.ruvale.shuffler.files.KeyIndex;
 import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.shuffler.runtime.OrderedTasks;
 import org.ruvale.shuffler.runtime.ShufflerPool;
+import org.ruvale.wire.ShufflerFileRequest;
+import org.ruvale.wire.ShufflerLedgerMerge;
+import org.ruvale.wire.ShufflerLedgerPart;
+import org.ruvale.wire.ShufflerLedgerRequest;
+import org.ruvale.wire.ShufflerRemovals;
+import org.ruvale.wire.ShufflerRowIds;
+import org.ruvale.wire.ShufflerTaskServiceGrpc;
+import org.ruvale.wire.ShufflerTokens;
 
 /** This shuffler's tasks on ledger files. Thread-safe. */
 public final class LedgerTasks {

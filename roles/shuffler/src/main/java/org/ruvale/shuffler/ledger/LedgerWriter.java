@@ -12,17 +12,17 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.ruvale.protocol.layout.RowIds;
-import org.ruvale.protocol.wire.ShufflerFileRequest;
-import org.ruvale.protocol.wire.ShufflerLedgerFile;
-import org.ruvale.protocol.wire.ShufflerLedgerMerge;
-import org.ruvale.protocol.wire.ShufflerLedgerPart;
-import org.ruvale.protocol.wire.ShufflerPreparedMix;
-import org.ruvale.protocol.wire.ShufflerRemovalRange;
-import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
-import org.ruvale.protocol.wire.ShufflerTokens;
+import org.ruvale.layout.RowIds;
 import org.ruvale.shuffler.runtime.OrderedTasks;
 import org.ruvale.shuffler.runtime.ShufflerPool;
+import org.ruvale.wire.ShufflerFileRequest;
+import org.ruvale.wire.ShufflerLedgerFile;
+import org.ruvale.wire.ShufflerLedgerMerge;
+import org.ruvale.wire.ShufflerLedgerPart;
+import org.ruvale.wire.ShufflerPreparedMix;
+import org.ruvale.wire.ShufflerRemovalRange;
+import org.ruvale.wire.ShufflerTaskServiceGrpc;
+import org.ruvale.wire.ShufflerTokens;
 
 /**
  * Appends mixes to a ledger. It has their files merged into larger ones, and removes the serials

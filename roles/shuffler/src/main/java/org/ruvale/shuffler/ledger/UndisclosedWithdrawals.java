@@ -5,8 +5,8 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.ruvale.protocol.wire.ShufflerGeneration;
-import org.ruvale.protocol.wire.ShufflerRemovalRange;
+import org.ruvale.wire.ShufflerGeneration;
+import org.ruvale.wire.ShufflerRemovalRange;
 
 /**
  * The withdrawals of a generation that the linkers have not received. A linker could attribute the

@@ -15,11 +15,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.node.Backoff;
-import org.ruvale.protocol.node.TaskGroup;
-import org.ruvale.protocol.wire.LinkerLinkRequest;
-import org.ruvale.protocol.wire.LinkerLinkResponse;
-import org.ruvale.protocol.wire.LinkerShards;
+import org.ruvale.node.Backoff;
+import org.ruvale.node.TaskGroup;
+import org.ruvale.wire.LinkerLinkRequest;
+import org.ruvale.wire.LinkerLinkResponse;
+import org.ruvale.wire.LinkerShards;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -8,10 +8,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
-import org.ruvale.protocol.node.TaskGroup;
-import org.ruvale.protocol.wire.LinkerCopyRequest;
-import org.ruvale.protocol.wire.LinkerPosition;
-import org.ruvale.protocol.wire.LinkerRetainRequest;
+import org.ruvale.node.TaskGroup;
+import org.ruvale.wire.LinkerCopyRequest;
+import org.ruvale.wire.LinkerPosition;
+import org.ruvale.wire.LinkerRetainRequest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -8,12 +8,12 @@ import io.grpc.StatusRuntimeException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.concurrent.ThreadLocalRandom;
-import org.ruvale.protocol.wire.LinkerServiceGrpc.LinkerServiceBlockingStub;
-import org.ruvale.protocol.wire.LinkerShards;
-import org.ruvale.protocol.wire.LinkerView;
-import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.UndisclosedWithdrawals;
+import org.ruvale.wire.LinkerServiceGrpc.LinkerServiceBlockingStub;
+import org.ruvale.wire.LinkerShards;
+import org.ruvale.wire.LinkerView;
+import org.ruvale.wire.ShufflerGeneration;
 
 /**
  * An immutable snapshot of a generation's live records, and of the changes whose clusters are to be

@@ -4,11 +4,11 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import org.ruvale.protocol.wire.ShufflerChunk;
-import org.ruvale.protocol.wire.SiteCiphertextRun;
-import org.ruvale.protocol.wire.SiteCollisionCounts;
-import org.ruvale.protocol.wire.SiteCollisionRequest;
-import org.ruvale.protocol.wire.SiteEncodingRequest;
+import org.ruvale.wire.ShufflerChunk;
+import org.ruvale.wire.SiteCiphertextRun;
+import org.ruvale.wire.SiteCollisionCounts;
+import org.ruvale.wire.SiteCollisionRequest;
+import org.ruvale.wire.SiteEncodingRequest;
 
 /** The sites' encrypted encodings. Thread-safe. */
 public interface EncodingSource {

@@ -8,13 +8,13 @@ import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.ruvale.protocol.wire.ShufflerBucketRequest;
-import org.ruvale.protocol.wire.ShufflerPart;
-import org.ruvale.protocol.wire.ShufflerRunRequest;
-import org.ruvale.protocol.wire.ShufflerRuns;
-import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
 import org.ruvale.shuffler.runtime.OrderedTasks;
 import org.ruvale.shuffler.runtime.ShufflerPool;
+import org.ruvale.wire.ShufflerBucketRequest;
+import org.ruvale.wire.ShufflerPart;
+import org.ruvale.wire.ShufflerRunRequest;
+import org.ruvale.wire.ShufflerRuns;
+import org.ruvale.wire.ShufflerTaskServiceGrpc;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

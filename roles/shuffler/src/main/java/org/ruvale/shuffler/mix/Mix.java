@@ -14,12 +14,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.ruvale.protocol.mix.TransportCipher;
-import org.ruvale.protocol.security.SecretKeys;
-import org.ruvale.protocol.wire.ShufflerPreparedMix;
-import org.ruvale.protocol.wire.ShufflerTokens;
+import org.ruvale.mix.TransportCipher;
+import org.ruvale.security.SecretKeys;
 import org.ruvale.shuffler.ledger.RecordLedger;
 import org.ruvale.shuffler.ledger.RecordToken;
+import org.ruvale.wire.ShufflerPreparedMix;
+import org.ruvale.wire.ShufflerTokens;
 
 /**
  * The last row of each record among some rows of several sites, shuffled.

@@ -16,11 +16,11 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.node.TaskGroup;
-import org.ruvale.protocol.wire.LinkerMix;
-import org.ruvale.protocol.wire.LinkerPosition;
+import org.ruvale.node.TaskGroup;
 import org.ruvale.shuffler.linkers.LinkerClient;
 import org.ruvale.shuffler.linkers.Shards;
+import org.ruvale.wire.LinkerMix;
+import org.ruvale.wire.LinkerPosition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
-import org.ruvale.protocol.layout.RowIds;
-import org.ruvale.protocol.wire.SiteCiphertextRun;
+import org.ruvale.layout.RowIds;
 import org.ruvale.shuffler.ledger.RecordToken;
+import org.ruvale.wire.SiteCiphertextRun;
 
 /**
  * A site's row on its way to the linkers.

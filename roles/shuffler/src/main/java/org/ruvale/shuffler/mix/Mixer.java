@@ -8,20 +8,20 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.ruvale.protocol.node.Failpoints;
-import org.ruvale.protocol.node.TaskGroup;
-import org.ruvale.protocol.wire.LinkerMix;
-import org.ruvale.protocol.wire.LinkerPosition;
-import org.ruvale.protocol.wire.ShufflerGeneration;
-import org.ruvale.protocol.wire.ShufflerMixRequest;
-import org.ruvale.protocol.wire.ShufflerPreparedMix;
-import org.ruvale.protocol.wire.ShufflerSendRequest;
-import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
+import org.ruvale.node.Failpoints;
+import org.ruvale.node.TaskGroup;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.LedgerWriter;
 import org.ruvale.shuffler.linkers.LinkerClient;
 import org.ruvale.shuffler.runtime.OrderedTasks;
 import org.ruvale.shuffler.runtime.ShufflerPool;
+import org.ruvale.wire.LinkerMix;
+import org.ruvale.wire.LinkerPosition;
+import org.ruvale.wire.ShufflerGeneration;
+import org.ruvale.wire.ShufflerMixRequest;
+import org.ruvale.wire.ShufflerPreparedMix;
+import org.ruvale.wire.ShufflerSendRequest;
+import org.ruvale.wire.ShufflerTaskServiceGrpc;
 
 /**
  * Moves rows from the sites to the linkers in a pipeline of bounded mixes, which the shufflers take

@@ -17,22 +17,22 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
-import org.ruvale.protocol.mix.CollisionEstimate;
-import org.ruvale.protocol.node.TaskGroup;
-import org.ruvale.protocol.wire.ControlDeferredRows;
-import org.ruvale.protocol.wire.ControlWatermark;
-import org.ruvale.protocol.wire.ShufflerDeferredRows;
-import org.ruvale.protocol.wire.ShufflerGeneration;
-import org.ruvale.protocol.wire.ShufflerPart;
-import org.ruvale.protocol.wire.SiteCiphertextRun;
-import org.ruvale.protocol.wire.SiteCollisionCounts;
-import org.ruvale.protocol.wire.SiteCollisionRequest;
-import org.ruvale.protocol.wire.SiteEncodingRequest;
+import org.ruvale.mix.CollisionEstimate;
+import org.ruvale.node.TaskGroup;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.LedgerFiles;
 import org.ruvale.shuffler.ledger.LedgerWriter;
 import org.ruvale.shuffler.ledger.RecordToken;
 import org.ruvale.shuffler.runtime.ShufflerPool;
+import org.ruvale.wire.ControlDeferredRows;
+import org.ruvale.wire.ControlWatermark;
+import org.ruvale.wire.ShufflerDeferredRows;
+import org.ruvale.wire.ShufflerGeneration;
+import org.ruvale.wire.ShufflerPart;
+import org.ruvale.wire.SiteCiphertextRun;
+import org.ruvale.wire.SiteCollisionCounts;
+import org.ruvale.wire.SiteCollisionRequest;
+import org.ruvale.wire.SiteEncodingRequest;
 
 /**
  * Each site's rows from {@code base} up to {@code endRows}, encoded for that generation.

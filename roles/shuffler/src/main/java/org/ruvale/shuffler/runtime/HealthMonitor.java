@@ -12,10 +12,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import org.ruvale.protocol.config.ConfigException;
-import org.ruvale.protocol.node.Loops;
-import org.ruvale.protocol.wire.NodeServiceGrpc;
-import org.ruvale.protocol.wire.NodeStatusRequest;
+import org.ruvale.config.ConfigException;
+import org.ruvale.node.Loops;
+import org.ruvale.wire.NodeServiceGrpc;
+import org.ruvale.wire.NodeStatusRequest;
 
 /**
  * Pings nodes, and cancels the calls that depend on a node once it fails a ping. A paused node

@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
-import org.ruvale.protocol.node.TaskGroup;
+import org.ruvale.node.TaskGroup;
 
 /**
  * A bounded number of concurrent tasks, whose results the submitting thread consumes in order. Not

@@ -3,7 +3,7 @@ package org.ruvale.shuffler.runtime;
 import com.google.common.base.Ticker;
 import io.grpc.Status;
 import java.time.Duration;
-import org.ruvale.protocol.node.FailureDetector;
+import org.ruvale.node.FailureDetector;
 
 /** The pings of one node. It is down until it answers that it is ready. Thread-safe. */
 final class PingHistory {

@@ -30,8 +30,8 @@ import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.ruvale.protocol.node.TaskGroup;
-import org.ruvale.protocol.wire.ShufflerTaskServiceGrpc;
+import org.ruvale.node.TaskGroup;
+import org.ruvale.wire.ShufflerTaskServiceGrpc;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

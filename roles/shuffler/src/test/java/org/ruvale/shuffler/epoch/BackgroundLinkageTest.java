@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ruvale.protocol.wire.LinkerPosition;
-import org.ruvale.protocol.wire.ShufflerGeneration;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.RecordLedger;
+import org.ruvale.wire.LinkerPosition;
+import org.ruvale.wire.ShufflerGeneration;
 
 class BackgroundLinkageTest {
   @ParameterizedTest

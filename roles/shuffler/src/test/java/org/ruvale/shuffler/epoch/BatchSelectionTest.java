@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.shuffler.epoch.BatchSelection.Candidates;
+import org.ruvale.wire.ControlBatch;
 
 /** Two sites that send 90,000 and 10,000 rows an interval. Only the second has deferred batches. */
 class BatchSelectionTest {

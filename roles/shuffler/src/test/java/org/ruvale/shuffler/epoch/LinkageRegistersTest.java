@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Message;
 import org.junit.jupiter.api.Test;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.control.Restores;
-import org.ruvale.protocol.wire.ControlRegister;
-import org.ruvale.protocol.wire.ControlRestore;
-import org.ruvale.protocol.wire.ControlUpdate;
-import org.ruvale.protocol.wire.ControlWatermark;
-import org.ruvale.protocol.wire.ShufflerState;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.controlclient.Restores;
+import org.ruvale.wire.ControlRegister;
+import org.ruvale.wire.ControlRestore;
+import org.ruvale.wire.ControlUpdate;
+import org.ruvale.wire.ControlWatermark;
+import org.ruvale.wire.ShufflerState;
 
 class LinkageRegistersTest {
   private static final ControlWatermark HEAD =

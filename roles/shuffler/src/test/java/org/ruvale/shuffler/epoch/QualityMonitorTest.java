@@ -6,8 +6,8 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ruvale.protocol.wire.ControlLinkageEstimates;
-import org.ruvale.protocol.wire.ShufflerQuality;
+import org.ruvale.wire.ControlLinkageEstimates;
+import org.ruvale.wire.ShufflerQuality;
 
 class QualityMonitorTest {
   @ParameterizedTest

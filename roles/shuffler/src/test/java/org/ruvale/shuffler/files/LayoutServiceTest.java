@@ -11,9 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.ruvale.protocol.wire.ShufflerFileChunk;
-import org.ruvale.protocol.wire.ShufflerFileRequest;
-import org.ruvale.protocol.wire.ShufflerRangesRequest;
+import org.ruvale.wire.ShufflerFileChunk;
+import org.ruvale.wire.ShufflerFileRequest;
+import org.ruvale.wire.ShufflerRangesRequest;
 
 class LayoutServiceTest {
   @Test

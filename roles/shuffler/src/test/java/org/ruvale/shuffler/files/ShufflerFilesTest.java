@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.ruvale.protocol.wire.ShufflerUnpublishedFiles;
+import org.ruvale.wire.ShufflerUnpublishedFiles;
 
 class ShufflerFilesTest {
   private static final Duration GRACE_PERIOD = Duration.ofNanos(100);

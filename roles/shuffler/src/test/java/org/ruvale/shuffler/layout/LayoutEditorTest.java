@@ -9,13 +9,10 @@ import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.ruvale.protocol.layout.Layout;
-import org.ruvale.protocol.layout.LayoutReader;
-import org.ruvale.protocol.layout.RowIds;
-import org.ruvale.protocol.mix.TransportCipher;
-import org.ruvale.protocol.wire.ControlEpoch;
-import org.ruvale.protocol.wire.LayoutManifest;
-import org.ruvale.protocol.wire.ShufflerPreparedMix;
+import org.ruvale.layout.Layout;
+import org.ruvale.layout.LayoutReader;
+import org.ruvale.layout.RowIds;
+import org.ruvale.mix.TransportCipher;
 import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.shuffler.files.TestFiles;
 import org.ruvale.shuffler.ledger.Generation;
@@ -23,6 +20,9 @@ import org.ruvale.shuffler.ledger.LedgerFile;
 import org.ruvale.shuffler.ledger.LedgerTasks;
 import org.ruvale.shuffler.ledger.LedgerWriter;
 import org.ruvale.shuffler.linkers.ClusterSet;
+import org.ruvale.wire.ControlEpoch;
+import org.ruvale.wire.LayoutManifest;
+import org.ruvale.wire.ShufflerPreparedMix;
 
 class LayoutEditorTest {
   private static final int MIX_ROW_COUNT = 60_000;

@@ -7,7 +7,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.ruvale.protocol.wire.ShufflerSegmentSummary;
+import org.ruvale.wire.ShufflerSegmentSummary;
 
 class MergePolicyTest {
   private static final MergePolicy POLICY = new MergePolicy(30_000, 100);

@@ -13,11 +13,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.ruvale.protocol.layout.LayoutReader;
-import org.ruvale.protocol.mix.TransportCipher;
-import org.ruvale.protocol.wire.ControlEpoch;
-import org.ruvale.protocol.wire.LayoutManifest;
-import org.ruvale.protocol.wire.ShufflerPreparedMix;
+import org.ruvale.layout.LayoutReader;
+import org.ruvale.mix.TransportCipher;
 import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.shuffler.files.TestFiles;
 import org.ruvale.shuffler.ledger.Generation;
@@ -25,6 +22,9 @@ import org.ruvale.shuffler.ledger.LedgerFile;
 import org.ruvale.shuffler.ledger.LedgerTasks;
 import org.ruvale.shuffler.ledger.LedgerWriter;
 import org.ruvale.shuffler.linkers.ClusterSet;
+import org.ruvale.wire.ControlEpoch;
+import org.ruvale.wire.LayoutManifest;
+import org.ruvale.wire.ShufflerPreparedMix;
 
 /** An epoch that undoes earlier ones can write a segment with the digest of an earlier segment. */
 class RestoredSegmentTest {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.ruvale.protocol.wire.ShufflerGeneration;
+import org.ruvale.wire.ShufflerGeneration;
 
 class GenerationTest {
   @ParameterizedTest

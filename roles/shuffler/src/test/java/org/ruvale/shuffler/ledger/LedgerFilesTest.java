@@ -14,12 +14,12 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.ruvale.protocol.layout.RowIds;
-import org.ruvale.protocol.mix.TransportCipher;
-import org.ruvale.protocol.wire.ShufflerGeneration;
-import org.ruvale.protocol.wire.ShufflerPreparedMix;
+import org.ruvale.layout.RowIds;
+import org.ruvale.mix.TransportCipher;
 import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.shuffler.files.TestFiles;
+import org.ruvale.wire.ShufflerGeneration;
+import org.ruvale.wire.ShufflerPreparedMix;
 
 class LedgerFilesTest {
   @Test

@@ -1,7 +1,7 @@
 package org.ruvale.shuffler.mix;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.ruvale.protocol.layout.RowIds.packRowId;
+import static org.ruvale.layout.RowIds.packRowId;
 
 import com.google.common.hash.HashCode;
 import com.google.crypto.tink.util.SecretBytes;
@@ -11,11 +11,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.ruvale.protocol.mix.TransportCipher;
-import org.ruvale.protocol.security.SecretKeys;
-import org.ruvale.protocol.wire.SiteCiphertextRun;
+import org.ruvale.mix.TransportCipher;
+import org.ruvale.security.SecretKeys;
 import org.ruvale.shuffler.ledger.RecordLedger;
 import org.ruvale.shuffler.ledger.RecordToken;
+import org.ruvale.wire.SiteCiphertextRun;
 
 class MixTest {
   private static final SecretBytes KEY = SecretKeys.createKey(HashCode.fromBytes(new byte[] {1}));

@@ -12,11 +12,11 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.ruvale.protocol.wire.ShufflerBucketRequest;
-import org.ruvale.protocol.wire.ShufflerRunRequest;
-import org.ruvale.protocol.wire.ShufflerRuns;
 import org.ruvale.shuffler.files.TestFiles;
 import org.ruvale.shuffler.ledger.RecordToken;
+import org.ruvale.wire.ShufflerBucketRequest;
+import org.ruvale.wire.ShufflerRunRequest;
+import org.ruvale.wire.ShufflerRuns;
 
 class RunFilesTest {
   private static final int BUCKET_COUNT = 4;

@@ -8,21 +8,21 @@ import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.micrometer.core.instrument.Counter;
 import java.util.Optional;
-import org.ruvale.protocol.admission.AdmittedPlans;
-import org.ruvale.protocol.control.AdmissionTickets;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.control.ControlException;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.control.QueryId;
-import org.ruvale.protocol.control.QueryStates;
-import org.ruvale.protocol.control.SitePolicies;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.security.Principal;
-import org.ruvale.protocol.wire.AdmissionClaims;
-import org.ruvale.protocol.wire.ControlQuery;
-import org.ruvale.protocol.wire.SiteShareRequest;
+import org.ruvale.admission.AdmittedPlans;
+import org.ruvale.controlclient.AdmissionTickets;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.controlclient.ControlException;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.controlclient.QueryId;
+import org.ruvale.controlclient.QueryStates;
+import org.ruvale.controlclient.SitePolicies;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.node.NodeContext;
 import org.ruvale.query.InvalidQueryException;
+import org.ruvale.security.Principal;
+import org.ruvale.wire.AdmissionClaims;
+import org.ruvale.wire.ControlQuery;
+import org.ruvale.wire.SiteShareRequest;
 
 /**
  * Allows a request for shares only if control has admitted its query with these columns and the

@@ -6,8 +6,8 @@ import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.sharing.ColumnSharing;
 import org.ruvale.query.schema.CodeRange;
+import org.ruvale.sharing.ColumnSharing;
 
 /**
  * One immutable chunk of a codes column. Its entries are the codes of all rows in order, as indexes

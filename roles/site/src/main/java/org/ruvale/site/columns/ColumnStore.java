@@ -2,7 +2,7 @@ package org.ruvale.site.columns;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
-import static org.ruvale.protocol.sharing.ColumnSharing.CHUNK_ROWS;
+import static org.ruvale.sharing.ColumnSharing.CHUNK_ROWS;
 
 import com.google.common.collect.Maps;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package org.ruvale.site.columns;
 
-import org.ruvale.protocol.sharing.ColumnSharing;
 import org.ruvale.query.expression.Interval;
+import org.ruvale.sharing.ColumnSharing;
 import org.ruvale.site.segment.RowGroup;
 
 /**

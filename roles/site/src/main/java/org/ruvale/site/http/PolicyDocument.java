@@ -7,11 +7,11 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.config.PrivacyLimits;
-import org.ruvale.protocol.control.ProjectClient;
-import org.ruvale.protocol.control.SitePolicies;
-import org.ruvale.protocol.wire.SitePolicy;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.PrivacyLimits;
+import org.ruvale.controlclient.ProjectClient;
+import org.ruvale.controlclient.SitePolicies;
+import org.ruvale.wire.SitePolicy;
 
 /**
  * A site's policy as its staff read and write it.

@@ -2,8 +2,8 @@ package org.ruvale.site.ingest;
 
 import com.google.common.collect.ImmutableList;
 import java.util.List;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.error.RefusedException;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.error.RefusedException;
 
 /** An upload without a key that is either a late retry or the reversal of later batches. */
 public final class AmbiguousRetryException extends RefusedException {

@@ -1,8 +1,8 @@
 package org.ruvale.site.ingest;
 
-import static org.ruvale.protocol.error.ErrorCode.DISK_FULL;
-import static org.ruvale.protocol.error.ErrorCode.IDEMPOTENCY_KEY_REUSED;
-import static org.ruvale.protocol.error.ErrorCode.UNAVAILABLE;
+import static org.ruvale.error.ErrorCode.DISK_FULL;
+import static org.ruvale.error.ErrorCode.IDEMPOTENCY_KEY_REUSED;
+import static org.ruvale.error.ErrorCode.UNAVAILABLE;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
@@ -22,20 +22,16 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.control.ControlException;
-import org.ruvale.protocol.control.EpochSchedule;
-import org.ruvale.protocol.control.LiveRowDigest;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.control.Restores;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.error.RefusedException;
-import org.ruvale.protocol.node.Failpoints;
-import org.ruvale.protocol.wire.ControlBatch;
-import org.ruvale.protocol.wire.ControlRestore;
-import org.ruvale.protocol.wire.ControlWatermark;
-import org.ruvale.protocol.wire.SiteUnchangedUpload;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.controlclient.ControlException;
+import org.ruvale.controlclient.EpochSchedule;
+import org.ruvale.controlclient.LiveRowDigest;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.controlclient.Restores;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.error.RefusedException;
+import org.ruvale.node.Failpoints;
 import org.ruvale.site.PeerHistoryCheck;
 import org.ruvale.site.SiteDirectory;
 import org.ruvale.site.SiteSecrets;
@@ -48,6 +44,10 @@ import org.ruvale.site.segment.Segment;
 import org.ruvale.storage.FileOutput;
 import org.ruvale.storage.ReplicatedStore;
 import org.ruvale.storage.StoredFile;
+import org.ruvale.wire.ControlBatch;
+import org.ruvale.wire.ControlRestore;
+import org.ruvale.wire.ControlWatermark;
+import org.ruvale.wire.SiteUnchangedUpload;
 
 /**
  * Makes the changed rows of a file durable on two replicas and then commits them to control's log,

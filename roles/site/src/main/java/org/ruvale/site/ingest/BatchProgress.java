@@ -2,8 +2,8 @@ package org.ruvale.site.ingest;
 
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.control.EpochSchedule;
-import org.ruvale.protocol.wire.ControlBatch;
+import org.ruvale.controlclient.EpochSchedule;
+import org.ruvale.wire.ControlBatch;
 
 /**
  * What a committed batch is waiting for. The receipt has these fields beside its own.

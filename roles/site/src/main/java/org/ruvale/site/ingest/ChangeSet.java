@@ -14,8 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.controlclient.NetworkState;
 import org.ruvale.site.ingest.RecordSchema.StoredColumn;
 import org.ruvale.site.ingest.StoredVersions.Version;
 import org.ruvale.site.input.InputError;
@@ -28,6 +27,7 @@ import org.ruvale.site.segment.RowChanges;
 import org.ruvale.site.segment.RowGroup;
 import org.ruvale.site.segment.Segment;
 import org.ruvale.site.segment.SegmentFooter;
+import org.ruvale.wire.ControlWatermark;
 
 /**
  * The rows of a batch that change the site's records. Only these are stored. Each {@link

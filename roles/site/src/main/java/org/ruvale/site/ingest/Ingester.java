@@ -1,6 +1,6 @@
 package org.ruvale.site.ingest;
 
-import static org.ruvale.protocol.error.ErrorCode.NOT_FOUND;
+import static org.ruvale.error.ErrorCode.NOT_FOUND;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,17 +10,17 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.control.EpochSchedule;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.error.RefusedException;
-import org.ruvale.protocol.node.Failpoints;
-import org.ruvale.protocol.wire.ControlBatch;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.controlclient.EpochSchedule;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.error.RefusedException;
+import org.ruvale.node.Failpoints;
 import org.ruvale.site.SiteSecrets;
 import org.ruvale.site.ingest.BatchCommitter.Outcome;
 import org.ruvale.site.input.InputFormat;
 import org.ruvale.storage.FileStore;
+import org.ruvale.wire.ControlBatch;
 
 /** The steps of an upload: validate, store, commit, and wait for the acknowledgement. */
 public final class Ingester {

@@ -5,14 +5,14 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.function.Predicate;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.control.ControlException;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.wire.ControlRegister;
-import org.ruvale.protocol.wire.SiteUnchangedUpload;
-import org.ruvale.protocol.wire.SiteUnchangedUploads;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.controlclient.ControlException;
+import org.ruvale.error.ErrorCode;
 import org.ruvale.site.segment.BatchSummary;
 import org.ruvale.site.segment.RowChanges;
+import org.ruvale.wire.ControlRegister;
+import org.ruvale.wire.SiteUnchangedUpload;
+import org.ruvale.wire.SiteUnchangedUploads;
 
 /**
  * The latest uploads of a site that changed no record. They are kept outside its batch log, as a

@@ -1,7 +1,7 @@
 package org.ruvale.site.linkage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.ruvale.protocol.mix.TransportCipher.RECORD_TOKEN_BYTES;
+import static org.ruvale.mix.TransportCipher.RECORD_TOKEN_BYTES;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -25,14 +25,9 @@ import org.ruvale.encoding.Encoder;
 import org.ruvale.encoding.EncodingSettings;
 import org.ruvale.encoding.Identity;
 import org.ruvale.encoding.NameCounts;
-import org.ruvale.protocol.mix.TransportCipher;
-import org.ruvale.protocol.node.Caches;
-import org.ruvale.protocol.security.SecretKeys;
-import org.ruvale.protocol.wire.SiteCiphertextRun;
-import org.ruvale.protocol.wire.SiteCollisionCounts;
-import org.ruvale.protocol.wire.SiteCollisionRequest;
-import org.ruvale.protocol.wire.SiteEncodingRequest;
-import org.ruvale.protocol.wire.SiteLiveRowRequest;
+import org.ruvale.mix.TransportCipher;
+import org.ruvale.node.Caches;
+import org.ruvale.security.SecretKeys;
 import org.ruvale.site.SiteSecrets;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.LiveRows;
@@ -40,6 +35,11 @@ import org.ruvale.site.log.RecordIndex;
 import org.ruvale.site.log.RowGroupReference;
 import org.ruvale.site.log.StoredBatch;
 import org.ruvale.site.segment.RowChanges;
+import org.ruvale.wire.SiteCiphertextRun;
+import org.ruvale.wire.SiteCollisionCounts;
+import org.ruvale.wire.SiteCollisionRequest;
+import org.ruvale.wire.SiteEncodingRequest;
+import org.ruvale.wire.SiteLiveRowRequest;
 
 /**
  * Encodes and encrypts rows when the shuffler asks for them. Encodings are never stored: they are

@@ -13,17 +13,17 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.control.ControlException;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.mix.TransportCipher;
-import org.ruvale.protocol.security.OrganizationKeys;
-import org.ruvale.protocol.wire.ControlRegister;
-import org.ruvale.protocol.wire.SiteKeyRing;
-import org.ruvale.protocol.wire.SiteKeyVersion;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.controlclient.ControlException;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.mix.TransportCipher;
+import org.ruvale.security.OrganizationKeys;
+import org.ruvale.wire.ControlRegister;
+import org.ruvale.wire.SiteKeyRing;
+import org.ruvale.wire.SiteKeyVersion;
 
 /**
  * The network's linkage and transport keys. Whichever site comes first generates a version, and

@@ -5,7 +5,7 @@ import org.ruvale.encoding.CollisionCounter;
 import org.ruvale.encoding.EncodingSettings;
 import org.ruvale.encoding.Identity;
 import org.ruvale.encoding.NameCounts;
-import org.ruvale.protocol.wire.SiteCollisionCounts;
+import org.ruvale.wire.SiteCollisionCounts;
 
 /** Reduces a {@link CollisionCounter} of a site to the counts that the shuffler receives. */
 public record SiteCollisionSource(EncodingSettings settings, NameCounts nameCounts) {

@@ -8,8 +8,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.ruvale.protocol.file.MessageLog;
-import org.ruvale.protocol.wire.ControlBatch;
+import org.ruvale.file.MessageLog;
+import org.ruvale.wire.ControlBatch;
 
 /**
  * The replica's copy of its batches' entries in control, in {@code batch-entries/}. With it, a

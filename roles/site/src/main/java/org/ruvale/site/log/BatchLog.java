@@ -17,7 +17,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
-import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.site.SiteDirectory;
 import org.ruvale.site.SiteSecrets;
 import org.ruvale.site.segment.BatchSummary;
@@ -26,6 +25,7 @@ import org.ruvale.site.segment.Segment;
 import org.ruvale.storage.FileStore;
 import org.ruvale.storage.MappedFile;
 import org.ruvale.storage.ReplicatedStore;
+import org.ruvale.wire.ControlBatch;
 
 /**
  * The prefix of the site's log whose segments this replica has verified. A segment that is missing

@@ -12,11 +12,11 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
-import org.ruvale.protocol.control.LiveRowDigest;
-import org.ruvale.protocol.wire.ControlBatch;
-import org.ruvale.protocol.wire.SiteLiveRowRequest;
+import org.ruvale.controlclient.LiveRowDigest;
 import org.ruvale.site.input.Header;
 import org.ruvale.site.log.RecordIndex.IndexedRowGroup;
+import org.ruvale.wire.ControlBatch;
+import org.ruvale.wire.SiteLiveRowRequest;
 
 /**
  * Computes a batch's {@link LiveRowDigest} from the stored segments. A row is live if it is the

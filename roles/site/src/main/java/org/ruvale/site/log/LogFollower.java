@@ -10,12 +10,12 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.error.RefusedException;
-import org.ruvale.protocol.wire.ControlBatch;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.error.RefusedException;
 import org.ruvale.site.columns.ColumnStore;
+import org.ruvale.wire.ControlBatch;
 
 /**
  * Keeps the {@link BatchLog} and the in-memory columns equal to the site's log in control. Every

@@ -14,10 +14,10 @@ import java.util.function.LongPredicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import org.ruvale.protocol.wire.SiteRowRange;
 import org.ruvale.site.input.Header;
 import org.ruvale.site.input.NumericText;
 import org.ruvale.site.segment.RowGroup;
+import org.ruvale.wire.SiteRowRange;
 
 /**
  * The record key of each stored row, in 8 bytes of memory a row. A row group is indexed at its

@@ -1,7 +1,7 @@
 package org.ruvale.site.log;
 
-import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.site.segment.Segment;
+import org.ruvale.wire.ControlBatch;
 
 /** A committed batch whose segment this replica holds. */
 public record StoredBatch(ControlBatch entry, Segment segment) {

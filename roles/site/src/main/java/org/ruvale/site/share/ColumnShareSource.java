@@ -1,8 +1,8 @@
 package org.ruvale.site.share;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.ruvale.protocol.sharing.ColumnSharing.CHUNK_ROWS;
-import static org.ruvale.protocol.sharing.MaskStreams.SEED_BYTES;
+import static org.ruvale.sharing.ColumnSharing.CHUNK_ROWS;
+import static org.ruvale.sharing.MaskStreams.SEED_BYTES;
 
 import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
@@ -23,13 +23,13 @@ import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.ruvale.circuit.expression.ExpressionCircuit;
-import org.ruvale.protocol.node.Caches;
-import org.ruvale.protocol.sharing.ColumnSharing;
-import org.ruvale.protocol.sharing.MaskStreams;
-import org.ruvale.protocol.wire.SiteColumnChunk;
+import org.ruvale.node.Caches;
 import org.ruvale.query.expression.RecordExpression;
+import org.ruvale.sharing.ColumnSharing;
+import org.ruvale.sharing.MaskStreams;
 import org.ruvale.site.columns.ColumnChunk;
 import org.ruvale.site.columns.ColumnStore;
+import org.ruvale.wire.SiteColumnChunk;
 
 /**
  * Evaluates record expressions for every row below a watermark, and secret-shares them.

@@ -4,11 +4,11 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import java.math.BigDecimal;
 import java.util.List;
-import org.ruvale.protocol.node.JitCompiler;
-import org.ruvale.protocol.sharing.ColumnSharing;
+import org.ruvale.node.JitCompiler;
 import org.ruvale.query.QueryCompiler;
 import org.ruvale.query.QuerySettings;
 import org.ruvale.query.expression.RecordExpression;
+import org.ruvale.sharing.ColumnSharing;
 import org.ruvale.site.columns.ColumnStore;
 
 /**

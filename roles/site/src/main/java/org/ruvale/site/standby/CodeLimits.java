@@ -2,7 +2,7 @@ package org.ruvale.site.standby;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
-import org.ruvale.protocol.wire.StandbyColumn;
+import org.ruvale.wire.StandbyColumn;
 
 /** Refuses a code that does not fit the standby shares, so that none is ever dropped. */
 public final class CodeLimits {

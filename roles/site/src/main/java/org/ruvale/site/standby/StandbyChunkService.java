@@ -1,21 +1,21 @@
 package org.ruvale.site.standby;
 
-import static org.ruvale.protocol.sharing.ColumnSharing.CHUNK_ROWS;
+import static org.ruvale.sharing.ColumnSharing.CHUNK_ROWS;
 
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import io.grpc.stub.StreamObserver;
 import java.time.Duration;
-import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.rpc.Caller;
-import org.ruvale.protocol.sharing.StandbyLayout;
-import org.ruvale.protocol.wire.StandbyChunk;
-import org.ruvale.protocol.wire.StandbyChunkRequest;
-import org.ruvale.protocol.wire.StandbyChunkServiceGrpc;
+import org.ruvale.node.NodeContext;
+import org.ruvale.rpc.Caller;
+import org.ruvale.sharing.StandbyLayout;
 import org.ruvale.site.audit.AuditLog;
 import org.ruvale.site.columns.ColumnStore;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.LogFollower;
+import org.ruvale.wire.StandbyChunk;
+import org.ruvale.wire.StandbyChunkRequest;
+import org.ruvale.wire.StandbyChunkServiceGrpc;
 
 /** Serves standby shares to aggregator workers, only if this replica's own settings opt in. */
 public final class StandbyChunkService extends StandbyChunkServiceGrpc.StandbyChunkServiceImplBase {

@@ -1,6 +1,6 @@
 package org.ruvale.site.standby;
 
-import static org.ruvale.protocol.sharing.ColumnSharing.CHUNK_ROWS;
+import static org.ruvale.sharing.ColumnSharing.CHUNK_ROWS;
 
 import com.google.protobuf.ByteString;
 import io.grpc.Channel;
@@ -13,27 +13,27 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.control.ControlException;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.control.StandbySites;
-import org.ruvale.protocol.error.ErrorCode;
-import org.ruvale.protocol.node.Failpoints;
-import org.ruvale.protocol.node.NodeContext;
-import org.ruvale.protocol.sharing.ColumnSharing;
-import org.ruvale.protocol.sharing.StandbyLayout;
-import org.ruvale.protocol.wire.ControlRegister;
-import org.ruvale.protocol.wire.ControlWatermark;
-import org.ruvale.protocol.wire.SitePeerServiceGrpc;
-import org.ruvale.protocol.wire.SiteSettingsRequest;
-import org.ruvale.protocol.wire.StandbyColumn;
-import org.ruvale.protocol.wire.StandbyState;
-import org.ruvale.protocol.wire.StandbyStoreRequest;
-import org.ruvale.protocol.wire.StandbyStoreServiceGrpc;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.controlclient.ControlException;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.controlclient.StandbySites;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.node.Failpoints;
+import org.ruvale.node.NodeContext;
+import org.ruvale.sharing.ColumnSharing;
+import org.ruvale.sharing.StandbyLayout;
 import org.ruvale.site.columns.ColumnStore;
 import org.ruvale.site.log.LogFollower;
+import org.ruvale.wire.ControlRegister;
+import org.ruvale.wire.ControlWatermark;
+import org.ruvale.wire.SitePeerServiceGrpc;
+import org.ruvale.wire.SiteSettingsRequest;
+import org.ruvale.wire.StandbyColumn;
+import org.ruvale.wire.StandbyState;
+import org.ruvale.wire.StandbyStoreRequest;
+import org.ruvale.wire.StandbyStoreServiceGrpc;
 
 /**
  * Keeps the site's standby register: it opts in or out as the settings say, has the workers store

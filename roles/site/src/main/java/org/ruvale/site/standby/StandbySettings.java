@@ -6,13 +6,13 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.circuit.expression.CodeListCircuit;
-import org.ruvale.protocol.sharing.StandbyLayout;
-import org.ruvale.protocol.wire.StandbyColumn;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.schema.CodeRange;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.query.schema.DataDictionary.Column;
+import org.ruvale.sharing.StandbyLayout;
 import org.ruvale.site.columns.ColumnStore;
+import org.ruvale.wire.StandbyColumn;
 
 /**
  * Whether a site keeps standby shares, and the sizes to which its code lists are padded. The

@@ -1,7 +1,7 @@
 package org.ruvale.site.standby;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.ruvale.protocol.sharing.MaskStreams.SEED_BYTES;
+import static org.ruvale.sharing.MaskStreams.SEED_BYTES;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
@@ -18,17 +18,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
 import org.ruvale.circuit.expression.CodeListCircuit;
-import org.ruvale.protocol.node.Caches;
-import org.ruvale.protocol.sharing.ColumnSharing;
-import org.ruvale.protocol.sharing.MaskStreams;
-import org.ruvale.protocol.sharing.StandbyChunks;
-import org.ruvale.protocol.sharing.StandbyLayout;
-import org.ruvale.protocol.wire.StandbyChunk;
-import org.ruvale.protocol.wire.StandbyChunkRequest;
-import org.ruvale.protocol.wire.StandbyColumn;
-import org.ruvale.protocol.wire.StandbyShare;
+import org.ruvale.node.Caches;
 import org.ruvale.query.expression.Input;
+import org.ruvale.sharing.ColumnSharing;
+import org.ruvale.sharing.MaskStreams;
+import org.ruvale.sharing.StandbyChunks;
+import org.ruvale.sharing.StandbyLayout;
 import org.ruvale.site.columns.ColumnChunk;
+import org.ruvale.wire.StandbyChunk;
+import org.ruvale.wire.StandbyChunkRequest;
+import org.ruvale.wire.StandbyColumn;
+import org.ruvale.wire.StandbyShare;
 
 /**
  * Splits all planes of a chunk into 2-of-3 replicated shares. As for a record column, the seeds are

@@ -10,10 +10,10 @@ import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.security.Principal;
-import org.ruvale.protocol.wire.SiteShareRequest;
-import org.ruvale.protocol.wire.StandbyChunkRequest;
+import org.ruvale.config.Role;
+import org.ruvale.security.Principal;
+import org.ruvale.wire.SiteShareRequest;
+import org.ruvale.wire.StandbyChunkRequest;
 
 class AuditLogTest {
   @Test

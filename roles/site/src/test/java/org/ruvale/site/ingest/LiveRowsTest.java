@@ -13,9 +13,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.ruvale.protocol.control.LiveRowDigest;
-import org.ruvale.protocol.wire.SiteLiveRowRequest;
+import org.ruvale.controlclient.LiveRowDigest;
 import org.ruvale.site.log.LiveRows;
+import org.ruvale.wire.SiteLiveRowRequest;
 
 class LiveRowsTest {
   @Test

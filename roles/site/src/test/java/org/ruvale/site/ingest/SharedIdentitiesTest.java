@@ -26,11 +26,11 @@ import org.ruvale.encoding.EncodingSettings;
 import org.ruvale.encoding.Identity;
 import org.ruvale.encoding.NameCounts;
 import org.ruvale.encoding.NameTable;
-import org.ruvale.protocol.security.SecretKeys;
-import org.ruvale.protocol.wire.ControlBatch;
+import org.ruvale.security.SecretKeys;
 import org.ruvale.site.linkage.Identities;
 import org.ruvale.site.log.StoredBatch;
 import org.ruvale.site.segment.BatchSummary;
+import org.ruvale.wire.ControlBatch;
 
 /** The name that a site enters for unidentified patients reaches no encoder. */
 class SharedIdentitiesTest {

@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.site.SiteDirectory;
+import org.ruvale.wire.ControlBatch;
 
 class StoredRowIndexerTest {
   @Test

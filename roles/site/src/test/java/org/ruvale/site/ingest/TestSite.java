@@ -14,11 +14,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.ruvale.protocol.security.SecretKeys;
-import org.ruvale.protocol.sharing.StandbyLayout;
-import org.ruvale.protocol.wire.ControlBatch;
-import org.ruvale.protocol.wire.ControlWatermark;
 import org.ruvale.query.schema.DataDictionary;
+import org.ruvale.security.SecretKeys;
+import org.ruvale.sharing.StandbyLayout;
 import org.ruvale.site.SiteDirectory;
 import org.ruvale.site.SiteSecrets;
 import org.ruvale.site.input.InputFormat;
@@ -35,6 +33,8 @@ import org.ruvale.storage.FileOutput;
 import org.ruvale.storage.FileStore;
 import org.ruvale.storage.ReplicatedStore;
 import org.ruvale.storage.StoredFile;
+import org.ruvale.wire.ControlBatch;
+import org.ruvale.wire.ControlWatermark;
 
 /** One replica without a peer or control, which stores files as an upload does. */
 public final class TestSite {

@@ -7,7 +7,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.ruvale.protocol.wire.SiteKeyRing;
+import org.ruvale.wire.SiteKeyRing;
 
 class LinkageKeysTest {
   private final SiteKeyRing.Builder ring = SiteKeyRing.newBuilder();

@@ -2,7 +2,7 @@ package org.ruvale.site.share;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.ruvale.protocol.sharing.ColumnSharing.CHUNK_ROWS;
+import static org.ruvale.sharing.ColumnSharing.CHUNK_ROWS;
 
 import com.google.common.collect.Streams;
 import com.google.common.hash.Hashing;
@@ -16,13 +16,13 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.ruvale.protocol.sharing.ColumnSharing;
-import org.ruvale.protocol.wire.SiteColumnChunk;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.expression.RecordExpression;
 import org.ruvale.query.schema.DataDictionary;
+import org.ruvale.sharing.ColumnSharing;
 import org.ruvale.site.columns.ColumnStore;
 import org.ruvale.site.ingest.TestSite;
+import org.ruvale.wire.SiteColumnChunk;
 
 class ColumnShareSourceTest {
   private static final RecordExpression COST = createColumn("cost");

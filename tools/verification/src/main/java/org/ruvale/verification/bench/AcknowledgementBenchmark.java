@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.ruvale.cluster.AdminClient;
 import org.ruvale.cluster.LocalCluster;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.node.TaskGroup;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
+import org.ruvale.node.TaskGroup;
 
 /**
  * Times acknowledgements under a real network's schedule, from the start of an upload, while all

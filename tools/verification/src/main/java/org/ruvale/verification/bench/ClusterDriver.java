@@ -23,8 +23,8 @@ import org.ruvale.client.QueryResponse;
 import org.ruvale.client.RefusalException;
 import org.ruvale.client.SiteClient;
 import org.ruvale.cluster.AdminClient;
-import org.ruvale.protocol.control.Budget;
-import org.ruvale.protocol.node.TaskGroup;
+import org.ruvale.controlclient.Budget;
+import org.ruvale.node.TaskGroup;
 import tools.jackson.databind.JsonNode;
 
 /** The benchmark's researchers and site staff, as clients of the HTTPS APIs. */

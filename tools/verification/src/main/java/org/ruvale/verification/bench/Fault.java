@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
-import org.ruvale.protocol.config.Role;
+import org.ruvale.config.Role;
 
 /** The nodes that a phase kills and pauses. */
 record Fault(LocalCluster cluster, List<NodeProcess> killed, List<NodeProcess> paused) {

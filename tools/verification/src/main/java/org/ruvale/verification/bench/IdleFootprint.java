@@ -8,9 +8,9 @@ import java.util.TreeMap;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.node.TaskGroup;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
+import org.ruvale.node.TaskGroup;
 import org.ruvale.verification.ClassHistogram;
 
 /** The memory and disk of this machine's idle nodes, by role and in total, per live record. */

@@ -13,9 +13,9 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.NodeProcess;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.node.TaskGroup;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
+import org.ruvale.node.TaskGroup;
 import org.ruvale.verification.bench.BenchReport.PhaseReport;
 import tools.jackson.databind.JsonNode;
 

@@ -14,8 +14,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.node.TaskGroup;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.node.TaskGroup;
 
 /** The cumulative counters of nodes at one time, from their metrics, or a difference of two. */
 record ResourceUsage(Map<NodeDescriptor, Counters> nodes) {

@@ -15,22 +15,22 @@ import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.NodeProcess;
-import org.ruvale.protocol.config.NetworkConfig;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.control.ControlClient;
-import org.ruvale.protocol.control.EpochNumber;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.layout.Bucket;
-import org.ruvale.protocol.layout.Layout;
-import org.ruvale.protocol.layout.LayoutReader;
-import org.ruvale.protocol.layout.MaskedSegment;
-import org.ruvale.protocol.layout.ShufflerFileClient;
-import org.ruvale.protocol.wire.ControlDeferredRows;
-import org.ruvale.protocol.wire.ControlEpoch;
+import org.ruvale.config.NetworkConfig;
+import org.ruvale.config.Role;
+import org.ruvale.controlclient.ControlClient;
+import org.ruvale.controlclient.EpochNumber;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.layout.Bucket;
+import org.ruvale.layout.Layout;
+import org.ruvale.layout.LayoutReader;
+import org.ruvale.layout.MaskedSegment;
+import org.ruvale.layout.ShufflerFileClient;
 import org.ruvale.site.SiteDirectory;
 import org.ruvale.site.SiteDirectory.StoredRow;
 import org.ruvale.verification.NodeConnection;
 import org.ruvale.verification.oracle.EpochLinks;
+import org.ruvale.wire.ControlDeferredRows;
+import org.ruvale.wire.ControlEpoch;
 
 /**
  * Reads a running cluster's links. Layouts come from the shufflers, with the certificate of an

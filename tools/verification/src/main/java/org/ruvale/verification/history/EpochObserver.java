@@ -6,11 +6,11 @@ import java.time.Duration;
 import java.util.List;
 import org.ruvale.cluster.AdminClient;
 import org.ruvale.cluster.LocalCluster;
-import org.ruvale.protocol.control.NetworkState;
-import org.ruvale.protocol.wire.ControlDeferredRows;
-import org.ruvale.protocol.wire.ControlEpoch;
-import org.ruvale.protocol.wire.ControlWatermark;
+import org.ruvale.controlclient.NetworkState;
 import org.ruvale.verification.evaluation.LinkReader;
+import org.ruvale.wire.ControlDeferredRows;
+import org.ruvale.wire.ControlEpoch;
+import org.ruvale.wire.ControlWatermark;
 
 /** Records every published epoch with its links, before it leaves the retention window. */
 final class EpochObserver implements AutoCloseable {

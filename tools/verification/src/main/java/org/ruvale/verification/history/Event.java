@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
-import org.ruvale.protocol.config.Role;
+import org.ruvale.config.Role;
 import tools.jackson.databind.JsonNode;
 
 /** One line of a history file. All times are milliseconds of the recorder's monotonic clock. */

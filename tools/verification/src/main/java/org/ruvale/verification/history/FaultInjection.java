@@ -17,8 +17,8 @@ import java.util.random.RandomGenerator;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
 
 /** Applies one fault to a testbed, and later undoes it, except that it restarts no killed node. */
 final class FaultInjection {

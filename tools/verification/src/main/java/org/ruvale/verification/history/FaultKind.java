@@ -3,7 +3,7 @@ package org.ruvale.verification.history;
 import com.google.common.base.Ascii;
 import java.util.EnumSet;
 import java.util.List;
-import org.ruvale.protocol.config.Role;
+import org.ruvale.config.Role;
 
 /** The faults that a schedule draws. docs/failures.md describes each. */
 enum FaultKind {

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import org.ruvale.protocol.config.Role;
+import org.ruvale.config.Role;
 
 /**
  * Draws rounds of simultaneous faults from a seed. Kinds, roles and failpoints are drawn without

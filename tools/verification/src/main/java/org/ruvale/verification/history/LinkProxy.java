@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.provision.NodeDirectory;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.security.TlsIdentity;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.security.TlsIdentity;
 
 /**
  * Carries every connection between the nodes of a local cluster, so that it can hold, delay and

@@ -18,8 +18,8 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.ruvale.cluster.NodeProcess;
+import org.ruvale.config.NodeDescriptor;
 import org.ruvale.linker.OfflineEncodings;
-import org.ruvale.protocol.config.NodeDescriptor;
 
 /**
  * Finds marker values of 7 or 8 bytes in files and streams, and reports who saw them. Thread-safe.

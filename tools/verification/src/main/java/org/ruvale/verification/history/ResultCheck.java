@@ -16,7 +16,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Stream;
-import org.ruvale.protocol.node.TaskGroup;
+import org.ruvale.node.TaskGroup;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.verification.evaluation.LinkReader;
 import org.ruvale.verification.evaluation.Oracles;

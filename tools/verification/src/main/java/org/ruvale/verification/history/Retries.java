@@ -2,7 +2,7 @@ package org.ruvale.verification.history;
 
 import java.io.IOException;
 import java.time.Duration;
-import org.ruvale.protocol.control.ControlException;
+import org.ruvale.controlclient.ControlException;
 
 /** Polls a network that may be failing. */
 final class Retries {

@@ -10,8 +10,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.NodeMonitor;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
 
 /** Sums the workers' route counters across restarts, to show which compactions a run covers. */
 final class RouteObserver {

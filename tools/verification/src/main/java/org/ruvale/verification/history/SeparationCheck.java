@@ -1,7 +1,7 @@
 package org.ruvale.verification.history;
 
 import java.util.List;
-import org.ruvale.protocol.config.Role;
+import org.ruvale.config.Role;
 
 /** Checks where the marker values were found. */
 final class SeparationCheck {

@@ -15,11 +15,11 @@ import org.ruvale.cluster.ClusterOptions;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.NodeProcess;
 import org.ruvale.cluster.provision.Profiles;
-import org.ruvale.protocol.config.ConfigFiles;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
-import org.ruvale.protocol.file.AtomicFiles;
-import org.ruvale.protocol.node.Failpoints;
+import org.ruvale.config.ConfigFiles;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
+import org.ruvale.file.AtomicFiles;
+import org.ruvale.node.Failpoints;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A local cluster whose links, clocks and failpoints the recorder controls. */

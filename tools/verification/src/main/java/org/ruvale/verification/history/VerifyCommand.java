@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.cluster.ClusterOptions;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.NodeProcess;
-import org.ruvale.protocol.config.Role;
+import org.ruvale.config.Role;
 import org.ruvale.synthetic.Population;
 import org.ruvale.verification.Reports;
 import picocli.CommandLine;

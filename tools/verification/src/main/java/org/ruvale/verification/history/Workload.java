@@ -10,7 +10,7 @@ import org.ruvale.client.Profile;
 import org.ruvale.cluster.AdminClient;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.NodeMonitor;
-import org.ruvale.protocol.config.NodeDescriptor;
+import org.ruvale.config.NodeDescriptor;
 import org.ruvale.synthetic.Population;
 import org.ruvale.synthetic.PopulationWriter;
 import tools.jackson.databind.JsonNode;

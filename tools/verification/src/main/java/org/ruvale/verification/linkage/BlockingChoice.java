@@ -6,10 +6,10 @@ import java.util.stream.IntStream;
 import org.ruvale.encoding.EncodingSettings;
 import org.ruvale.encoding.Identity;
 import org.ruvale.encoding.NameCounts;
-import org.ruvale.protocol.mix.CollisionEstimate;
-import org.ruvale.protocol.wire.SiteCollisionCounts;
+import org.ruvale.mix.CollisionEstimate;
 import org.ruvale.site.linkage.SiteCollisionSource;
 import org.ruvale.verification.linkage.LabelledRecords.Row;
+import org.ruvale.wire.SiteCollisionCounts;
 
 /** The blocks that a network selects if all sites ingest their records for one epoch. */
 public record BlockingChoice(EncodingSettings settings, double hiddenRelativeShare) {

@@ -13,9 +13,9 @@ import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.ruvale.protocol.wire.ControlBatch;
 import org.ruvale.shuffler.epoch.BatchSelection;
 import org.ruvale.shuffler.epoch.MixPolicy;
+import org.ruvale.wire.ControlBatch;
 
 /**
  * Epochs under the shufflers' {@link MixPolicy}. Each batch has 0.5 to 1.5 times its site's mean.

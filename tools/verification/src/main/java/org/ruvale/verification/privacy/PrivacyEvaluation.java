@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.encoding.EncodingSettings;
 import org.ruvale.linkage.LinkageModel;
-import org.ruvale.protocol.security.SecretKeys;
+import org.ruvale.security.SecretKeys;
 import org.ruvale.synthetic.Population;
 import org.ruvale.verification.linkage.BlockingChoice;
 import org.ruvale.verification.linkage.EncodedRecords;

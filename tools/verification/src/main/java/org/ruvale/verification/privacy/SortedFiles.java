@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import org.ruvale.protocol.security.SecretKeys;
+import org.ruvale.security.SecretKeys;
 import org.ruvale.shuffler.mix.Mixer;
 import org.ruvale.site.SiteSecrets;
 import org.ruvale.synthetic.Population;

@@ -11,8 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.ruvale.protocol.config.NodeDescriptor;
-import org.ruvale.protocol.config.Role;
+import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
 import org.ruvale.synthetic.Population;
 import org.ruvale.synthetic.SyntheticRecord;
 

@@ -1,0 +1,195 @@
+package org.ruvale.controlclient;
+
+import com.google.protobuf.ByteString;
+import io.grpc.Channel;
+import io.grpc.Context;
+import io.grpc.Deadline;
+import io.grpc.Status;
+import io.grpc.stub.StreamObserver;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.ruvale.error.ErrorCode;
+import org.ruvale.wire.ControlRequest;
+import org.ruvale.wire.ControlResponse;
+import org.ruvale.wire.ControlServiceGrpc;
+
+/**
+ * Sends requests to control's leader. A paused leader keeps its sockets open, so a request that is
+ * late is also sent to the other members, repeatedly, until one of them answers as the leader.
+ * Control deduplicates the copies by request id. If the leader stays silent, followers pass the
+ * request on to it.
+ */
+final class LeaderConnection {
+  private static final int MAX_MESSAGE_BYTES = 64 << 20;
+  private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+  /** Longer than a usual election, whose winner the client then calls directly. */
+  private static final long FORWARDING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  /** How often a client that goes through a follower tries all members again. */
+  private static final long DIRECT_PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+  private static final long MAX_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Bounds the wait on a connection whose peer lost power; the member is then asked again. */
+  private static final long CALL_TIMEOUT_SECONDS = 5;
+
+  private static final Map<Status.Code, ErrorCode> FINAL_FAILURES =
+      Map.of(
+          Status.Code.PERMISSION_DENIED, ErrorCode.FORBIDDEN,
+          Status.Code.UNAUTHENTICATED, ErrorCode.FORBIDDEN,
+          Status.Code.RESOURCE_EXHAUSTED, ErrorCode.INVALID_REQUEST);
+
+  private record Reply(String member, @Nullable ControlResponse response, Status status) {}
+
+  private final Supplier<List<String>> members;
+  private final Function<String, ? extends Channel> channels;
+  private final PositionStore positions;
+  private volatile @Nullable String leader;
+  private volatile boolean historyLost;
+  private volatile boolean forwarding;
+  private volatile long lastProbeNanos = System.nanoTime();
+
+  LeaderConnection(
+      Supplier<List<String>> members,
+      Function<String, ? extends Channel> channels,
+      PositionStore positions) {
+    this.members = members;
+    this.channels = channels;
+    this.positions = positions;
+  }
+
+  /** Returns the member that answered last, if any did. */
+  @Nullable String getLeader() {
+    return leader;
+  }
+
+  /** Returns whether the member that answered last is a follower. */
+  boolean isForwarding() {
+    return forwarding;
+  }
+
+  /** Returns whether the last response refused the position that this client has seen. */
+  boolean isHistoryLost() {
+    return historyLost;
+  }
+
+  ControlServiceGrpc.ControlServiceStub createStub(String member) {
+    return ControlServiceGrpc.newStub(channels.apply(member))
+        .withMaxInboundMessageSize(MAX_MESSAGE_BYTES);
+  }
+
+  /** Returns the leader's response, or throws its refusal. */
+  ControlResponse executeRequest(ControlRequest.Builder request, Duration timeout) {
+    request
+        .setKnownPosition(positions.getPosition())
+        .setRequestId(ByteString.copyFromUtf8(UUID.randomUUID().toString()));
+    try (Context.CancellableContext context = Context.ROOT.withCancellation()) {
+      ControlResponse response = awaitResponse(request.build(), timeout, context);
+      positions.advancePosition(response.getPosition());
+      historyLost = ErrorCode.CONTROL_HISTORY_LOST.matchesError(response.getError());
+      if (response.hasError()) {
+        throw new ControlException(response.getError());
+      }
+      return response;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new ControlException(ErrorCode.CONTROL_UNAVAILABLE, "Interrupted in a call to control");
+    }
+  }
+
+  private ControlResponse awaitResponse(ControlRequest request, Duration timeout, Context context)
+      throws InterruptedException {
+    BlockingQueue<Reply> replies = new LinkedBlockingQueue<>();
+    Set<String> pending = new HashSet<>();
+    long start = System.nanoTime();
+    long deadline = start + timeout.toNanos();
+    long nextRound = start;
+    String presumedLeader = leader;
+    boolean wasForwarding = forwarding;
+    if (wasForwarding && start - lastProbeNanos > DIRECT_PROBE_INTERVAL_NANOS) {
+      lastProbeNanos = start;
+    } else if (presumedLeader != null && members.get().contains(presumedLeader)) {
+      pending.add(presumedLeader);
+      context.run(() -> sendRequest(presumedLeader, request, wasForwarding, replies));
+      nextRound += HEDGE_DELAY_NANOS;
+    }
+    boolean hedged = false;
+    Status lastFailure = Status.DEADLINE_EXCEEDED;
+    for (long now = start; now - deadline < 0; now = System.nanoTime()) {
+      if (now - nextRound >= 0 || (pending.isEmpty() && !hedged)) {
+        boolean allowsForwarding = wasForwarding || now - start >= FORWARDING_DELAY_NANOS;
+        for (String member : members.get()) {
+          if (pending.add(member)) {
+            context.run(() -> sendRequest(member, request, allowsForwarding, replies));
+          }
+        }
+        hedged = true;
+        nextRound = now + Math.clamp((now - start) / 10, MIN_RETRY_NANOS, MAX_RETRY_NANOS);
+      }
+      Reply reply = replies.poll(Math.min(nextRound - now, deadline - now), TimeUnit.NANOSECONDS);
+      if (reply == null) {
+        continue;
+      }
+      if (reply.response() != null) {
+        leader = reply.member();
+        forwarding = reply.response().getForwarded();
+        return reply.response();
+      }
+      pending.remove(reply.member());
+      lastFailure = reply.status();
+      ErrorCode code = FINAL_FAILURES.get(lastFailure.getCode());
+      if (code != null) {
+        throw new ControlException(code, "Control refused: " + lastFailure.getDescription());
+      }
+    }
+    throw new ControlException(
+        ErrorCode.CONTROL_UNAVAILABLE,
+        "No control leader answered %s within %d ms (last failure: %s %s)"
+            .formatted(
+                request.getOperationCase(),
+                timeout.toMillis(),
+                lastFailure.getCode(),
+                lastFailure.getDescription()));
+  }
+
+  private void sendRequest(
+      String member,
+      ControlRequest request,
+      boolean allowsForwarding,
+      BlockingQueue<Reply> replies) {
+    createStub(member)
+        .withDeadline(Deadline.after(CALL_TIMEOUT_SECONDS, TimeUnit.SECONDS))
+        .execute(
+            request.toBuilder().setAllowsForwarding(allowsForwarding).build(),
+            new StreamObserver<>() {
+              private @Nullable ControlResponse response;
+
+              @Override
+              public void onNext(ControlResponse value) {
+                response = value;
+              }
+
+              @Override
+              public void onError(Throwable failure) {
+                replies.add(new Reply(member, null, Status.fromThrowable(failure)));
+              }
+
+              @Override
+              public void onCompleted() {
+                replies.add(new Reply(member, response, Status.OK));
+              }
+            });
+  }
+}

@@ -1,2 +1,0 @@
-/** What sites, shufflers and linkers must agree on for a mix. */
-package org.ruvale.protocol.mix;

@@ -1,0 +1,2 @@
+/** Durable small files and append-only logs. */
+package org.ruvale.file;

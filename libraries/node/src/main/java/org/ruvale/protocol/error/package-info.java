@@ -1,2 +1,0 @@
-/** The error codes of all roles, and the problem document of their HTTPS APIs. */
-package org.ruvale.protocol.error;

@@ -1,2 +1,0 @@
-/** Durable small files and append-only logs. */
-package org.ruvale.protocol.file;

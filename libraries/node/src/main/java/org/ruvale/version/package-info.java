@@ -1,0 +1,2 @@
+/** The versions that nodes compare before they interoperate. */
+package org.ruvale.version;

@@ -1,2 +1,0 @@
-/** The formats of the shares that sites send to aggregators. */
-package org.ruvale.protocol.sharing;

@@ -1,0 +1,2 @@
+/** The formats of the shares that sites send to aggregators. */
+package org.ruvale.sharing;
