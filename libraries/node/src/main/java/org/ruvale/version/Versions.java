@@ -7,7 +7,7 @@ public final class Versions {
   /**
    * Nodes refuse calls of another protocol version. Raise it when two releases cannot interoperate.
    */
-  public static final String PROTOCOL = "3";
+  public static final String PROTOCOL = "4";
 
   private Versions() {}
 }
