@@ -42,7 +42,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- The longest class starts first and short ones last; see journal/test-duration.md. -->
+          <!-- The longest class starts first and short ones last; see journal/decisions/test-duration.md. -->
           <runOrder>reversealphabetical</runOrder>
           <properties>
             <!-- Without this parameter, runOrder also sorts the methods of each class. -->

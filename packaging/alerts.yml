@@ -1,4 +1,4 @@
-# Prometheus alert rules for the nodes of the job "ruvale". See docs/monitoring.md.
+# Prometheus alert rules for the nodes of the job "ruvale". See docs/guides/monitoring.md.
 groups:
   - name: ruvale
     rules:

@@ -36,7 +36,7 @@
       </resource>
       <!-- The console's reference view. -->
       <resource>
-        <directory>../../docs</directory>
+        <directory>../../docs/reference</directory>
         <includes>
           <include>queries.md</include>
         </includes>

@@ -1,4 +1,4 @@
-# HTTPS requests that fail over between gateways, by the rules in docs/researchers.md.
+# HTTPS requests that fail over between gateways, by the rules in docs/guides/researchers.md.
 
 wait_seconds <- 1
 initial_timeout_seconds <- 1.5

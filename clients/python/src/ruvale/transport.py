@@ -1,4 +1,4 @@
-"""HTTPS requests that fail over between gateways, by the rules in docs/researchers.md."""
+"""HTTPS requests that fail over between gateways, by the rules in docs/guides/researchers.md."""
 
 import http.client
 import json

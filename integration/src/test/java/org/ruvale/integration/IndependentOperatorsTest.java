@@ -25,7 +25,9 @@ import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NodeDescriptor;
 import tools.jackson.databind.JsonNode;
 
-/** Follows docs/operators.md: each organization has its own directory and shares no secret. */
+/**
+ * Follows docs/guides/operators.md: each organization has its own directory and shares no secret.
+ */
 class IndependentOperatorsTest {
   private static final String COUNT_QUERY =
       "{variables: {seen: {aggregate: exists}}, cohort: seen, measure: {type: count}, epsilon: 1000}";

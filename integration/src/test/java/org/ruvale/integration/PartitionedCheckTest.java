@@ -16,7 +16,7 @@ import org.ruvale.cluster.PortAllocator;
 import org.ruvale.config.NodeDescriptor;
 import tools.jackson.databind.JsonNode;
 
-/** The procedure of docs/scaling.md, with a directory in place of each machine. */
+/** The procedure of docs/reference/scaling.md, with a directory in place of each machine. */
 class PartitionedCheckTest {
   private static final List<String> SITES = List.of("hospital-01", "hospital-02");
   private static final int PERSON_COUNT = 20_000;

@@ -33,7 +33,7 @@ import org.ruvale.controlclient.StandbySites;
 import org.ruvale.site.SiteDirectory;
 import tools.jackson.databind.JsonNode;
 
-/** The restore steps of docs/failures.md and docs/control.md, on real processes. */
+/** The restore steps of docs/design/failures.md and docs/design/control.md, on real processes. */
 class RestoreTest {
   private static final String SITE = "north";
   private static final Duration TIMEOUT = Duration.ofMinutes(2);

@@ -28,7 +28,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Opens the cluster that each release has stored. With {@code -Druvale.newFixture=VERSION} it first
- * writes this version's. See docs/formats.md.
+ * writes this version's. See docs/reference/formats.md.
  */
 class StoredFormatsTest {
   private static final Path FIXTURE_DIRECTORY = Path.of("src/test/resources/stored-clusters");

@@ -74,7 +74,7 @@ class StudiesTest {
       }
     }
     YAML_BLOCK
-        .matcher(Files.readString(Path.of("../docs/queries.md")))
+        .matcher(Files.readString(Path.of("../docs/reference/queries.md")))
         .results()
         .map(block -> block.group(1))
         .filter(block -> block.contains("\nepsilon:"))

@@ -16,7 +16,7 @@ import org.ruvale.config.ConfigFiles;
 import org.ruvale.verification.evaluation.LinkReader;
 import tools.jackson.databind.JsonNode;
 
-/** Opens a cluster that release 0.2.0 left with unfinished work. See docs/formats.md. */
+/** Opens a cluster that release 0.2.0 left with unfinished work. See docs/reference/formats.md. */
 class UnfinishedClusterTest {
   private static final Path ARCHIVE = Path.of("src/test/resources/unfinished-clusters/0.2.0.zip");
   private static final int ROW_COUNT = 3250;

@@ -20,7 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * Sends idempotent requests to one of several equivalent servers. A paused server keeps its sockets
  * open, so while a response is pending the server is probed, and abandoned when a probe times out.
- * The Python and R clients follow the same retry rules, which docs/researchers.md states.
+ * The Python and R clients follow the same retry rules, which docs/guides/researchers.md states.
  */
 final class FailoverTransport {
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(250);

@@ -56,7 +56,7 @@ import org.ruvale.wire.ControlResponse;
 /**
  * Measures five control members with {@code -Druvale.resultCount=N} stored results: the ledger's
  * latency, a restart, and an empty member's catch-up over 20 Mbit/s. Its name keeps it out of the
- * test suite; see docs/control.md.
+ * test suite; see docs/design/control.md.
  */
 class ControlGrowthBenchmark {
   private static final long RESULT_COUNT = Long.getLong("ruvale.resultCount", 100_000);

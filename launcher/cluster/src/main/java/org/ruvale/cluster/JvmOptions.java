@@ -71,7 +71,7 @@ public final class JvmOptions {
 
   /**
    * More replicas than {@link #MAX_OPTIMIZED_REPLICA_COUNT} do not optimize their RPC code, which
-   * would take a third of their processor time for minutes; see journal/worker-memory.md.
+   * would take a third of their processor time for minutes; see journal/decisions/worker-memory.md.
    */
   private static final String SITE_DIRECTIVES =
       """
@@ -142,7 +142,8 @@ public final class JvmOptions {
                   "-XX:+UnlockExperimentalVMOptions",
                   "-XX:G1ExpandByPercentOfAvailable=0",
                   formatGcThreads(machine, 2));
-          // Heaps that follow the live data, and TLS on more threads; see journal/initial-load.md.
+          // Heaps that follow the live data, and TLS on more threads; see
+          // journal/decisions/initial-load.md.
           case SHUFFLER, LINKER ->
               List.of(
                   "-Xms640m",
@@ -160,7 +161,8 @@ public final class JvmOptions {
                   "-Xms256m",
                   "-XX:NewSize=192m",
                   "-XX:MaxNewSize=" + Math.max(192, heapMebibytes / 9) + "m",
-                  // By default, the peak of a segment merge stays resident; see journal/layouts.md.
+                  // By default, the peak of a segment merge stays resident; see
+                  // journal/decisions/layouts.md.
                   "-XX:MaxHeapFreeRatio=45",
                   "-XX:G1HeapRegionSize=8m",
                   "-XX:MaxGCPauseMillis=50",
@@ -180,7 +182,7 @@ public final class JvmOptions {
                   "-XX:+UnlockExperimentalVMOptions",
                   "-XX:G1ExpandByPercentOfAvailable=0",
                   formatGcThreads(machine, 8));
-          // These roles have no hot loop; see journal/query-path.md.
+          // These roles have no hot loop; see journal/decisions/query-path.md.
           case CONTROL, GATEWAY, ADMIN ->
               List.of("-Xms64m", "-XX:TieredStopAtLevel=1", formatGcThreads(machine, 2));
         });

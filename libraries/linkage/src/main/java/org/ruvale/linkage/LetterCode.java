@@ -8,7 +8,7 @@ import java.util.Random;
  * letter, and a sketch is the XOR of a mask and the columns of a name's letters. The XOR of two
  * sketches is thus the syndrome of the letters in which they differ. It decodes for near names. For
  * others it is close to random, so a linker cannot label non-matches with their exact distances;
- * see {@code journal/linkage-blocking.md}.
+ * see {@code journal/decisions/linkage-blocking.md}.
  */
 public final class LetterCode {
   public static final int COLUMN_COUNT = 64;

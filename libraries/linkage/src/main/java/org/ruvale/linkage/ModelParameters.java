@@ -10,7 +10,7 @@ import org.ruvale.linkage.LinkageStatistics.Counter;
  * The probabilities of a {@link LinkageModel} that depend on a network's data.
  *
  * <p>Fitting is one step from the default model, with bounds. Iterating it, as in EM, collapses in
- * large populations; see {@code journal/linkage-model.md}.
+ * large populations; see {@code journal/decisions/linkage-model.md}.
  *
  * @param matchPrior the other records of a record's person, over the records of an average person
  * @param householdDensity the share of a person's relatives, twins and namesakes who have records
@@ -56,7 +56,8 @@ record ModelParameters(
 
   static ModelParameters createDefault(NetworkSize size) {
     // The calibrated prior is about 2. A large network starts higher, for single records, and
-    // ClusterSizeWeights takes that back from larger merges; see journal/linkage-model.md.
+    // ClusterSizeWeights takes that back from larger merges; see
+    // journal/decisions/linkage-model.md.
     double matchPrior = size.small() ? 1.2 : 3.8;
     return new ModelParameters(
         (double) size.people(),

@@ -36,7 +36,7 @@ public record NetworkSize(long people, boolean small) {
 
   /**
    * Returns how often a new model is fitted to the clusters of the previous one. Only in a small
-   * network does that converge; see {@code journal/linkage-model.md}.
+   * network does that converge; see {@code journal/decisions/linkage-model.md}.
    */
   public static int countFitSteps(long rowCount) {
     return EncodingLayout.isSmallNetwork(rowCount) ? 3 : rowCount <= MAX_REFITTED_ROWS ? 1 : 0;

@@ -7,7 +7,7 @@ import org.ruvale.linkage.LinkageStatistics.Counter;
 /**
  * The quality of the links, estimated without labels. Pairs that share no block are never seen, so
  * their number is extrapolated from the pairs that were only just found. The weights are empirical;
- * see {@code journal/linkage-estimates.md}.
+ * see {@code journal/decisions/linkage-estimates.md}.
  *
  * @param precision the share of linked pairs of records that are one person
  * @param recall the share of one person's pairs of records that are linked

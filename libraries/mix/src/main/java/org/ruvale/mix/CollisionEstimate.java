@@ -13,7 +13,7 @@ import org.ruvale.wire.SiteCollisionCounts;
  * @param relativeShare the share of persons who would share one with a relative, at most 1
  */
 public record CollisionEstimate(double personCount, double collisionShare, double relativeShare) {
-  /** See "Small networks" in journal/linkage-blocking.md. */
+  /** See "Small networks" in journal/decisions/linkage-blocking.md. */
   private static final double MAX_COLLISION_SHARE = 0.25;
 
   /** Keeps one family in a handful of rows from deciding. */

@@ -68,7 +68,7 @@ final class NodeHealth {
         }
       } else if (loggedCodes.add(code)) {
         LOG.atLevel(check.severity() == Severity.WARNING ? Level.WARN : Level.ERROR)
-            .log("health check {} fails; see docs/monitoring.md", code);
+            .log("health check {} fails; see docs/guides/monitoring.md", code);
       }
     });
   }

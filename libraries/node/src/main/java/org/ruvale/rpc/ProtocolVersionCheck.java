@@ -63,7 +63,7 @@ final class ProtocolVersionCheck implements ClientInterceptor, ServerInterceptor
     return version.equals(Versions.PROTOCOL)
         ? Status.OK
         : Status.UNAVAILABLE.withDescription(
-            "The %s has protocol version %s, expected %s; see docs/upgrading.md"
+            "The %s has protocol version %s, expected %s; see docs/guides/upgrading.md"
                 .formatted(peer, version, Versions.PROTOCOL));
   }
 

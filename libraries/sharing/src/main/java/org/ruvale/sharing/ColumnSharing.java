@@ -103,7 +103,7 @@ public final class ColumnSharing {
 
   /**
    * Reads {@code wordCount} little-endian words. JDK 25.0.3 miscompiles the bulk copy of a view
-   * buffer; see journal/standby-shares.md.
+   * buffer; see journal/decisions/standby-shares.md.
    */
   public static void readWords(ByteBuffer bytes, long[] words, int wordCount) {
     ByteBuffer source = bytes.slice().order(ByteOrder.LITTLE_ENDIAN);

@@ -12,12 +12,12 @@ import org.ruvale.site.standby.StandbySettings;
  *
  * @param standbyShares lets queries go on while the whole site is offline. Off by default, as two
  *     colluding aggregator operators could then read every clinical column. Turn it on if the
- *     site's link is unreliable and it accepts that; see journal/standby-shares.md. Null is off,
- *     but does not overrule another replica.
+ *     site's link is unreliable and it accepts that; see journal/decisions/standby-shares.md. Null
+ *     is off, but does not overrule another replica.
  * @param standbyAlways answers from the standby shares also while the site is online, so that it
  *     receives no queries and an outage adds no timeout. Off by default, as the aggregators then
  *     send more for every query. Turn it on if the site's link is slow or mostly down; see
- *     journal/standby-shares.md.
+ *     journal/decisions/standby-shares.md.
  * @param ingestTokenVersion selects the only bearer token that the site accepts; the highest
  *     version that any replica has had counts
  * @param threadCount the parallelism of one upload, and of one pull of encodings

@@ -22,7 +22,7 @@ public record RoutePlanner(
   /**
    * Local work, in sent bits: for each bit that a pass of a first-member compaction reads, and for
    * each lane and each bit that a shuffle permutes. These are about half of the gates that take as
-   * much processor time, because a gate also occupies a link; see journal/compaction.md.
+   * much processor time, because a gate also occupies a link; see journal/decisions/compaction.md.
    */
   private static final double EXTRACTION_COST_PER_BIT = 0.02;
 

@@ -155,7 +155,7 @@ record FitSchedule(List<Step> steps, Method method) {
     return isLogistic ? Method.MODEL_WEIGHTS : Method.EVENT_WEIGHTS;
   }
 
-  // The shares below were tuned in simulations: see journal/newton-fits.md.
+  // The shares below were tuned in simulations: see journal/decisions/newton-fits.md.
   private static Step planModelWeights(int index, int remaining) {
     double growth = StrictMath.pow(0.27, remaining);
     double pairs = remaining == 1 ? 0.1 : index == 0 || remaining == 4 ? 0.04 : 0;

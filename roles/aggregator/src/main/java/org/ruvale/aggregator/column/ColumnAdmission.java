@@ -7,7 +7,7 @@ import com.google.common.hash.HashCode;
 /**
  * Decides which columns enter a cache. Most queries have a filter column that no later query uses;
  * in an LRU cache those evict the wide columns, which take seconds to fetch again. See
- * journal/share-caches.md.
+ * journal/decisions/share-caches.md.
  */
 public final class ColumnAdmission {
 

@@ -20,7 +20,7 @@ import org.ruvale.wire.ControlEpoch;
 /**
  * The indexed layouts of the latest epoch and of recently used ones. A new epoch indexes only its
  * new segments, and of a large layout only this worker's shards. A segment and its slices are
- * unreachable as soon as their last layout is; see journal/layouts.md.
+ * unreachable as soon as their last layout is; see journal/decisions/layouts.md.
  */
 public final class LayoutCache {
   private static final int MAX_LAYOUT_COUNT = 6;

@@ -36,7 +36,10 @@ final class TlsChannel implements AutoCloseable {
   private static final int MAX_RECORD_BYTES = 17 * 1024;
   private static final int RECORDS_PER_SYSTEM_CALL = 4;
 
-  /** With its TLS overhead, a write fits one 64 KB TCP segment; see journal/party-links.md. */
+  /**
+   * With its TLS overhead, a write fits one 64 KB TCP segment; see
+   * journal/decisions/party-links.md.
+   */
   private static final int RECORD_PLAINTEXT_BYTES = 63 * 1024 / RECORDS_PER_SYSTEM_CALL;
 
   private final SocketChannel socket;

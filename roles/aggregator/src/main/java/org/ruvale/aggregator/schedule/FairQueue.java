@@ -8,8 +8,8 @@ import java.util.Optional;
 
 /**
  * Orders a triple's queries by their arrival, which minimizes the longest wait; see
- * journal/overload.md. A query that is much shorter than the unfinished ones passes them, and a
- * background query yields to later ones. Both offsets are bounded, so no query starves.
+ * journal/decisions/overload.md. A query that is much shorter than the unfinished ones passes them,
+ * and a background query yields to later ones. Both offsets are bounded, so no query starves.
  */
 public final class FairQueue {
   private static final long BACKGROUND_DELAY_NANOS = Duration.ofSeconds(15).toNanos();

@@ -20,7 +20,7 @@ import org.ruvale.wire.ControlWatermark;
 /**
  * Divides a session's fetch among one operator's shards. Each site is called by one of them, chosen
  * by the site's position alone, for all of its rows. That worker forwards to each other shard the
- * rows of that shard's persons. See journal/growth.md.
+ * rows of that shard's persons. See journal/decisions/growth.md.
  */
 final class RowExchange {
   /** Lane 0 between shards has the partial sums. Shard s makes its requests on lane 1 + s. */

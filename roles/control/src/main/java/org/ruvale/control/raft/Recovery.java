@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the {@link RecoveryFloor} of one start. A member cannot tell an old disk from a crash, so
- * every start does this. See journal/control-recovery.md for the argument.
+ * every start does this. See journal/decisions/control-recovery.md for the argument.
  */
 final class Recovery {
   private static final Logger LOG = LoggerFactory.getLogger(Recovery.class);
@@ -132,7 +132,7 @@ final class Recovery {
       lastWarningNanos = System.nanoTime();
       LOG.warn(
           "Not voting: {} of {} other members answered, {} of them with a complete log."
-              + " See docs/control.md.",
+              + " See docs/design/control.md.",
           peerPoll.reports().size(),
           peerPoll.memberCount() - 1,
           peerPoll.reports().stream().filter(report -> !report.getIncomplete()).count());

@@ -32,7 +32,7 @@ import org.ruvale.wire.LedgerJournalEntry;
 
 /**
  * The recovery of what a backup lacks. Workers send the debits that they confirmed, and gateways
- * the results that they stored, while admission is closed. See docs/control.md.
+ * the results that they stored, while admission is closed. See docs/design/control.md.
  */
 record Restore(Transaction transaction) {
 

@@ -11,7 +11,7 @@ import org.ruvale.config.NodeDescriptor;
 /**
  * Divides triples on separate hosts into groups, each of which evaluates a query in shards. A
  * triple's group follows from its position, so that a lost or slow triple moves only its own slices
- * and all other caches stay valid. See journal/growth.md.
+ * and all other caches stay valid. See journal/decisions/growth.md.
  *
  * @param leaders the first operator's workers, in the order of the network description
  * @param slotCount the size of the layout

@@ -11,7 +11,7 @@ import java.util.function.ToDoubleFunction;
 /**
  * Sizes the shards of triples on separate hosts by their measured speed. A send rate shows a
  * triple's capacity only while the triple is saturated, which its long rounds show. See
- * journal/overload.md. It is not thread-safe.
+ * journal/decisions/overload.md. It is not thread-safe.
  */
 final class TripleSpeeds {
   /** A triple is saturated while its rounds take this many times as long as the others'. */

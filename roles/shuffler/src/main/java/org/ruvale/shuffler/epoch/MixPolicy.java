@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
  * linker guesses a record's site with that precision. The usual share is that of the last 28
  * intervals, and at least 3/4 of the share of all records. Acknowledged rows wait until they
  * satisfy the rule, and whole deferred batches fill a mix up to it. Arrays are by site index. See
- * journal/epoch-schedule.md for the constants.
+ * journal/decisions/epoch-schedule.md for the constants.
  */
 public final class MixPolicy {
   static final int WINDOW_INTERVAL_COUNT = 28;

@@ -5,7 +5,7 @@ import java.util.EnumSet;
 import java.util.List;
 import org.ruvale.config.Role;
 
-/** The faults that a schedule draws. docs/failures.md describes each. */
+/** The faults that a schedule draws. docs/design/failures.md describes each. */
 enum FaultKind {
   KILL,
   PAUSE,

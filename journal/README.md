@@ -1,0 +1,102 @@
+# Journal
+
+The history of the project. The [manual](../README.md#documentation) describes the product as it is today; an entry here
+describes it as it was when the entry was written.
+
+## Decisions
+
+Each entry has the problem, the options that were tried with their numbers, and what failed. Add one line for a new entry.
+
+### Structure and tests
+
+- [The baseline](decisions/baseline.md)
+- [The module layout](decisions/module-layout.md)
+- [The history checker](decisions/history-checker.md)
+- [The duration of `scripts/test`](decisions/test-duration.md)
+- [JVM options](decisions/jvm-options.md)
+- [Start-up time of commands and nodes](decisions/start-up-time.md)
+- [The console's plots, editor and state](decisions/console-libraries.md)
+- [Comparison with a general engine](decisions/peers.md)
+- [Earlier measurements](decisions/earlier-measurements.md)
+- [Review of the cryptographic and privacy code](decisions/privacy-review.md)
+
+### Ingest and epochs
+
+- [Site storage and ingest](decisions/site-storage-and-ingest.md)
+- [Loading 42M records](decisions/initial-load.md)
+- [Epochs on a schedule](decisions/epoch-schedule.md)
+- [Cover and the mix delay](decisions/mix-delay.md)
+- [Dividing the shuffler](decisions/shuffler-tasks.md)
+- [Standby shares](decisions/standby-shares.md)
+
+### Linkage
+
+- [Keeping incomparable encodings apart](decisions/encoder-id.md)
+- [Encoding and blocking](decisions/linkage-blocking.md)
+- [Blocks for few fields and many errors](decisions/linkage-few-fields.md)
+- [The linkage model and its fit](decisions/linkage-model.md)
+- [Clustering](decisions/linkage-clustering.md)
+- [Estimating linkage error without labels](decisions/linkage-estimates.md)
+- [Incremental linkage: search the graph, store none](decisions/incremental-linkage.md)
+- [What the linkers' view discloses](decisions/privacy-evaluation.md)
+
+### Queries and statistics
+
+- [A query's identity, and its final states](decisions/query-identity.md)
+- [Query planning](decisions/query-planning.md)
+- [Which statistics to release, and how to split epsilon](decisions/epsilon-allocation.md)
+- [Estimators that describe the cohort](decisions/estimators.md)
+- [Newton fits](decisions/newton-fits.md)
+- [Differences between the counts of a study](decisions/count-differences.md)
+
+### Secure computation
+
+- [The circuits' roofline](decisions/circuit-roofline.md)
+- [Compaction](decisions/compaction.md)
+- [Episodes and references to the index record](decisions/episodes.md)
+- [Sums in many groups](decisions/grouped-sums.md)
+- [Histograms on shares](decisions/histograms.md)
+- [Limits of the circuits](decisions/limits-of-circuits.md)
+
+### Aggregators and scheduling
+
+- [The query path](decisions/query-path.md)
+- [A query's steps in the gateway](decisions/gateway-steps.md)
+- [Query failover and scheduling](decisions/query-failover.md)
+- [Overload and slow links](decisions/overload.md)
+- [Growth by machines](decisions/growth.md)
+- [Layouts: immutable segments with tombstones](decisions/layouts.md)
+- [Share caches](decisions/share-caches.md)
+- [Party links](decisions/party-links.md)
+- [A worker's memory, under overload and after a start](decisions/worker-memory.md)
+- [Why saturated workers left cores idle](decisions/worker-stalls.md)
+
+### Control
+
+- [How a site knows that a query was admitted](decisions/admission-tickets.md)
+- [The budget ledger](decisions/budget-ledger.md)
+- [Control members with old or empty disks](decisions/control-recovery.md)
+- [A restore of control that keeps the promises](decisions/control-restore.md)
+- [Pinning the order of sites and operators](decisions/network-order.md)
+- [Limits of control and gateways](decisions/limits-of-control-and-gateways.md)
+
+## Bugs
+
+Each entry says how a bug was found, its cause and its fix.
+
+| area | covers |
+|---|---|
+| [aggregators](bugs/aggregators) | workers, sessions, shards and caches |
+| [budgets](bugs/budgets) | debits, retries, refreshes and grants |
+| [clients](bugs/clients) | the CLI, the console, Python and R |
+| [control](bugs/control) | the replicated log |
+| [disclosure](bugs/disclosure) | thresholds, and what a result shows |
+| [epochs](bugs/epochs) | shufflers, the schedule and the mix |
+| [estimation](bugs/estimation) | estimates and their intervals |
+| [input](bugs/input) | reading a site's files |
+| [linkage](bugs/linkage) | encodings, clusters and linkers |
+| [operations](bugs/operations) | certificates, settings and monitoring |
+| [queries](bugs/queries) | the query language and code matching |
+| [restore](bugs/restore) | backups and restores |
+| [sites](bugs/sites) | a site's replicas, uploads and audit log |
+| [verification](bugs/verification) | tests and the history checker |
