@@ -8,8 +8,8 @@ import java.util.List;
 
 /**
  * Gives the rows of a file their indexes in the site's log. The files alone decide which rows
- * change a record; only the order within a batch, which is keyed, and the few default birth dates
- * that it has learned come from the site.
+ * change a record; only the order within a batch, which is keyed, the live rows that it repeats,
+ * and the few default birth dates that it has learned come from the site.
  */
 final class StoredRows {
   /** More dates without an age in one batch are a fault of the site. */
@@ -71,10 +71,10 @@ final class StoredRows {
         """
             .formatted(batch, firstRowKey >> 32 << 32, firstRowKey));
     long changeCount = database.queryLong("SELECT count(*) FROM changes");
-    long correctionCount = changeCount == 0 ? 0 : insertAgeCorrections(firstRowKey);
+    long copyCount = changeCount == 0 ? 0 : insertCopies(firstRowKey);
     String order =
         "FROM row_order WHERE row_key >= %d AND row_key < %d AND correcting_batch_row IS NULL"
-            .formatted(firstRowKey, firstRowKey + changeCount + correctionCount);
+            .formatted(firstRowKey, firstRowKey + changeCount + copyCount);
     String keys =
         database.queryLong("SELECT count(*) " + order) == 0
             ? "SELECT file_key, %d::BIGINT + row_number() OVER (ORDER BY file_key) - 1 AS stored_key FROM changes"
@@ -100,43 +100,54 @@ final class StoredRows {
         firstRowKey >> 32,
         insertedCount,
         (int) firstRowKey);
-    return changeCount + correctionCount;
+    return changeCount + copyCount;
   }
 
-  /** Repeats the live rows whose age the batch at {@code firstRowKey} removes or restores. */
-  private long insertAgeCorrections(long firstRowKey) {
+  /**
+   * Repeats the live rows that the site has copied into the batch at {@code firstRowKey}. Whatever
+   * the site's reason, a copy equals its original, except that it may remove or restore the age.
+   */
+  private long insertCopies(long firstRowKey) {
     long siteKey = firstRowKey >> 32 << 32;
-    String corrections =
+    String copies =
         "FROM row_order WHERE row_key >> 32 = %d AND correcting_batch_row = %d"
             .formatted(firstRowKey >> 32, firstRowKey - siteKey);
-    long correctionCount = database.queryLong("SELECT count(*) " + corrections);
-    if (correctionCount == 0) {
+    long copyCount = database.queryLong("SELECT count(*) " + copies);
+    if (copyCount == 0) {
       return 0;
     }
+    String originals =
+        """
+        FROM (FROM ingested WHERE row_key >= %2$d AND row_key < %3$d
+                AND record_id IN (SELECT record_id %1$s)
+              QUALIFY row_key = max(row_key) OVER (PARTITION BY record_id)) live
+          JOIN (%1$s) stored USING (record_id)
+        WHERE NOT deleted AND (file_age IS NOT NULL OR NOT has_age)
+          AND record_id NOT IN (SELECT record_id FROM changes)
+        """
+            .formatted(copies, siteKey, firstRowKey);
+    long dateCount =
+        database.queryLong(
+            "SELECT count(DISTINCT birth_date) " + originals + " AND has_age = (c_age IS NULL)");
+    checkState(
+        dateCount <= MAX_DEFAULT_DATE_COUNT,
+        "a batch of site %s changes the ages of %s birth dates",
+        firstRowKey >> 32,
+        dateCount);
     long insertedCount =
         database.insertRows(
             """
             INSERT INTO ingested
             SELECT live.* REPLACE (stored.row_key AS row_key, if(has_age, file_age, NULL) AS c_age)
-            FROM (FROM ingested WHERE row_key >= %2$d AND row_key < %3$d
-                    AND record_id IN (SELECT record_id %1$s)
-                  QUALIFY row_key = max(row_key) OVER (PARTITION BY record_id)) live
-              JOIN (%1$s) stored USING (record_id)
-            WHERE file_age IS NOT NULL AND has_age = (c_age IS NULL)
-              AND record_id NOT IN (SELECT record_id FROM changes)
             """
-                .formatted(corrections, siteKey, firstRowKey));
-    long dateCount =
-        database.queryLong(
-            "SELECT count(DISTINCT birth_date) FROM ingested WHERE row_key IN (SELECT row_key %s)"
-                .formatted(corrections));
+                + originals);
     checkState(
-        insertedCount == correctionCount && dateCount <= MAX_DEFAULT_DATE_COUNT,
-        "a batch corrects %s ages of %s birth dates, of which %s change a live record",
-        correctionCount,
-        dateCount,
+        insertedCount == copyCount,
+        "a batch of site %s copies %s rows, of which %s match a live record",
+        firstRowKey >> 32,
+        copyCount,
         insertedCount);
-    return correctionCount;
+    return copyCount;
   }
 
   /** A birth date is a default only if the site has stored none of the batch's ages for it. */

@@ -95,9 +95,7 @@ class OracleTest {
 
   @Test
   void laterBatchRemovesTheAgeOfAnEarlierRow() throws IOException {
-    String order =
-        "record_id,has_age,correcting_batch_row\n1,1,\n2,1,\n3,0,\n4,1,\n5,0,\n4,0,4\n6,1,\n";
-    oracle.setRowOrder("a", Files.writeString(directory.resolve("order.csv"), order));
+    setRowOrder("1,1,\n2,1,\n3,0,\n4,1,\n5,0,\n4,0,4\n6,1,\n");
     addBatch("a", "4,,1955-05-05,F,inpatient,2025-06-01,,,\n");
     addBatch("a", "5,,1955-05-05,F,inpatient,2025-06-01,,,\n");
     addBatch("a", "6,,1965-05-05,F,inpatient,2025-06-01,,,\n");
@@ -111,6 +109,41 @@ class OracleTest {
         .allMatch(new GroupCounts(List.of(), 0, 0)::equals);
     assertThat(oracle.evaluateQuery(query.formatted(60), 3).listGroups())
         .containsExactly(new GroupCounts(List.of(), 1, 0));
+  }
+
+  /** A site repeats rows when it starts or stops encoding their name. */
+  @Test
+  void copiesThatKeepTheirAgesChangeNoAnswer() throws IOException {
+    setRowOrder("1,1,\n2,1,\n3,0,\n4,1,\n5,1,\n1,1,5\n2,1,5\n3,0,5\n4,1,5\n5,1,5\n6,0,\n");
+    addBatch("a", "4,,1954-04-04,F,,2025-06-01,,,\n5,,1955-05-05,F,,2025-06-01,,,\n");
+    addBatch("a", "6,,,,,,,,\n");
+    long[] persons = {NO_PERSON, NO_PERSON, NO_PERSON, NO_PERSON, NO_PERSON, 1, 2, 3, 4, 5, 3};
+    oracle.addEpoch(new EpochLinks(2, new long[][] {persons, {1, 2, 2}}));
+    assertThat(oracle.evaluateQuery(READMISSION, 2).listGroups())
+        .containsExactly(new GroupCounts(List.of(), 2, 1));
+    String query = "index: {select: first, where: age BETWEEN 70 AND 71}\nmeasure: {type: count}";
+    assertThat(oracle.evaluateQuery(query, 2).listGroups())
+        .containsExactly(new GroupCounts(List.of(), 2, 0));
+  }
+
+  /** Record 2 is withdrawn, 3 has no valid birth date, 4 is in the file, and 9 is unknown. */
+  @ParameterizedTest
+  @CsvSource({"2, 0", "3, 1", "4, 0", "9, 0"})
+  void copyMustMatchALiveRecord(String recordId, int hasAge) throws IOException {
+    setRowOrder("1,1,\n2,1,\n3,0,\n2,0,\n4,0,\n%s,%d,4\n".formatted(recordId, hasAge));
+    addBatch("a", "2,true,,,,,,,\n");
+    assertThatIllegalStateException()
+        .isThrownBy(() -> addBatch("a", "4,,,,,,,,\n"))
+        .withMessageContaining("copies 1 rows, of which 0 match");
+  }
+
+  @Test
+  void copiesMayChangeTheAgesOfOnlyAFewBirthDates() throws IOException {
+    setRowOrder("1,1,\n2,1,\n3,0,\n4,1,\n5,1,\n1,0,5\n2,0,5\n4,0,5\n5,0,5\n6,0,\n");
+    addBatch("a", "4,,1954-04-04,F,,2025-06-01,,,\n5,,1955-05-05,F,,2025-06-01,,,\n");
+    assertThatIllegalStateException()
+        .isThrownBy(() -> addBatch("a", "6,,,,,,,,\n"))
+        .withMessageContaining("changes the ages of 4 birth dates");
   }
 
   @Test
@@ -351,6 +384,11 @@ class OracleTest {
     return oracle.evaluateQuery(query, 1).listGroups().stream()
         .map(group -> String.join(" ", group.labels()))
         .toList();
+  }
+
+  private void setRowOrder(String rows) throws IOException {
+    String header = "record_id,has_age,correcting_batch_row\n";
+    oracle.setRowOrder("a", Files.writeString(directory.resolve("order.csv"), header + rows));
   }
 
   private void addBatch(String site, String rows) throws IOException {
