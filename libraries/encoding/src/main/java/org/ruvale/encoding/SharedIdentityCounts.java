@@ -2,6 +2,8 @@ package org.ruvale.encoding;
 
 import com.google.common.primitives.Ints;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -12,12 +14,18 @@ import java.util.function.LongUnaryOperator;
 
 /**
  * Finds the names and birth dates that a site enters for unidentified patients: those with many
- * patient numbers, unless their rows look like one person's. The result does not depend on the
- * order of the rows. Not thread-safe.
+ * patient numbers, unless their rows look like one person's, or the site's name frequencies explain
+ * them. The result does not depend on the order of the rows. Not thread-safe.
  */
 public final class SharedIdentityCounts {
   /** More patient numbers than a site usually issues to one person. */
   private static final int MIN_PATIENT_IDS = 32;
+
+  /**
+   * A default identity has this many times the patients that {@link NamesakeEstimates} expects. A
+   * Poisson count passes both this limit and {@link #MIN_PATIENT_IDS} with probability below 1e-9.
+   */
+  private static final int MIN_EXCESS_RATIO = 4;
 
   /** One person has one sex, and an address, in at least this share of the rows. */
   private static final double MIN_CONSISTENT_SHARE = 0.8;
@@ -42,6 +50,7 @@ public final class SharedIdentityCounts {
 
   private final LongArrayList identityKeys = new LongArrayList();
   private final LongArrayList details = new LongArrayList();
+  private final LongArrayList fields = new LongArrayList();
 
   /**
    * What is counted of a row.
@@ -49,8 +58,9 @@ public final class SharedIdentityCounts {
    * @param identityKey a hash of the names and birth date; 0 without a name or a patient number
    * @param details a hash of the patient number in the upper half; a hash of the address, whether
    *     there is a year of birth, and the sex in the lower
+   * @param fields see {@link NamesakeEstimates#packFields}
    */
-  public record Entry(long identityKey, long details) {}
+  public record Entry(long identityKey, long details, long fields) {}
 
   /** Thread-safe. */
   public static Entry parseEntry(Identity identity) {
@@ -60,14 +70,15 @@ public final class SharedIdentityCounts {
   static Entry createEntry(Identity identity, NormalizedIdentity normalized) {
     if ((normalized.given().isMissing() && normalized.family().isMissing())
         || NormalizedIdentity.isPlaceholderIdentifier(identity.patientId())) {
-      return new Entry(0, 0);
+      return new Entry(0, 0, 0);
     }
     return new Entry(
         normalized.hashPerson(),
         Fingerprints.hashText(identity.patientId().strip()) >>> Integer.SIZE << Integer.SIZE
             | (normalized.address().getLocation() & ADDRESS_MASK)
             | (normalized.birthDate().year() == 0 ? 0 : BIRTH_YEAR_FLAG)
-            | normalized.sex());
+            | normalized.sex(),
+        NamesakeEstimates.packFields(normalized));
   }
 
   /** Returns {@code identity} without its names, and the date and address invented with them. */
@@ -89,6 +100,7 @@ public final class SharedIdentityCounts {
     if (entry.identityKey() != 0) {
       identityKeys.add(entry.identityKey());
       details.add(entry.details());
+      fields.add(entry.fields());
     }
   }
 
@@ -139,7 +151,26 @@ public final class SharedIdentityCounts {
       sharedKeys.removeIf(
           (long key) -> !hasTwoSexes(groups.get(key)) || hasFewAddresses(groups.get(key)));
     }
+    removeCommonIdentities(sharedKeys, groups);
     return sharedKeys;
+  }
+
+  /** Removes from {@code keys} the identities whose patients are plausibly namesakes. */
+  private void removeCommonIdentities(LongSet keys, Long2ObjectMap<LongArrayList> groups) {
+    Long2LongMap fieldsByKey = new Long2LongOpenHashMap();
+    for (int row = 0; row < identityKeys.size() && fieldsByKey.size() < keys.size(); row++) {
+      if (keys.contains(identityKeys.getLong(row))) {
+        fieldsByKey.put(identityKeys.getLong(row), fields.getLong(row));
+      }
+    }
+    var estimates = new NamesakeEstimates(fieldsByKey.values());
+    for (int row = 0; row < fields.size() && !keys.isEmpty(); row++) {
+      estimates.addRow(fields.getLong(row), (int) (details.getLong(row) >>> Integer.SIZE));
+    }
+    keys.removeIf(
+        (long key) ->
+            countDistinct(groups.get(key), row -> row >>> Integer.SIZE)
+                < MIN_EXCESS_RATIO * estimates.estimatePatientCount(fieldsByKey.get(key)));
   }
 
   private static boolean hasTwoSexes(LongArrayList rows) {
@@ -180,15 +211,15 @@ public final class SharedIdentityCounts {
 
   /**
    * Patient numbers with their own addresses are left to the linkers, which keep them apart and
-   * raise the alarm. Without a birth date, many addresses are those of real namesakes, unless the
-   * rows have two sexes and most of the site's other rows have a birth date.
+   * raise the alarm. Their rule needs a birth date, so the site decides on rows without one, if most
+   * of its other rows have one.
    */
   private static boolean isShared(
       LongArrayList rows, int patientIdCount, boolean siteHasBirthYears) {
     int addressCount = countDistinct(rows, row -> row & ADDRESS_MASK);
     boolean hasBirthYear = (rows.getLong(0) & BIRTH_YEAR_FLAG) != 0;
     if (addressCount >= (hasBirthYear ? 0.9 * patientIdCount : MIN_ADDRESS_COUNT)) {
-      return !hasBirthYear && siteHasBirthYears && hasTwoSexes(rows);
+      return !hasBirthYear && siteHasBirthYears;
     }
     long consistentRowCount = Math.min(Ints.max(countSexes(rows)), countAddressedRows(rows));
     return consistentRowCount < MIN_CONSISTENT_SHARE * rows.size()

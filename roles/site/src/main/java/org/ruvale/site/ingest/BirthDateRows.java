@@ -18,7 +18,7 @@ import org.ruvale.site.linkage.Identities;
 import org.ruvale.site.segment.RowGroup;
 
 /**
- * What decides the ages and shared identities of up to one row group of rows, in 28 bytes of memory
+ * What decides the ages and shared identities of up to one row group of rows, in 36 bytes of memory
  * a row.
  */
 final class BirthDateRows {
@@ -29,6 +29,7 @@ final class BirthDateRows {
   private final long[] nameKeys;
   private final long[] identityKeys;
   private final long[] identityDetails;
+  private final long[] identityFields;
   private final BitSet computableRows = new BitSet();
   private final BitSet newbornRows = new BitSet();
   private final BitSet rowsWithAge = new BitSet();
@@ -38,6 +39,7 @@ final class BirthDateRows {
     nameKeys = new long[rowCount];
     identityKeys = new long[rowCount];
     identityDetails = new long[rowCount];
+    identityFields = new long[rowCount];
   }
 
   static BirthDateRows readStoredRows(RowGroup rowGroup) {
@@ -80,6 +82,7 @@ final class BirthDateRows {
     SharedIdentityCounts.Entry identityEntry = entries.sharedIdentity();
     identityKeys[row] = identityEntry.identityKey();
     identityDetails[row] = identityEntry.details();
+    identityFields[row] = identityEntry.fields();
     if (entry.date() == 0 || startDay == RowGroup.NULL) {
       return;
     }
@@ -99,7 +102,7 @@ final class BirthDateRows {
   }
 
   SharedIdentityCounts.Entry getIdentityEntry(int row) {
-    return new SharedIdentityCounts.Entry(identityKeys[row], identityDetails[row]);
+    return new SharedIdentityCounts.Entry(identityKeys[row], identityDetails[row], identityFields[row]);
   }
 
   /** The persons of one of the {@code sharedIdentities} differ only in their patient numbers. */

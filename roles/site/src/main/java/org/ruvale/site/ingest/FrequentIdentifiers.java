@@ -28,6 +28,11 @@ final class FrequentIdentifiers {
   private static final int MAX_INSPECTED_COUNT = 50;
   private static final int MISSING = 0;
   private static final String NAME = "name and birth date";
+  private static final int AMBIGUOUS_IDENTITY_FLAGS =
+      DataQualityFlag.PLACEHOLDER_IDENTITY.getMask()
+          | DataQualityFlag.MISSING_BIRTH_DATE.getMask()
+          | DataQualityFlag.PARTIAL_BIRTH_DATE.getMask()
+          | DataQualityFlag.PLACEHOLDER_BIRTH_DATE.getMask();
 
   private final SortedRows rows;
   private final int identifierCount;
@@ -96,7 +101,11 @@ final class FrequentIdentifiers {
         .limit(MAX_NOTE_COUNT);
   }
 
-  /** Returns nothing for an identity such as "John Doe", which linkage ignores. */
+  /**
+   * Returns nothing for an identity such as "John Doe", which linkage ignores, or for one without a
+   * full birth date, which any number of namesakes can have. The site's shared identities, which
+   * allow for name frequencies, have their own note.
+   */
   private Optional<String> describeGroup(Grouping grouping, Group group) {
     EncodedRow firstRow =
         IntStream.range(0, rows.getRowCount())
@@ -107,7 +116,7 @@ final class FrequentIdentifiers {
     Identity identity =
         Identities.createIdentity(firstRow.getRecordId(), firstRow.getIdentifiers(identifierCount));
     if (grouping.name().equals(NAME)
-        && DataQualityFlag.PLACEHOLDER_IDENTITY.isSet(Encoder.inspect(identity))) {
+        && (Encoder.inspect(identity) & AMBIGUOUS_IDENTITY_FLAGS) != 0) {
       return Optional.empty();
     }
     return Optional.of(

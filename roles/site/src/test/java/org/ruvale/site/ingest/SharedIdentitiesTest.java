@@ -187,9 +187,6 @@ class SharedIdentitiesTest {
     assertThat(readEncodedFamilyNames().values()).doesNotContain("");
   }
 
-  @ExpectedToFail(
-      value = "These are also the rows of namesakes",
-      withExceptions = AssertionError.class)
   @Test
   void dropsADefaultNameWithoutABirthDateThatHasOneSexAndManyAddresses() throws Exception {
     ingestRows(0, 1000, row -> "p" + row + "," + createNames(row) + ",1950-03-04,,,");
