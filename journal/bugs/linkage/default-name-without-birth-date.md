@@ -8,9 +8,6 @@
 
 **Fix.** Such a name counts as missing if its rows have two sexes, and most of the site's rows have a birth year.
 
-**Status.** Open for one sex, and at a site that mostly lacks birth dates. These are also the rows of namesakes, whose name and address are all that links them to other sites.
+**Status.** Open at a site that mostly lacks birth dates. The condition of two sexes [misjudged common names](common-name-as-default-identity.md), and the site's name frequencies replaced it.
 
-**Test.** In `SharedIdentitiesTest`, `dropsADefaultNameWithoutABirthDateThatHasTwoSexesAndManyAddresses` and `keepsNamesakesOfTwoSexesAtASiteWithoutBirthDates`.
-`dropsADefaultNameWithoutABirthDateThatHasOneSexAndManyAddresses` is expected to fail.
-
-**Cost.** 32 real namesakes of two sexes, all without a birth date at a site that usually has one, link by `patient_id` and extra identifiers only.
+**Test.** In `SharedIdentitiesTest`, `dropsADefaultNameWithoutABirthDateThatHasTwoSexesAndManyAddresses`, the same with one sex, and `keepsNamesakesOfTwoSexesAtASiteWithoutBirthDates`.

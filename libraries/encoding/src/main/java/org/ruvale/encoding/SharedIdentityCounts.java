@@ -167,10 +167,9 @@ public final class SharedIdentityCounts {
     for (int row = 0; row < fields.size() && !keys.isEmpty(); row++) {
       estimates.addRow(fields.getLong(row), (int) (details.getLong(row) >>> Integer.SIZE));
     }
-    keys.removeIf(
-        (long key) ->
-            countDistinct(groups.get(key), row -> row >>> Integer.SIZE)
-                < MIN_EXCESS_RATIO * estimates.estimatePatientCount(fieldsByKey.get(key)));
+    keys.removeIf((long key) ->
+        countDistinct(groups.get(key), row -> row >>> Integer.SIZE)
+            < MIN_EXCESS_RATIO * estimates.estimatePatientCount(fieldsByKey.get(key)));
   }
 
   private static boolean hasTwoSexes(LongArrayList rows) {
@@ -211,8 +210,8 @@ public final class SharedIdentityCounts {
 
   /**
    * Patient numbers with their own addresses are left to the linkers, which keep them apart and
-   * raise the alarm. Their rule needs a birth date, so the site decides on rows without one, if most
-   * of its other rows have one.
+   * raise the alarm. Their rule needs a birth date, so the site decides on rows without one, if
+   * most of its other rows have one.
    */
   private static boolean isShared(
       LongArrayList rows, int patientIdCount, boolean siteHasBirthYears) {

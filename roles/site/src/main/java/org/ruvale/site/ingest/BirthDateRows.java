@@ -102,7 +102,8 @@ final class BirthDateRows {
   }
 
   SharedIdentityCounts.Entry getIdentityEntry(int row) {
-    return new SharedIdentityCounts.Entry(identityKeys[row], identityDetails[row], identityFields[row]);
+    return new SharedIdentityCounts.Entry(
+        identityKeys[row], identityDetails[row], identityFields[row]);
   }
 
   /** The persons of one of the {@code sharedIdentities} differ only in their patient numbers. */
