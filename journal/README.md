@@ -44,6 +44,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 
 - [A query's identity, and its final states](decisions/query-identity.md)
 - [Query planning](decisions/query-planning.md)
+- [An explicit encoding of plans](decisions/plan-encoding.md)
 - [Which statistics to release, and how to split epsilon](decisions/epsilon-allocation.md)
 - [Estimators that describe the cohort](decisions/estimators.md)
 - [Newton fits](decisions/newton-fits.md)

@@ -22,7 +22,7 @@ The protobuf plugin keeps the classes of renamed messages, and they no longer co
 plain Maven needs `clean`.
 
 Renaming `Release.Gate` and `FitPass.Block` would have changed every plan's digest, which hashes the names of records,
-and so ended each open paid query with `plan_changed`. `PlanDigest` keeps their former names as tags.
+and so ended each open paid query with `plan_changed`. Plans now have an [explicit encoding](plan-encoding.md).
 
 ## Checked from the command line
 

@@ -32,7 +32,7 @@ class UnfinishedClusterTest {
       long latestEpoch, String openQuery, String storedQuery, String storedResult) {}
 
   @Test
-  void keepsPaidQueriesAndDenialsAndPublishesTheWaitingBatches() throws Exception {
+  void keepsDebitsAndDenialsAndPublishesTheWaitingBatches() throws Exception {
     try (TestCluster cluster =
             TestCluster.start(
                 "unfinished", directory -> ClusterFixture.unpackCluster(ARCHIVE, directory));
@@ -47,12 +47,18 @@ class UnfinishedClusterTest {
 
       assertThat(runQuery(study, expected.storedQuery(), epoch).body())
           .isEqualTo(expected.storedResult().getBytes(UTF_8));
-      assertCount(runQuery(study, expected.openQuery(), epoch), 200);
+      for (int submission = 0; submission < 2; submission++) {
+        assertThatThrownBy(() -> runQuery(study, expected.openQuery(), epoch))
+            .isInstanceOf(RefusalException.class)
+            .hasMessageContaining("plan_changed");
+      }
       assertThatThrownBy(() -> runQuery(study, COUNT_QUERY.formatted("I50"), epoch))
           .isInstanceOf(RefusalException.class)
           .hasMessageContaining("west");
       assertThat(study.fetchProject().get("epsilon_spent").decimalValue())
           .isEqualByComparingTo("2e15");
+      String newQuery = expected.openQuery().replaceFirst("epsilon: \\S+", "epsilon: 1e14");
+      assertCount(runQuery(study, newQuery, epoch), 200);
       assertThatThrownBy(
               () -> runQuery(denied, COUNT_QUERY.formatted("Z00") + "sites: [south]", epoch))
           .hasMessageContaining("site_declined");

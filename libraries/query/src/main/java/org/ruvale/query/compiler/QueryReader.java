@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.QuerySettings;
 import org.ruvale.query.expression.Expression;
@@ -22,7 +21,6 @@ import org.ruvale.query.measure.Dimension;
 import org.ruvale.query.measure.Study;
 import org.ruvale.query.plan.CostModel;
 import org.ruvale.query.plan.Plan;
-import org.ruvale.query.plan.PlanDigest;
 import org.ruvale.query.plan.Tabulation;
 import org.ruvale.query.plan.Tabulation.Factor;
 import org.ruvale.query.privacy.CapacityBudget;
@@ -133,19 +131,8 @@ public final class QueryReader {
         Optional.of(dataflow.selection())
             .filter(conditions -> !conditions.isEmpty())
             .map(conditions -> new Plan.Selection(conditions, capacityBudget.createNoise()));
-    List<Object> parts =
-        List.of(
-            canonicalText,
-            sites,
-            dataflow.columns(),
-            selection.stream().toList(),
-            dataflow.index().stream().toList(),
-            dataflow.variables(),
-            dataflow.tabulation(),
-            mechanism.releases());
-    return new Plan(
-        PlanDigest.computeDigest(
-            Stream.concat(parts.stream(), dataflow.episodes().stream()).toList()),
+    return Plan.create(
+        canonicalText,
         sites,
         dataflow.columns(),
         selection.orElse(null),

@@ -37,7 +37,7 @@ public final class Expression {
     this.parameters = List.copyOf(parameters);
     this.input = input;
     this.range = range;
-    Hasher hasher = Hashing.sha256().newHasher().putInt(operator.ordinal());
+    Hasher hasher = Hashing.sha256().newHasher().putInt(operator.getCode());
     hasher.putLong(range.min()).putLong(range.max()).putInt(parameters.size());
     parameters.forEach(hasher::putLong);
     operands.forEach(operand -> hasher.putBytes(operand.digest.asBytes()));

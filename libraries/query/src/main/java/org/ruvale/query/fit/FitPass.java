@@ -23,7 +23,7 @@ public record FitPass(
 
   /** Returns the seed of the noise, so that two different passes never share noise. */
   public HashCode computeDigest() {
-    return PlanDigest.computeDigest(List.of(this));
+    return PlanDigest.hashFitPass(this);
   }
 
   public int countStatistics() {

@@ -2,6 +2,7 @@ package org.ruvale.query.plan;
 
 import com.google.common.hash.HashCode;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Interval;
@@ -45,6 +46,35 @@ public record Plan(
 
   /** The number of records of one person that the ranges of counts and sums allow for. */
   public static final int MAX_RECORDS_PER_PERSON = (1 << 20) - 1;
+
+  /** Returns the plan of these components, with its {@link PlanDigest}. */
+  public static Plan create(
+      String canonicalText,
+      List<String> sites,
+      List<RecordExpression> columns,
+      @Nullable Selection selection,
+      List<Episodes> episodes,
+      @Nullable Index index,
+      List<Variable> variables,
+      Tabulation tabulation,
+      List<Release> releases,
+      long maxPersonCount) {
+    Function<HashCode, Plan> withDigest =
+        digest ->
+            new Plan(
+                digest,
+                sites,
+                columns,
+                selection,
+                episodes,
+                index,
+                variables,
+                tabulation,
+                releases,
+                maxPersonCount);
+    return withDigest.apply(
+        PlanDigest.hashPlan(canonicalText, withDigest.apply(HashCode.fromInt(0))));
+  }
 
   public int getOutputLength() {
     return getReleasesLength()
