@@ -10,15 +10,18 @@
     <module>libraries/admission</module>
     <module>libraries/circuit</module>
     <module>libraries/control-client</module>
+    <module>libraries/disclosure</module>
     <module>libraries/dummy-data</module>
     <module>libraries/encoding</module>
+    <module>libraries/estimation</module>
+    <module>libraries/language</module>
     <module>libraries/layout</module>
     <module>libraries/linkage</module>
     <module>libraries/messages</module>
     <module>libraries/mix</module>
     <module>libraries/mpc</module>
     <module>libraries/node</module>
-    <module>libraries/query</module>
+    <module>libraries/plan</module>
     <module>libraries/schema</module>
     <module>libraries/sharing</module>
     <module>libraries/storage</module>

@@ -38,3 +38,13 @@ and so ended each open paid query with `plan_changed`. Plans now have an [explic
   arrays inside `mpc` and `sharing`.
 - `EpochNumber` and `QueryId` are the types of the control client, and so of the gateway's and the workers' interfaces.
   Control's state machine, the query language and the HTTP clients work on messages and JSON, which hold plain values.
+
+## The query library in four modules
+
+One module of 17,800 lines held the language, the plan, the disclosure control and the estimators, so nothing kept a circuit or a site from
+depending on an estimator. It is now the chain `plan`, `disclosure`, `language`, `estimation`, in which each depends on the one before. `circuit`
+depends on `plan` alone, and a site no longer has the estimators on its class path.
+
+- The Java packages keep their root `org.ruvale.query`, so `JvmOptions`' pattern for them still holds. `privacy` became `disclosure`; `FitPass` and `QueryLimits` moved to `plan`.
+- Aggregators depend on `estimation`, because they take a fit's steps. `ArchitectureTest` limits them to its package `fit`.
+- Tests that compile a query and simulate it are in `estimation`, the last module of the chain. A test jar would let them move down, but `scripts/build` compiles no tests.

@@ -17,7 +17,7 @@
     </dependency>
     <dependency>
       <groupId>org.ruvale</groupId>
-      <artifactId>ruvale-query</artifactId>
+      <artifactId>ruvale-language</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

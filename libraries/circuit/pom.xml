@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>org.ruvale</groupId>
-      <artifactId>ruvale-query</artifactId>
+      <artifactId>ruvale-plan</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -23,6 +23,12 @@
     <dependency>
       <groupId>com.google.crypto.tink</groupId>
       <artifactId>tink</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.ruvale</groupId>
+      <artifactId>ruvale-estimation</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>org.ruvale</groupId>
-      <artifactId>ruvale-query</artifactId>
+      <artifactId>ruvale-estimation</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -17,6 +17,11 @@
     </dependency>
     <dependency>
       <groupId>org.ruvale</groupId>
+      <artifactId>ruvale-estimation</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.ruvale</groupId>
       <artifactId>ruvale-layout</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -25,7 +25,7 @@
     </dependency>
     <dependency>
       <groupId>org.ruvale</groupId>
-      <artifactId>ruvale-query</artifactId>
+      <artifactId>ruvale-estimation</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

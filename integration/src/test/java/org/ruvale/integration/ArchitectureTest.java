@@ -1,5 +1,7 @@
 package org.ruvale.integration;
 
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
@@ -83,6 +85,17 @@ class ArchitectureTest {
   }
 
   @Test
+  void circuitsSeeOnlyThePlanOfAQuery() {
+    checkQueryPackages("circuit", "plan", "expression", "schema");
+  }
+
+  @Test
+  void sitesAndAggregatorsSeeNoMeasureOrResult() {
+    checkQueryPackages("site", "plan", "expression", "schema");
+    checkQueryPackages("aggregator", "plan", "expression", "schema", "fit");
+  }
+
+  @Test
   void queryAndCircuitCodeDoesNoNetworkIo() {
     noClasses()
         .that()
@@ -120,6 +133,19 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(listPackages(module))
+        .check(CLASSES);
+  }
+
+  /** Checks that {@code module} uses no subpackage of {@code query} but {@code subpackages}. */
+  private static void checkQueryPackages(String module, String... subpackages) {
+    String[] permitted = Stream.of(subpackages).map(x -> "query." + x).toArray(String[]::new);
+    noClasses()
+        .that()
+        .resideInAnyPackage(listPackages(module))
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("org.ruvale.query.*..")
+                .and(resideOutsideOfPackages(listPackages(permitted))))
         .check(CLASSES);
   }
 

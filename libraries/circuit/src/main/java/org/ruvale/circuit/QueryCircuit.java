@@ -36,8 +36,8 @@ import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.ShareChecksum;
 import org.ruvale.mpc.party.SharedPlane;
-import org.ruvale.query.fit.FitPass;
 import org.ruvale.query.plan.CapacityNoise;
+import org.ruvale.query.plan.FitPass;
 import org.ruvale.query.plan.Plan;
 
 /**

@@ -20,7 +20,7 @@ import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
-import org.ruvale.query.fit.FitPass;
+import org.ruvale.query.plan.FitPass;
 
 /**
  * Runs each step of a {@link QueryCircuit} twice, with fresh masks, and compares the secrets before

@@ -15,9 +15,9 @@ import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.mpc.party.PairKeys;
 import org.ruvale.mpc.party.SharedPlane;
+import org.ruvale.query.disclosure.CapacityBudget;
 import org.ruvale.query.plan.CapacityNoise;
 import org.ruvale.query.plan.Plan;
-import org.ruvale.query.privacy.CapacityBudget;
 
 /** The capacity is audited like a released statistic. */
 class CapacityAuditTest {

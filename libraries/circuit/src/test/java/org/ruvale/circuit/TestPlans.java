@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.ruvale.query.disclosure.CapacityBudget;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Input;
 import org.ruvale.query.expression.Interval;
@@ -28,7 +29,6 @@ import org.ruvale.query.plan.Release;
 import org.ruvale.query.plan.Tabulation;
 import org.ruvale.query.plan.Tabulation.Factor;
 import org.ruvale.query.plan.Tabulation.Tally;
-import org.ruvale.query.privacy.CapacityBudget;
 
 /** Generates plans that use every construct of {@link Plan}, over one fixed set of columns. */
 final class TestPlans {

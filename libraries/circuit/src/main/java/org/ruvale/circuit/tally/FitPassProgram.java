@@ -14,7 +14,7 @@ import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.ShareChecksum;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Input;
-import org.ruvale.query.fit.FitPass;
+import org.ruvale.query.plan.FitPass;
 import org.ruvale.query.plan.Tabulation;
 
 /** The circuit of one Newton step, with its public coefficients compiled in. It is thread-safe. */

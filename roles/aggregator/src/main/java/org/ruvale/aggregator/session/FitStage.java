@@ -18,8 +18,8 @@ import org.ruvale.circuit.tally.FitPassProgram;
 import org.ruvale.circuit.tally.UnitPlanes;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.query.fit.FitBackend;
-import org.ruvale.query.fit.FitPass;
 import org.ruvale.query.fit.PlanFits;
+import org.ruvale.query.plan.FitPass;
 import org.ruvale.query.plan.Plan;
 
 /**

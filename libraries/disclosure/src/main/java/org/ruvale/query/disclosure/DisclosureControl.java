@@ -1,0 +1,376 @@
+package org.ruvale.query.disclosure;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
+import static org.ruvale.query.plan.QueryLimits.MAX_NEWTON_FITS;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.ImmutableSortedMultiset;
+import com.google.common.collect.Multiset;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.ruvale.query.disclosure.Mechanism.Allocation;
+import org.ruvale.query.disclosure.Mechanism.Part;
+import org.ruvale.query.disclosure.Section.Row;
+import org.ruvale.query.disclosure.Section.StatisticVector;
+import org.ruvale.query.disclosure.Section.ThresholdedCount;
+import org.ruvale.query.disclosure.StudyStatistics.Component;
+import org.ruvale.query.expression.TruthTables;
+import org.ruvale.query.measure.Study;
+import org.ruvale.query.plan.ModelFit;
+import org.ruvale.query.plan.Release;
+import org.ruvale.query.plan.Release.Statistic;
+import org.ruvale.query.plan.Release.Term;
+import org.ruvale.query.plan.Release.Threshold;
+import org.ruvale.query.plan.Tabulation.Factor;
+import org.ruvale.query.plan.Tabulation.Histogram;
+import org.ruvale.query.plan.Tabulation.Tally;
+
+/**
+ * Turns a study's sections into (epsilon, delta)-differentially private releases.
+ *
+ * <p>The noisy statistics are epsilon-private: the vectors' shares add up to epsilon, and each
+ * vector's noise scale is its sensitivity for one person divided by its share. A threshold also
+ * tests that its sum without noise exceeds what {@code minCellSize - 1} persons can add. One person
+ * changes that test only for a sum of at most what {@code minCellSize} persons can add. The noisy
+ * threshold is so high that such a sum passes with probability at most delta / k, where k is the
+ * number of thresholds that one person affects.
+ */
+public final class DisclosureControl {
+  /** The part of delta that covers the sampler's distance of 2^-120 from the ideal distribution. */
+  private static final double SAMPLER_DELTA_SHARE = 1e-3;
+
+  /** The part of epsilon for noisy person counts, where those lower the thresholds. */
+  private static final double PERSON_COUNT_SHARE = 0.2;
+
+  /** The part of epsilon for {@link SeparationFlags}, if the study has any. */
+  private static final double SEPARATION_SHARE = 0.1;
+
+  /** Keeps the noise of a fit's smallest vector within 61 bits. */
+  private static final double MIN_FIT_EPSILON = 0.005;
+
+  private static final double MAX_NOISE_SCALE = 1e15;
+
+  /** The sampler never exceeds this multiple of its scale. */
+  private static final double MAX_NOISE_RATIO = 180;
+
+  /**
+   * The public facts that determine the noise.
+   *
+   * @param unitLimit the most units of one person
+   */
+  public record Parameters(
+      double epsilon, double delta, int minCellSize, int unitLimit, int groupCount) {}
+
+  private final Parameters parameters;
+  private final List<Component> components;
+  private final SeparationFlags separation;
+  private final double separationShare;
+  private final boolean noisesPersonCounts;
+  private final long affectedThresholdCount;
+  private final StatisticVector personCounts =
+      new StatisticVector("thresholded person counts", 1, 0);
+  private final Map<StatisticVector, Allocation> allocations = new LinkedHashMap<>();
+  private final Map<Tally, Integer> firstTotalIndexes = new LinkedHashMap<>();
+  private final Map<ImmutableSortedMultiset<Double>, long[]> marginsByScales = new HashMap<>();
+  private final List<Release> releases = new ArrayList<>();
+  private final List<ModelFit> fits = new ArrayList<>();
+  private int totalCount;
+  private double maxPersonCount = 0x1p62;
+
+  /** A threshold, and the smallest count that passes it in 95% of runs. */
+  private record SizedThreshold(Threshold threshold, long likelyReleasedCount) {}
+
+  private DisclosureControl(
+      Parameters parameters,
+      List<Component> components,
+      SeparationFlags separation,
+      boolean noisesPersonCounts) {
+    long flagCount = separation.listFlaggedSets().size();
+    this.parameters = parameters;
+    this.components = components;
+    this.separation = separation;
+    this.separationShare = flagCount == 0 ? 0 : SEPARATION_SHARE;
+    this.noisesPersonCounts = noisesPersonCounts;
+    this.affectedThresholdCount =
+        components.stream().mapToLong(this::countAffectedThresholds).sum()
+            + flagCount * Math.min(parameters.groupCount, parameters.unitLimit);
+  }
+
+  /**
+   * Returns the noise and thresholds of a study.
+   *
+   * @throws IllegalArgumentException if the noise does not fit in 64 bits
+   */
+  public static Mechanism protectStudy(Study study, Parameters parameters) {
+    var truthTables = new TruthTables(study.facts());
+    List<Component> components = StudyStatistics.listComponents(study, truthTables);
+    var separation =
+        new SeparationFlags(components, study.getRetainedCondition(), truthTables, parameters);
+    Mechanism onUnits =
+        new DisclosureControl(parameters, components, separation, false).buildMechanism();
+    if (parameters.unitLimit == 1) {
+      return onUnits;
+    }
+    // A count of units proves enough persons only when it is unitLimit times as large.
+    Mechanism onPersons =
+        new DisclosureControl(parameters, components, separation, true).buildMechanism();
+    ToLongFunction<Mechanism> sumLikelyCounts =
+        x ->
+            x.parts().stream()
+                .limit(study.entries().size())
+                .mapToLong(Part::likelyReleasedCount)
+                .sum();
+    return sumLikelyCounts.applyAsLong(onPersons) < 0.75 * sumLikelyCounts.applyAsLong(onUnits)
+        ? onPersons
+        : onUnits;
+  }
+
+  /** A unit is in one group, and in one cell of each table, which several thresholds may test. */
+  private long countAffectedThresholds(Component component) {
+    long groupCount = component.pooled() ? 1 : parameters.groupCount;
+    long thresholdCount = countLevels(component) * Math.min(groupCount, parameters.unitLimit);
+    Map<List<Factor>, Multiset<Integer>> cellsByTable = new HashMap<>();
+    for (ThresholdedCount count : component.section().streamAllThresholdedCounts().toList()) {
+      if (count.table() == null) {
+        thresholdCount += Math.min(groupCount, parameters.unitLimit);
+      } else {
+        cellsByTable.computeIfAbsent(count.table(), _ -> HashMultiset.create()).add(count.cell());
+      }
+    }
+    for (Multiset<Integer> cells : cellsByTable.values()) {
+      int thresholdsPerCell =
+          cells.entrySet().stream().mapToInt(x -> x.getCount()).max().orElseThrow();
+      thresholdCount +=
+          thresholdsPerCell
+              * Math.min(groupCount * cells.elementSet().size(), parameters.unitLimit);
+    }
+    return thresholdCount;
+  }
+
+  private static int countLevels(Component component) {
+    return component.design() == null ? 0 : component.design().listLevels().size();
+  }
+
+  private double getThresholdDelta() {
+    return parameters.delta * (1 - SAMPLER_DELTA_SHARE) / affectedThresholdCount;
+  }
+
+  private Mechanism buildMechanism() {
+    for (Component component : components) {
+      double share = getShare(component) * component.sectionShare();
+      List<StatisticVector> vectors =
+          component.section().rows().stream().map(Row::vector).distinct().toList();
+      double totalWeight = vectors.stream().mapToDouble(vector -> vector.weight).sum();
+      for (StatisticVector vector : vectors) {
+        double vectorShare = share * vector.weight / totalWeight;
+        allocateEpsilon(component.prefix(), vector, parameters.unitLimit, vectorShare);
+      }
+    }
+    if (noisesPersonCounts) {
+      allocateEpsilon(
+          "", personCounts, affectedThresholdCount, PERSON_COUNT_SHARE * (1 - separationShare));
+    }
+    List<Part> parts = components.stream().map(this::addReleases).toList();
+    if (separationShare > 0) {
+      addSeparationFlags();
+    }
+    return new Mechanism(
+        parameters,
+        List.copyOf(firstTotalIndexes.keySet()),
+        List.copyOf(releases),
+        List.copyOf(fits),
+        parts,
+        List.copyOf(allocations.values()),
+        new Mechanism.Separation(
+            separation.listFlaggedSets(),
+            separation.getCombinations(),
+            parameters.epsilon * separationShare),
+        // A larger population is refused for free, so a finer limit would reveal its exact size.
+        Long.highestOneBit((long) Math.max(0, maxPersonCount)));
+  }
+
+  private void addSeparationFlags() {
+    double sensitivity = (double) SeparationFlags.UNIT_WEIGHT * parameters.unitLimit;
+    double scale =
+        Release.SCALE_ROUNDING_FACTOR * 2 * sensitivity / (parameters.epsilon * separationShare);
+    releases.addAll(
+        separation.buildReleases(parameters, scale, getThresholdDelta(), this::toTerms));
+    limitPopulation(sensitivity, 0x1p61);
+  }
+
+  private double getShare(Component component) {
+    return component.share()
+        * (1 - separationShare)
+        * (noisesPersonCounts ? 1 - PERSON_COUNT_SHARE : 1);
+  }
+
+  /** Adds a fit that starts from the last release, and the exact flags of its levels. */
+  private void addFit(ModelFit.Design design, boolean usesTable, double share) {
+    double epsilon = parameters.epsilon * share;
+    checkArgument(
+        epsilon / parameters.unitLimit >= MIN_FIT_EPSILON,
+        "a model with a number or many levels needs an epsilon of at least %s for each index record",
+        MIN_FIT_EPSILON);
+    fits.add(
+        new ModelFit(
+            usesTable ? design.bindToTable() : design,
+            releases.size() - 1,
+            epsilon,
+            getThresholdDelta(),
+            parameters.unitLimit,
+            parameters.minCellSize,
+            usesTable ? addTally(new Histogram(design.listFactors(), false)) : -1));
+    List<ModelFit.Level> levels = design.listLevels();
+    List<LinearForm> sizes = FitStatistics.sumLevels(design, usesTable);
+    for (int index = 0; index < sizes.size(); index++) {
+      long perPerson = levels.get(index).range() * parameters.unitLimit;
+      long minimum = perPerson * (parameters.minCellSize - 1) + 1;
+      var exactTest = new Threshold(toTerms(sizes.get(index)), minimum, List.of(), List.of(), 0);
+      releases.add(new Release(List.of(), List.of(exactTest)));
+    }
+    checkArgument(
+        fits.size() * parameters.groupCount <= MAX_NEWTON_FITS,
+        "models with a number or many levels, times the groups, must be at most %s",
+        MAX_NEWTON_FITS);
+    limitPopulation((double) ModelFit.UNIT_SENSITIVITY * parameters.unitLimit, 0x1p61);
+  }
+
+  private void allocateEpsilon(
+      String prefix, StatisticVector vector, long contributionCount, double share) {
+    double epsilon = parameters.epsilon * share;
+    double sensitivity = (double) vector.sensitivity * contributionCount;
+    double scale = Release.SCALE_ROUNDING_FACTOR * sensitivity / epsilon;
+    checkArgument(
+        scale <= MAX_NOISE_SCALE,
+        "the noise of '%s' does not fit in 64 bits; narrow min and max, or raise epsilon",
+        prefix + vector.name);
+    allocations.put(
+        vector, new Allocation(prefix + vector.name, epsilon, vector.sensitivity, scale));
+    limitPopulation(sensitivity, MAX_NOISE_RATIO * scale);
+  }
+
+  private Part addReleases(Component component) {
+    Section section = component.section();
+    var rows = new ArrayList<>(section.rows());
+    List<SizedThreshold> thresholds = buildThresholds(section.thresholdedCounts(), rows);
+    List<List<SizedThreshold>> flags =
+        section.flags().stream().map(x -> buildThresholds(x, rows)).toList();
+    List<Statistic> statistics =
+        rows.stream().map(row -> new Statistic(toTerms(row.value()), getScale(row))).toList();
+    releases.add(new Release(statistics, listThresholds(thresholds), component.pooled()));
+    if (component.design() != null) {
+      addFit(
+          component.design(),
+          component.fitUsesTable(),
+          getShare(component) * (1 - component.sectionShare()));
+    }
+    flags.forEach(
+        flag -> releases.add(new Release(List.of(), listThresholds(flag), component.pooled())));
+    return new Part(
+        section.rows().size(),
+        component.firstExcessRow(),
+        countLevels(component) + flags.size(),
+        rows.getFirst().vector().sensitivity,
+        thresholds.stream().mapToLong(SizedThreshold::likelyReleasedCount).max().orElseThrow(),
+        section.findGroupRows(),
+        component.countedSets());
+  }
+
+  private static List<Threshold> listThresholds(List<SizedThreshold> thresholds) {
+    return thresholds.stream().map(SizedThreshold::threshold).toList();
+  }
+
+  /** Appends to {@code rows} the noisy person counts that the thresholds test, if any. */
+  private List<SizedThreshold> buildThresholds(List<ThresholdedCount> counts, List<Row> rows) {
+    var thresholds = new ArrayList<SizedThreshold>();
+    for (ThresholdedCount count : counts) {
+      List<Factor> table = count.table();
+      if (noisesPersonCounts && table != null) {
+        rows.add(new Row(personCounts, LinearForm.of(new Histogram(table, true), count.cell())));
+        thresholds.add(
+            buildThreshold(ThresholdedCount.ofRow(table, count.cell(), rows.size() - 1), rows, 1));
+      } else {
+        thresholds.add(buildThreshold(count, rows, parameters.unitLimit));
+      }
+    }
+    return thresholds;
+  }
+
+  /** One person adds at most {@code countPerPerson} to {@code count}. */
+  private SizedThreshold buildThreshold(
+      ThresholdedCount count, List<Row> rows, int countPerPerson) {
+    ImmutableSortedMultiset<Double> scales =
+        ImmutableSortedMultiset.copyOf(
+            Stream.concat(count.added().stream(), count.subtracted().stream())
+                .map(index -> getScale(rows.get(index)))
+                .toList());
+    double thresholdDelta = getThresholdDelta();
+    long[] margins =
+        marginsByScales.computeIfAbsent(
+            scales,
+            _ ->
+                new long[] {
+                  LaplaceTail.findMargin(scales, thresholdDelta),
+                  LaplaceTail.findMargin(scales, 0.05)
+                });
+    long perPerson = Math.multiplyExact(count.multiple(), countPerPerson);
+    long minimum = Math.multiplyExact(perPerson, parameters.minCellSize);
+    long threshold = Math.addExact(minimum, margins[0]);
+    double maxNoise = MAX_NOISE_RATIO * scales.stream().mapToDouble(Double::doubleValue).sum();
+    limitPopulation((double) perPerson, maxNoise + threshold);
+    return new SizedThreshold(
+        new Threshold(
+            toTerms(sumRows(count, rows)),
+            minimum - perPerson + 1,
+            List.copyOf(count.added()),
+            List.copyOf(count.subtracted()),
+            threshold),
+        Math.ceilDiv(threshold + margins[1] - 1, count.multiple()));
+  }
+
+  private static LinearForm sumRows(ThresholdedCount count, List<Row> rows) {
+    var coefficients = new LinkedHashMap<LinearForm.Total, Long>();
+    for (int sign : List.of(1, -1)) {
+      for (int index : sign > 0 ? count.added() : count.subtracted()) {
+        rows.get(index)
+            .value()
+            .coefficients()
+            .forEach((total, value) -> coefficients.merge(total, sign * value, Math::addExact));
+      }
+    }
+    coefficients.values().removeIf(value -> value == 0);
+    return new LinearForm(coefficients);
+  }
+
+  private void limitPopulation(double magnitudePerPerson, double constantMagnitude) {
+    maxPersonCount =
+        Math.min(maxPersonCount, (0.99 * 0x1p63 - constantMagnitude) / magnitudePerPerson);
+  }
+
+  private double getScale(Row row) {
+    return requireNonNull(allocations.get(row.vector())).noiseScale();
+  }
+
+  /** Returns the index of the first total of {@code tally}, which is added if it is new. */
+  private int addTally(Tally tally) {
+    if (firstTotalIndexes.putIfAbsent(tally, totalCount) == null) {
+      totalCount += tally.getCellCount();
+    }
+    return requireNonNull(firstTotalIndexes.get(tally));
+  }
+
+  private List<Term> toTerms(LinearForm form) {
+    var terms = new ArrayList<Term>();
+    for (var entry : form.coefficients().entrySet()) {
+      int totalIndex = addTally(entry.getKey().tally()) + entry.getKey().cell();
+      terms.add(new Term(totalIndex, entry.getValue()));
+    }
+    return List.copyOf(terms);
+  }
+}

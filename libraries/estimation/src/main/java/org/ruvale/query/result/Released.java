@@ -1,0 +1,186 @@
+package org.ruvale.query.result;
+
+import com.google.common.collect.ImmutableSortedMultiset;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.ruvale.query.disclosure.LaplaceTail;
+import org.ruvale.query.disclosure.Mechanism;
+import org.ruvale.query.disclosure.NoisyThresholds;
+import org.ruvale.query.plan.Release;
+
+/**
+ * The noisy statistics of one measure in one group, which are 0 unless they {@code passed}, and
+ * which of its flags passed. Rows of a table may be small counts: an estimator shows a count only
+ * if a threshold, a flag or {@link #provesMinimum} proves its minimum size.
+ *
+ * @param fit the output of the measure's Newton fit, if it has one
+ */
+record Released(
+    Release release,
+    Mechanism.Part part,
+    NoisyThresholds thresholds,
+    boolean passed,
+    long[] values,
+    List<Boolean> flags,
+    double[] fit) {
+  private static final double MIN_NOISE_SCALE = 1e-3;
+
+  /** The steps of one unit in which the margin of a {@link NoisyCount} is computed. */
+  private static final double RESOLUTION = 1024;
+
+  /** A count is large enough to fit a parameter if it exceeds the minimum by this much noise. */
+  private static final double MIN_SIGNAL_TO_NOISE = 3;
+
+  /**
+   * Returns the most units of one person. Their correlation is not released, and at worst
+   * multiplies a sampling variance by this factor.
+   */
+  int getDesignEffect() {
+    return thresholds.getUnitLimit();
+  }
+
+  double getNoiseScale(int index) {
+    return release.statistics().get(index).noiseScale();
+  }
+
+  double getNoiseVariance(int index) {
+    return LaplaceTail.getVariance(getNoiseScale(index));
+  }
+
+  long sumValues(int from, int to) {
+    return Arrays.stream(values, from, to).sum();
+  }
+
+  /** Returns the sum, in units, of statistics of the first vector. */
+  double countUnits(BitSet rows) {
+    return (double) sumValues(rows) / part.unitWeight();
+  }
+
+  long sumValues(BitSet rows) {
+    return rows.stream().mapToLong(row -> values[row]).sum();
+  }
+
+  Released copyValues() {
+    return new Released(release, part, thresholds, passed, values.clone(), flags, fit);
+  }
+
+  /** Returns the noise variance, in units, of a sum of statistics of the first vector. */
+  double getCountVariance(int termCount) {
+    return termCount * getNoiseVariance(0) / part.unitWeight() / part.unitWeight();
+  }
+
+  /** Returns the threshold, in units, of a sum of statistics of the first vector. */
+  double getThreshold(int termCount) {
+    var scales = ImmutableSortedMultiset.<Double>naturalOrder();
+    scales.addCopies(getNoiseScale(0), Math.max(1, termCount));
+    return thresholds.getThreshold(scales.build(), (double) part.unitWeight());
+  }
+
+  /** Whether a noisy sum of statistics of the first vector, in units, is of enough persons. */
+  boolean provesMinimum(double unitCount, int termCount) {
+    return unitCount >= getThreshold(termCount);
+  }
+
+  /**
+   * Whether enough persons are above each bound of a centred value. Otherwise its sum would count
+   * the few that are not at the bound.
+   *
+   * @param sumIndex the statistic that sums a value from {@code -radius} to {@code radius}
+   * @param direction 1 for the distance from the lower bound, and -1 from the upper one
+   * @param countIndexes the statistics that add up to the units
+   */
+  boolean provesDistance(int sumIndex, int direction, long radius, int... countIndexes) {
+    var scales = ImmutableSortedMultiset.<Double>naturalOrder().add(getNoiseScale(sumIndex));
+    double distance = direction * (double) values[sumIndex];
+    for (int index : countIndexes) {
+      scales.add(radius * getNoiseScale(index));
+      distance += radius * (double) values[index];
+    }
+    return distance / (2 * radius) >= thresholds.getThreshold(scales.build(), 2.0 * radius);
+  }
+
+  /**
+   * A linear combination of statistics, in units. Each unit adds at most 1 to it.
+   *
+   * @param threshold the value from which it proves enough persons
+   */
+  record NoisyCount(double value, double noiseVariance, double threshold) {
+    boolean provesMinimum() {
+      return value >= threshold;
+    }
+  }
+
+  /** {@code coefficients} maps the index of each statistic to its factor. */
+  NoisyCount combineStatistics(Map<Integer, Double> coefficients) {
+    var scales = ImmutableSortedMultiset.<Double>naturalOrder();
+    double value = 0;
+    double variance = 0;
+    for (var entry : new TreeMap<>(coefficients).entrySet()) {
+      double factor = entry.getValue();
+      value += factor * values[entry.getKey()];
+      variance += factor * factor * getNoiseVariance(entry.getKey());
+      scales.add(RESOLUTION * Math.abs(factor) * getNoiseScale(entry.getKey()) + MIN_NOISE_SCALE);
+    }
+    double threshold = thresholds.getThreshold(scales.build(), RESOLUTION);
+    return new NoisyCount(value, variance, threshold);
+  }
+
+  /** Whether a noisy count is distinguishable from zero, which is less than being releasable. */
+  boolean isEstimable(double unitCount, double noiseVariance) {
+    return unitCount
+        >= thresholds.getMinCellSize() + MIN_SIGNAL_TO_NOISE * Math.sqrt(noiseVariance);
+  }
+
+  /** Returns the noisy sum that a threshold has tested, in units or, if it counts them, persons. */
+  double getThresholdedCount(int thresholdIndex) {
+    Release.Threshold threshold = release.thresholds().get(thresholdIndex);
+    return (double) threshold.sumStatistics(values, 0) / part.unitWeight();
+  }
+
+  /**
+   * Returns the factor, from 0 to 1, that corrects the lower bound of a thresholded count for its
+   * {@link ThresholdSelection}.
+   */
+  double getSelectionFactor(int thresholdIndex) {
+    Release.Threshold threshold = release.thresholds().get(thresholdIndex);
+    int minCount = thresholds.getMinCellSize();
+    double perPerson = Math.max(1, (threshold.exactThreshold() - 1.0) / Math.max(1, minCount - 1));
+    double variance =
+        threshold.statisticIndexes().stream().mapToDouble(this::getNoiseVariance).sum();
+    return getSelectionFactor(
+        threshold.sumStatistics(values, 0) / perPerson,
+        threshold.noisyThreshold() / perPerson,
+        variance / perPerson / perPerson);
+  }
+
+  /** Returns that factor for a count whose own threshold decides whether an estimate is shown. */
+  double getSelectionFactor(NoisyCount count) {
+    double limit = getDesignEffect();
+    return getSelectionFactor(
+        count.value / limit, count.threshold / limit, count.noiseVariance / limit / limit);
+  }
+
+  /** The arguments are in persons. */
+  private double getSelectionFactor(double count, double threshold, double noiseVariance) {
+    double noiseScale = Math.max(MIN_NOISE_SCALE, Math.sqrt(noiseVariance / 2));
+    return new ThresholdSelection(threshold, noiseScale, thresholds.getMinCellSize())
+        .computeFactor(count);
+  }
+
+  /** Returns the non-events (0) or the events (1), times their {@link #getSelectionFactor}. */
+  long getLowestPlausibleCount(int index) {
+    return Math.round(values[index] * getSelectionFactor(index));
+  }
+
+  /** Returns the noise variance of a function with this gradient in the first statistics. */
+  double propagateNoise(double... gradient) {
+    return IntStream.range(0, gradient.length)
+        .filter(i -> gradient[i] != 0)
+        .mapToDouble(i -> gradient[i] * gradient[i] * getNoiseVariance(i))
+        .sum();
+  }
+}

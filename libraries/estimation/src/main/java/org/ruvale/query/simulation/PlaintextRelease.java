@@ -1,0 +1,177 @@
+package org.ruvale.query.simulation;
+
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.function.UnaryOperator;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.ruvale.query.fit.FitBackend;
+import org.ruvale.query.fit.PlanFits;
+import org.ruvale.query.fit.WeightedRows;
+import org.ruvale.query.plan.FitPass;
+import org.ruvale.query.plan.Plan;
+import org.ruvale.query.plan.Release;
+
+/**
+ * Adds noise to plaintext totals and applies the thresholds, as the aggregators do on shares. An
+ * interrupt ends a release with a {@link CancellationException}.
+ */
+public final class PlaintextRelease {
+  /** A pass keeps the value of each expression for this many units. */
+  private static final int UNITS_PER_BLOCK = 1024;
+
+  private PlaintextRelease() {}
+
+  /**
+   * Returns the output for persons, each a list of records with the values of the plan's columns.
+   */
+  public static long[] releasePersons(
+      Plan plan, Iterable<List<long[]>> persons, RandomGenerator random) {
+    long[] totals = new long[plan.tabulation().getGroupCount() * plan.tabulation().getTotalCount()];
+    WeightedRows rows = tallyPersons(plan, persons, totals);
+    return releaseCohort(plan, totals, rows, random);
+  }
+
+  /** Adds {@code persons} to {@code totals}, and returns their units' fit columns. */
+  public static WeightedRows tallyPersons(
+      Plan plan, Iterable<List<long[]>> persons, long[] totals) {
+    List<long[]> rows = new ArrayList<>();
+    var tally = new PlaintextTally(plan);
+    var sink =
+        new PlaintextTally.Sink() {
+          @Override
+          public void addToTotal(int totalIndex, long addend) {
+            totals[totalIndex] += addend;
+          }
+
+          @Override
+          public void addUnit(long[] fitColumns) {
+            rows.add(fitColumns);
+          }
+        };
+    for (List<long[]> records : persons) {
+      checkNotInterrupted();
+      tally.addPerson(records, sink);
+    }
+    return WeightedRows.of(rows);
+  }
+
+  /** Returns the output in the layout that {@link Plan} describes. */
+  public static long[] releaseCohort(
+      Plan plan, long[] totals, WeightedRows units, RandomGenerator random) {
+    long[] released = releaseTotals(plan, totals, random);
+    long[] fits = PlanFits.fitModels(plan, new Backend(released, totals, units, random));
+    return PlanFits.appendFits(plan, released, fits);
+  }
+
+  /** The data of the model fits; {@code released} is from {@link #releaseTotals}. */
+  public record Backend(long[] released, long[] totals, WeightedRows units, RandomGenerator random)
+      implements FitBackend {
+    @Override
+    public long[] openReleasedWords(int[] indexes) {
+      return IntStream.of(indexes).mapToLong(index -> released[index]).toArray();
+    }
+
+    @Override
+    public long[] evaluateOnUnits(FitPass pass) {
+      long[] sums = new long[pass.tabulation().getTotalCount()];
+      for (int from = 0; from < units.rows().size(); from += UNITS_PER_BLOCK) {
+        checkNotInterrupted();
+        int to = Math.min(units.rows().size(), from + UNITS_PER_BLOCK);
+        long[] addends =
+            new WeightedRows(
+                    units.rows().subList(from, to),
+                    Arrays.copyOfRange(units.frequencies(), from, to))
+                .computeTotals(pass);
+        Arrays.setAll(sums, index -> sums[index] + addends[index]);
+      }
+      return addCubeNoise(pass, sums);
+    }
+
+    @Override
+    public long[] evaluateOnTotals(FitPass pass, UnaryOperator<long[]> computeTotals) {
+      return addCubeNoise(pass, computeTotals.apply(totals));
+    }
+
+    private long[] addCubeNoise(FitPass pass, long[] passTotals) {
+      long[] statistics = pass.computeStatistics(passTotals);
+      int position = 0;
+      for (FitPass.StatisticVector vector : pass.vectors()) {
+        for (long sample :
+            sampleCubeNoise(vector.statistics().size(), vector.noiseScale(), random)) {
+          statistics[position++] += sample;
+        }
+      }
+      return statistics;
+    }
+  }
+
+  /** Returns the output without the model fits. */
+  public static long[] releaseTotals(Plan plan, long[] totals, RandomGenerator random) {
+    int totalCount = plan.tabulation().getTotalCount();
+    List<Double> secretScales = Release.listSecretNoiseScales(plan.releases());
+    LongStream.Builder output = LongStream.builder();
+    for (int group = 0; group < plan.tabulation().getGroupCount(); group++) {
+      long[] tested = {};
+      LongBuffer secretNoise =
+          LongBuffer.wrap(
+              secretScales.isEmpty()
+                  ? new long[0]
+                  : sampleCubeNoise(secretScales.size(), secretScales.getFirst(), random));
+      for (Release release : plan.releases()) {
+        long[] noisy = new long[release.statistics().size()];
+        for (int index = 0; index < noisy.length; index++) {
+          Release.Statistic statistic = release.statistics().get(index);
+          noisy[index] =
+              release.sumTerms(statistic.terms(), totals, totalCount, group)
+                  + sampleNoise(statistic.noiseScale(), random);
+        }
+        tested = noisy.length > 0 ? noisy : tested;
+        boolean passed = true;
+        boolean hasSecretNoise = release.secretNoiseScale() != null;
+        long secretSample = hasSecretNoise ? secretNoise.get() : 0;
+        for (Release.Threshold threshold : release.thresholds()) {
+          long exactSum = release.sumTerms(threshold.exactValue(), totals, totalCount, group);
+          long noisySum =
+              hasSecretNoise ? exactSum + secretSample : threshold.sumStatistics(tested, 0);
+          passed &=
+              exactSum >= threshold.exactThreshold() && noisySum >= threshold.noisyThreshold();
+        }
+        output.add(passed ? 1 : 0);
+        for (long value : noisy) {
+          output.add(passed ? value : 0);
+        }
+      }
+    }
+    return output.build().toArray();
+  }
+
+  private static void checkNotInterrupted() {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new CancellationException("the plaintext release was interrupted");
+    }
+  }
+
+  private static long[] sampleCubeNoise(int dimension, double scale, RandomGenerator random) {
+    long side = 0;
+    for (int index = 0; index <= dimension; index++) {
+      side += (long) (scale * random.nextExponential());
+    }
+    long[] samples = new long[dimension];
+    for (int index = 1; index <= dimension; index++) {
+      samples[index - 1] = random.nextLong(side + index) - (side + index) / 2;
+    }
+    return samples;
+  }
+
+  /** A discrete Laplace sample is the difference of two geometric ones. */
+  private static long sampleNoise(double scale, RandomGenerator random) {
+    long gain = (long) (scale * random.nextExponential());
+    long loss = (long) (scale * random.nextExponential());
+    return gain - loss;
+  }
+}

@@ -1,0 +1,41 @@
+package org.ruvale.query;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.io.Resources;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.ruvale.query.compiler.QueryReader;
+import org.ruvale.query.plan.QueryLimits;
+import org.ruvale.query.syntax.DocumentReader;
+
+/** Compiles query documents for one network configuration. Deterministic and thread-safe. */
+public final class QueryCompiler {
+  private final QuerySettings settings;
+
+  public QueryCompiler(QuerySettings settings) {
+    this.settings = settings;
+  }
+
+  /**
+   * Compiles a YAML or JSON query.
+   *
+   * @throws InvalidQueryException if the query is invalid or exceeds one of {@link QueryLimits}
+   */
+  public CompiledQuery compile(String document) {
+    CompiledQuery query =
+        new QueryReader(settings, DocumentReader.readDocument(document)).compileQuery();
+    ResultSize.checkSize(query);
+    return query;
+  }
+
+  /** Returns the JSON Schema of query documents, for editors and clients. */
+  public static String getJsonSchema() {
+    try {
+      return Resources.toString(
+          Resources.getResource(QueryCompiler.class, "query.schema.json"), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,369 @@
+package org.ruvale.query.compiler;
+
+import static com.google.common.base.Preconditions.checkArgument;
+import static org.ruvale.query.expression.Expressions.add;
+import static org.ruvale.query.expression.Expressions.and;
+import static org.ruvale.query.expression.Expressions.clamp;
+import static org.ruvale.query.expression.Expressions.constant;
+import static org.ruvale.query.expression.Expressions.divide;
+import static org.ruvale.query.expression.Expressions.not;
+import static org.ruvale.query.expression.Expressions.or;
+import static org.ruvale.query.expression.Expressions.subtract;
+import static org.ruvale.query.plan.QueryLimits.MAX_BASELINE_INTERVALS;
+import static org.ruvale.query.plan.QueryLimits.MAX_COEFFICIENTS;
+import static org.ruvale.query.plan.QueryLimits.MAX_NEWTON_FITS;
+import static org.ruvale.query.plan.QueryLimits.MAX_PROBABILITIES;
+import static org.ruvale.query.plan.QueryLimits.MAX_STATISTICS;
+import static org.ruvale.query.plan.QueryLimits.MAX_STRATA;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.ruvale.query.expression.Expression;
+import org.ruvale.query.expression.Implications;
+import org.ruvale.query.expression.Interval;
+import org.ruvale.query.measure.BoundedValue;
+import org.ruvale.query.measure.Excess;
+import org.ruvale.query.measure.FollowUp;
+import org.ruvale.query.measure.Measure;
+import org.ruvale.query.measure.Measure.Model;
+import org.ruvale.query.measure.RegressionTerm;
+import org.ruvale.query.measure.Study;
+import org.ruvale.query.plan.Tabulation;
+import org.ruvale.query.plan.Tabulation.Factor;
+import org.ruvale.query.syntax.DocumentNode;
+import tools.jackson.databind.JsonNode;
+
+/** Reads one measure, and collects the conditions for a unit to take part in it. */
+final class MeasureReader {
+  /** The widest range, in steps, whose centred squares fit 64 bits for a million persons. */
+  private static final long MAX_EXACT_RANGE = 1 << 23;
+
+  /** The range to which a wider one is rounded; it fits 67 million persons. */
+  private static final long MAX_ROUNDED_RANGE = 1 << 20;
+
+  /** The widest interval of a Poisson or Cox model, in time steps. */
+  private static final long MAX_FOLLOW_UP_WIDTH = 1 << 24;
+
+  /** The largest table of covariate patterns that is preferred to passes over the units. */
+  private static final int MAX_PATTERN_STATISTICS = 2_048;
+
+  /** Noise on each cell of a larger table is over twice that of Newton steps on the table. */
+  private static final int MAX_NOISED_LOGISTIC_STATISTICS = 1_024;
+
+  /** The groups' steps run one after another. */
+  private static final int MAX_GROUPS_OF_STEPS_ON_TABLE = 4;
+
+  private final PersonScope scope;
+  private final Expression cohort;
+  private final int groupCount;
+  private final List<Expression> conditions = new ArrayList<>();
+  private Study.@Nullable NullTime nullTime;
+
+  /** {@code cohort} is true for every unit that the measure describes. */
+  MeasureReader(PersonScope scope, Expression cohort, int groupCount) {
+    this.scope = scope;
+    this.cohort = cohort;
+    this.groupCount = groupCount;
+  }
+
+  List<Expression> getConditions() {
+    return conditions;
+  }
+
+  /** Returns null unless the measure has a {@code time} that can be null in the cohort. */
+  Study.@Nullable NullTime getNullTime() {
+    return nullTime;
+  }
+
+  Measure readMeasure(DocumentNode node) {
+    String type =
+        node.getField("type")
+            .readKeyword(
+                "count",
+                "rate",
+                "mean",
+                "quantiles",
+                "incidence",
+                "survival",
+                "linear_regression",
+                "logistic_regression",
+                "poisson_regression",
+                "cox_regression");
+    return switch (type) {
+      case "count" -> {
+        node.checkFields("type");
+        yield new Measure.Count();
+      }
+      case "rate" -> readRate(node.checkFields("type", "event", "standardize"));
+      case "mean" -> readMean(node.checkFields("type", "value", "min", "max"));
+      case "quantiles" -> readQuantiles(node.checkFields("type", "value", "bins", "probabilities"));
+      case "incidence" -> readIncidence(node.checkFields("type", "time", "event", "max"));
+      case "survival" -> {
+        Bins bins = readTimeBins(node.checkFields("type", "time", "event", "bins"));
+        yield Histograms.createLifeTable(bins, readEvent(node), groupCount);
+      }
+      case "linear_regression" -> readLinear(node.checkFields("type", "outcome", "covariates"));
+      case "logistic_regression" -> {
+        node.checkFields("type", "outcome", "covariates");
+        Expression event = scope.bindCondition(node.getField("outcome")).value();
+        yield readModel(node, Model.LOGISTIC, event, null);
+      }
+      case "poisson_regression" ->
+          readPoisson(node.checkFields("type", "time", "event", "max", "covariates"));
+      default -> readCox(node.checkFields("type", "time", "event", "bins", "covariates"));
+    };
+  }
+
+  private Measure readRate(DocumentNode node) {
+    if (node.findField("standardize").isEmpty()) {
+      return new Measure.Rate(readEvent(node));
+    }
+    DocumentNode standard = node.getField("standardize").checkFields("by", "weights");
+    var strata = new ArrayList<Factor>();
+    for (DocumentNode field : standard.getField("by").readOrderedFields().values()) {
+      Categorical factor = Categorical.read(field, scope).removeExcludedLevels(getFacts());
+      conditions.add(factor.present());
+      strata.add(new Factor(factor.level(), factor.labels().size()));
+      if (Tabulation.countCells(strata) > MAX_STRATA) {
+        throw field.createError("a standardized rate has at most " + MAX_STRATA + " strata");
+      }
+    }
+    var weights = new ArrayList<Double>();
+    for (DocumentNode item : standard.getField("weights").readList(2, MAX_STRATA)) {
+      weights.add(item.readNumber().doubleValue());
+      if (weights.getLast() <= 0) {
+        throw item.createError("expected a positive weight; exclude a stratum with cohort");
+      }
+    }
+    if (weights.size() != Tabulation.countCells(strata)) {
+      throw standard.createError(
+          "by has %d strata but weights has %d values; give one for each, the last entry of by varying fastest"
+              .formatted(Tabulation.countCells(strata), weights.size()));
+    }
+    double total = weights.stream().mapToDouble(Double::doubleValue).sum();
+    return new Measure.StandardizedRate(
+        readEvent(node), List.copyOf(strata), weights.stream().map(x -> x / total).toList());
+  }
+
+  private Measure readMean(DocumentNode node) {
+    return new Measure.Mean(readBounded(node), readExcesses(node));
+  }
+
+  private List<Excess> readExcesses(DocumentNode node) {
+    SqlValue value = scope.bindExpression(node.getField("value")).requireNumeric();
+    BoundedValue clamped =
+        bound(value, node.getField("min").readNumber(), node.getField("max").readNumber());
+    return Excesses.listExcesses(
+        value, clamped, cohort, new DeclaredRanges(scope.getDefinitions()));
+  }
+
+  private Measure readQuantiles(DocumentNode node) {
+    Bins bins = Bins.read(node.getField("bins"), readNumber(node.getField("value")));
+    var probabilities = new ArrayList<BigDecimal>();
+    for (DocumentNode item : node.getField("probabilities").readList(1, MAX_PROBABILITIES)) {
+      BigDecimal probability = item.readNumber();
+      if (probability.signum() < 0 || probability.compareTo(BigDecimal.ONE) > 0) {
+        throw item.createError("expected a probability from 0 to 1");
+      }
+      probabilities.add(probability);
+    }
+    return Histograms.createQuantiles(bins, probabilities);
+  }
+
+  private Measure.Incidence readIncidence(DocumentNode node) {
+    SqlValue time = readTime(node);
+    BigDecimal max = node.getField("max").readNumber();
+    checkArgument(max.signum() > 0, "max must be a positive number of days");
+    // An event at a negative time precedes the follow-up, which has no person time for it.
+    Expression observed =
+        and(
+            SqlOperators.compare(">=", time, SqlValue.ofLiteral(BigDecimal.ZERO)).value(),
+            SqlOperators.compare("<=", time, SqlValue.ofLiteral(max)).value());
+    return new Measure.Incidence(bound(time, BigDecimal.ZERO, max), and(readEvent(node), observed));
+  }
+
+  /** Leaves out the units whose time is before the first edge. */
+  private Bins readTimeBins(DocumentNode node) {
+    Bins bins = Bins.read(node.getField("bins"), readTime(node));
+    Expression hasEntered = bins.mapBin(bin -> bin >= 0 ? 1 : 0);
+    conditions.add(nullTime == null ? hasEntered : or(not(nullTime.hasTime()), hasEntered));
+    return bins;
+  }
+
+  /** Refuses a time that is null for every censored unit, which would leave only the events. */
+  private SqlValue readTime(DocumentNode measure) {
+    SqlValue time = readNumber(measure.getField("time"));
+    if (new NullTimes(scope.getDefinitions(), cohort)
+        .excludesCensoredUnits(time.present(), readEvent(measure))) {
+      throw measure
+          .getField("time")
+          .createError(
+              "the time is null without the event, so everyone without it would be left out; give the"
+                  + " end of follow-up, as in COALESCE(death_date, '2025-12-31') - diagnosis_date with"
+                  + " start_date <= '2025-12-31' in the where of death_date, or exclude the persons"
+                  + " without a time in cohort");
+    }
+    if (!Implications.provesImplication(cohort, time.present())) {
+      nullTime = new Study.NullTime(time.present(), readEvent(measure));
+    }
+    return time;
+  }
+
+  private Measure readLinear(DocumentNode node) {
+    RegressionTerm outcome = readTerm("outcome", node.getField("outcome"));
+    if (outcome.isMultilevel()) {
+      throw node.getField("outcome")
+          .createError("expected a Boolean or {value: ..., min: ..., max: ...}");
+    }
+    return new Measure.LinearRegression(readCovariates(node.getField("covariates")), outcome);
+  }
+
+  private Measure readPoisson(DocumentNode node) {
+    Measure.Incidence incidence = readIncidence(node);
+    BoundedValue days = incidence.days();
+    var followUp =
+        new FollowUp(
+            new Factor(constant(0), 1),
+            add(days.steps(), constant(days.offset())),
+            List.of(days.offset() + days.range()),
+            days.getStepSize());
+    return readModel(node, Model.POISSON, incidence.event(), followUp);
+  }
+
+  private Measure readCox(DocumentNode node) {
+    Bins bins = readTimeBins(node);
+    checkArgument(
+        bins.getCount() <= MAX_BASELINE_INTERVALS,
+        "a Cox model has at most %s bins",
+        MAX_BASELINE_INTERVALS);
+    Expression observed = bins.mapBin(bin -> bin < bins.getCount() ? 1 : 0);
+    Expression event = and(readEvent(node), observed);
+    Measure model =
+        readModel(
+            node, Model.COX, event, Histograms.createFollowUp(bins, event, CoxIntervals.FOR_TABLE));
+    return model instanceof Measure.NewtonRegression newton
+        ? newton.withFollowUp(Histograms.createFollowUp(bins, event, CoxIntervals.FOR_NEWTON_STEPS))
+        : model;
+  }
+
+  private Measure readModel(
+      DocumentNode node, Model model, Expression event, @Nullable FollowUp followUp) {
+    List<RegressionTerm> covariates = readCovariates(node.getField("covariates"));
+    double statisticCount =
+        covariates.stream()
+            .mapToDouble(x -> x.toFactor().levelCount())
+            .reduce(followUp == null ? 2 : 4 * followUp.widths().size(), (a, b) -> a * b);
+
+    checkArgument(
+        followUp == null || Collections.max(followUp.widths()) <= MAX_FOLLOW_UP_WIDTH,
+        "an interval has more than %s time steps; shorten it, or use fewer decimals",
+        MAX_FOLLOW_UP_WIDTH);
+    boolean usesTable =
+        groupCount > MAX_NEWTON_FITS
+            ? statisticCount <= MAX_STATISTICS
+            : statisticCount <= MAX_PATTERN_STATISTICS
+                && covariates.stream().noneMatch(RegressionTerm::isNumber);
+    boolean prefersSteps =
+        followUp == null
+            && statisticCount > MAX_NOISED_LOGISTIC_STATISTICS
+            && groupCount <= MAX_GROUPS_OF_STEPS_ON_TABLE;
+    return usesTable && !prefersSteps
+        ? new Measure.PatternRegression(model, covariates, event, followUp)
+        : new Measure.NewtonRegression(model, covariates, event, followUp, usesTable);
+  }
+
+  private List<RegressionTerm> readCovariates(DocumentNode node) {
+    var terms = new ArrayList<RegressionTerm>();
+    int coefficientCount = 1;
+    for (var entry : node.readOrderedFields().entrySet()) {
+      terms.add(readTerm(entry.getKey(), entry.getValue()));
+      coefficientCount += terms.getLast().listCoefficientNames().size();
+      if (coefficientCount > MAX_COEFFICIENTS) {
+        throw node.createError("a regression has at most " + MAX_COEFFICIENTS + " coefficients");
+      }
+    }
+    if (terms.isEmpty()) {
+      throw node.createError("expected at least one covariate");
+    }
+    return List.copyOf(terms);
+  }
+
+  private RegressionTerm readTerm(String name, DocumentNode node) {
+    if (node.isMapping() && node.findField("min").or(() -> node.findField("max")).isPresent()) {
+      return new RegressionTerm(
+          name,
+          readBounded(node.checkFields("value", "min", "max")),
+          List.of(),
+          readExcesses(node));
+    }
+    Categorical term = Categorical.read(node, scope).removeExcludedLevels(getFacts());
+    if (term.labels().size() < 2) {
+      throw node.createError("a regression term needs at least two levels or bins");
+    }
+    conditions.add(term.present());
+    return new RegressionTerm(
+        name,
+        new BoundedValue(term.level(), term.labels().size() - 1, 0, 0),
+        term.isBoolean() ? List.of() : term.labels().stream().map(JsonNode::asString).toList());
+  }
+
+  private Expression getFacts() {
+    return and(cohort, scope.getDefinitions().describeSites());
+  }
+
+  private Expression readEvent(DocumentNode measure) {
+    return scope.bindCondition(measure.getField("event")).value();
+  }
+
+  private SqlValue readNumber(DocumentNode node) {
+    SqlValue value = scope.bindExpression(node);
+    if (value.type() == SqlType.DATE) {
+      throw node.createError("expected a number but found a date; subtract another date from it");
+    }
+    conditions.add(value.present());
+    return Errors.locate(node, value::requireNumeric);
+  }
+
+  private BoundedValue readBounded(DocumentNode node) {
+    BigDecimal min = node.getField("min").readNumber();
+    BigDecimal max = node.getField("max").readNumber();
+    if (min.compareTo(max) >= 0) {
+      throw node.createError("min (" + min + ") must be less than max (" + max + ")");
+    }
+    return limitPrecision(bound(readNumber(node.getField("value")), min, max));
+  }
+
+  /** Rounds a value whose squares would overflow to a multiple of a power of ten, half up. */
+  private static BoundedValue limitPrecision(BoundedValue value) {
+    if (value.range() <= MAX_EXACT_RANGE) {
+      return value;
+    }
+    long divisor = 1;
+    int scale = value.scale();
+    for (; value.range() / divisor > MAX_ROUNDED_RANGE; divisor *= 10) {
+      scale--;
+    }
+    long shift = value.offset() + divisor / 2;
+    var range =
+        new Interval(Math.floorDiv(shift, divisor), Math.floorDiv(shift + value.range(), divisor));
+    return toBoundedValue(divide(add(value.steps(), constant(shift)), divisor), range, scale);
+  }
+
+  /** Where the value's own range is narrower than {@code min} to {@code max}, so is the noise. */
+  private static BoundedValue bound(SqlValue value, BigDecimal min, BigDecimal max) {
+    int scale = Math.max(value.scale(), Math.max(min.scale(), max.scale()));
+    var bounds =
+        new Interval(
+            min.movePointRight(scale).longValueExact(), max.movePointRight(scale).longValueExact());
+    Expression clamped = clamp(value.withScale(scale).value(), bounds);
+    return toBoundedValue(clamped, clamped.isConstant() ? bounds : clamped.getRange(), scale);
+  }
+
+  private static BoundedValue toBoundedValue(Expression value, Interval range, int scale) {
+    return new BoundedValue(
+        subtract(value, constant(range.min())), range.max() - range.min(), range.min(), scale);
+  }
+}

@@ -1,0 +1,58 @@
+package org.ruvale.query.compiler;
+
+import static org.ruvale.query.expression.Expressions.and;
+import static org.ruvale.query.expression.Expressions.constant;
+import static org.ruvale.query.expression.Expressions.lessOrEqual;
+import static org.ruvale.query.expression.Expressions.subtract;
+import static org.ruvale.query.plan.QueryLimits.MAX_WINDOW_DAYS;
+
+import org.ruvale.query.expression.Expression;
+import org.ruvale.query.syntax.DocumentNode;
+
+/**
+ * A variable's {@code window}: {@code from} to {@code to} days after the index record's anchor.
+ *
+ * @param anchor the site expression of {@code start_date} or {@code end_date}
+ */
+record Window(Expression anchor, long from, long to) {
+  /** Stands for an omitted bound: it exceeds the distance between any two dates. */
+  private static final long UNBOUNDED = 2L * MAX_WINDOW_DAYS;
+
+  static Window read(DocumentNode node, RecordScope scope) {
+    node.checkFields("anchor", "from", "to");
+    String anchor = node.getField("anchor").readKeyword("start_date", "end_date");
+    long from = node.findField("from").map(Window::readDays).orElse(-UNBOUNDED);
+    long to = node.findField("to").map(Window::readDays).orElse(UNBOUNDED);
+    if (from > to) {
+      throw node.createError("from (" + from + ") is after to (" + to + ")");
+    }
+    return new Window(scope.resolveName(anchor).value(), from, to);
+  }
+
+  /**
+   * Returns whether {@code date} is in the window. The result depends on this window alone, so that
+   * aggregators can cache it. The top bit of {@code a - b} tells whether {@code a > b} at no cost,
+   * which decides the direction of the subtraction.
+   */
+  Expression contains(Expression date, Expression anchorDate) {
+    if (from == 0 || to == -1) {
+      Expression daysBefore = subtract(anchorDate, date);
+      return and(lessOrEqual(constant(-to), daysBefore), lessOrEqual(daysBefore, constant(-from)));
+    }
+    Expression daysAfter = subtract(date, anchorDate);
+    return and(lessOrEqual(constant(from), daysAfter), lessOrEqual(daysAfter, constant(to)));
+  }
+
+  /** Returns whether no record is in its own window. Sites reject an end before the start. */
+  boolean excludesAnchorRecord(Expression startDate) {
+    return from > 0 || (to < 0 && anchor.equals(startDate));
+  }
+
+  boolean containsWindow(Window other) {
+    return anchor.equals(other.anchor) && from <= other.from && other.to <= to;
+  }
+
+  private static long readDays(DocumentNode node) {
+    return node.readInteger(-MAX_WINDOW_DAYS, MAX_WINDOW_DAYS);
+  }
+}

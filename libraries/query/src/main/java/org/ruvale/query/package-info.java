@@ -1,2 +1,0 @@
-/** Query language, plan, disclosure control and post-processing; no I/O. */
-package org.ruvale.query;
