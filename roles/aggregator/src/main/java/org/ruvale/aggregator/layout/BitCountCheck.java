@@ -1,6 +1,5 @@
 package org.ruvale.aggregator.layout;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -12,26 +11,25 @@ import org.ruvale.mpc.party.CorruptShareException;
  * independent of the records. Thread-safe.
  */
 final class BitCountCheck {
+  private final List<RowCounters> rowCounters;
   private final AtomicLongArray differences;
   private final AtomicInteger remainingSliceCount;
 
-  BitCountCheck(int planeCount, int sliceCount) {
+  BitCountCheck(int planeCount, List<Slice> slices) {
+    rowCounters = RowCounters.loadCounters(slices);
     differences = new AtomicLongArray(planeCount);
-    remainingSliceCount = new AtomicInteger(sliceCount);
+    remainingSliceCount = new AtomicInteger(slices.size());
   }
 
   /** Counts each row once for each of its slots; a replaced person's segment still has one. */
-  void addSourceChunk(SourceChunk chunk, List<StagingIndex> indexes) {
-    if (indexes.stream().allMatch(x -> x.countRows(chunk.site(), chunk.chunkIndex()) == 0)) {
-      return;
-    }
-    List<long[]> digitPlanes = new ArrayList<>(List.of(new long[1][ChunkRows.CHUNK_WORDS]));
-    indexes.forEach(x -> x.incrementRowCounters(chunk.site(), chunk.chunkIndex(), digitPlanes));
+  void addSourceChunk(SourceChunk chunk) {
     for (int plane = 0; plane < differences.length(); plane++) {
       PlaneView rows = chunk.planes().get(plane).unpackRows();
-      for (int digit = 0; digit < digitPlanes.size(); digit++) {
-        differences.addAndGet(plane, countMaskedBits(rows, digitPlanes.get(digit)) << digit);
+      long slotCount = 0;
+      for (RowCounters counters : rowCounters) {
+        slotCount += counters.countSlots(chunk.site(), chunk.chunkIndex(), rows);
       }
+      differences.addAndGet(plane, slotCount);
     }
   }
 
@@ -47,19 +45,11 @@ final class BitCountCheck {
     if (remainingSliceCount.decrementAndGet() == 0) {
       for (int plane = 0; plane < differences.length(); plane++) {
         if (differences.get(plane) != 0) {
+          RowCounters.clearCache();
           throw new CorruptShareException("the permutation changed a plane's number of set bits");
         }
       }
     }
-  }
-
-  private static long countMaskedBits(PlaneView plane, long[] mask) {
-    long[] words = plane.words();
-    int bitCount = 0;
-    for (int word = 0; word < plane.wordCount(); word++) {
-      bitCount += Long.bitCount(words[plane.offset() + word] & mask[word]);
-    }
-    return bitCount;
   }
 
   private static long countBits(long[] words) {

@@ -57,6 +57,16 @@ public record ChunkRows(char[] wordIndexes, long[] masks, int rowCount) {
     return masks.length * ENTRY_BYTES;
   }
 
+  /** Returns the number of these rows that are set in {@code plane}, which is not packed. */
+  int countSetRows(PlaneView plane) {
+    long[] words = plane.words();
+    int setRowCount = 0;
+    for (int entry = 0; entry < masks.length && wordIndexes[entry] < plane.wordCount(); entry++) {
+      setRowCount += Long.bitCount(words[plane.offset() + wordIndexes[entry]] & masks[entry]);
+    }
+    return setRowCount;
+  }
+
   /** Returns the size of a plane that is packed for each of {@code parts} in turn. */
   public static int countPackedWords(List<ChunkRows> parts) {
     int rowCount = 0;

@@ -42,10 +42,9 @@ public final class Permutation {
    */
   public Permutation(List<Slice> slices, List<SourceChunk> chunks, int planeCount) {
     this.planeCount = planeCount;
-    bitCounts = new BitCountCheck(planeCount, slices.size());
+    bitCounts = new BitCountCheck(planeCount, slices);
     int groupCount = Math.ceilDiv(planeCount, Byte.SIZE);
-    List<StagingIndex> indexes =
-        slices.stream().flatMap(slice -> slice.getStagingIndexes().stream()).toList();
+    List<StagingIndex> indexes = Slice.listStagingIndexes(slices);
     List<byte[][]> buffers =
         indexes.parallelStream()
             .map(index ->
@@ -55,7 +54,7 @@ public final class Permutation {
             .toList();
     Lists.partition(chunks, CHUNKS_PER_TASK).parallelStream()
         .forEach(taskChunks -> {
-          taskChunks.forEach(chunk -> bitCounts.addSourceChunk(chunk, indexes));
+          taskChunks.forEach(bitCounts::addSourceChunk);
           for (int group = 0; group < groupCount; group++) {
             stageChunks(taskChunks, group, indexes, buffers);
           }

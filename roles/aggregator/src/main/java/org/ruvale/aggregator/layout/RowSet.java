@@ -47,9 +47,8 @@ public final class RowSet {
   }
 
   private List<ChunkRows> collectChunks(int site) {
-    int chunkCount = slices.stream().mapToInt(slice -> slice.countChunks(site)).max().orElse(0);
-    List<StagingIndex> indexes =
-        slices.stream().flatMap(slice -> slice.getStagingIndexes().stream()).toList();
+    int chunkCount = Slice.countChunks(slices, site);
+    List<StagingIndex> indexes = Slice.listStagingIndexes(slices);
     List<ChunkRows> chunks = new ArrayList<>();
     long[] mask = new long[ChunkRows.CHUNK_WORDS];
     for (int chunk = 0; chunk < chunkCount; chunk++) {

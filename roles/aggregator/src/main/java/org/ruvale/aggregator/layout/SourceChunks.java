@@ -44,9 +44,11 @@ final class SourceChunks {
     return chunkIndex < countChunks(site) ? firstChunkBySite[site] + chunkIndex : -1;
   }
 
+  int countSites() {
+    return firstChunkBySite.length - 1;
+  }
+
   int countChunks(int site) {
-    return site + 1 < firstChunkBySite.length
-        ? firstChunkBySite[site + 1] - firstChunkBySite[site]
-        : 0;
+    return site < countSites() ? firstChunkBySite[site + 1] - firstChunkBySite[site] : 0;
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -77,6 +78,32 @@ public class PermutationTest {
 
     assertThatThrownBy(() -> slices.forEach(permutation::takePlanes))
         .isInstanceOf(CorruptShareException.class);
+  }
+
+  /** The row counters of one set of slices must not check the permutation of another. */
+  @Test
+  void acceptsEverySubsetOfTheSlicesRepeatedly() throws IOException {
+    Random random = new Random(5);
+    List<Slice> slices =
+        createLayout(List.of(createSegment(0, 900, random), createSegment(1, 900, random)), 256)
+            .loadShard(Shard.createHome(1, 0))
+            .chunks()
+            .stream()
+            .flatMap(chunk -> chunk.slices().stream())
+            .toList();
+    List<SourceChunk> chunks = createChunks(3);
+    var all = new Permutation(slices, chunks, 3);
+    Map<Slice, List<long[]>> expectedPlanes = Maps.toMap(slices, all::takePlanes);
+
+    for (int run = 0; run < 20; run++) {
+      Random subsetRandom = new Random(run / 2);
+      List<Slice> subset = slices.stream().filter(_ -> subsetRandom.nextInt(3) == 0).toList();
+      var permutation = new Permutation(subset, chunks, 3);
+      for (Slice slice : subset) {
+        assertThat(permutation.takePlanes(slice))
+            .containsExactlyElementsOf(expectedPlanes.get(slice));
+      }
+    }
   }
 
   public static List<Chunk> createLayoutChunks() throws IOException {
