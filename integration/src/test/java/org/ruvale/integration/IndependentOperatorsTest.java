@@ -61,7 +61,9 @@ class IndependentOperatorsTest {
         "1000",
         "--epoch-interval",
         "2");
-    addNodes("coordinator", "control", 3);
+    addNodes("coordinator", "control", 1);
+    addNodes("mixing", "control", 1);
+    addNodes("south", "control", 1);
     addNodes("coordinator", "gateway", 1);
     addNodes("mixing", "shuffler", 2);
     addNodes("linking", "linker", 3);

@@ -15,6 +15,7 @@ import org.ruvale.cluster.provision.RequestFile;
 import org.ruvale.config.ConfigFiles;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.NetworkValidator;
+import org.ruvale.config.Placement;
 import org.ruvale.config.PrivacyLimits;
 import org.ruvale.security.PemFiles;
 import picocli.CommandLine.Command;
@@ -127,6 +128,7 @@ final class NetworkCommand {
     System.out.printf(
         "Version %d is valid: %d nodes, %d sites%n",
         network.version(), network.nodes().size(), network.sites().size());
+    Placement.listControlErrors(network).forEach(error -> System.out.println("Warning: " + error));
     if (network.orderChecksum() == null) {
       System.out.println(
           "Its order of sites is unchecked until the authority runs 'ruvale network upgrade'");

@@ -41,6 +41,26 @@ public final class NetworkValidator {
     validator.throwErrors();
   }
 
+  /**
+   * Throws {@link ConfigException} unless {@code next} may follow {@code current}. It may lack
+   * required members or break a {@link Placement} rule only where {@code current} does, so no edit
+   * breaks a running network, and several edits can correct an older one.
+   */
+  public static void validateEdit(NetworkConfig current, NetworkConfig next) {
+    NetworkValidator validator = checkStructure(next);
+    if (checkStructure(current).errors.isEmpty()) {
+      validator.errors.addAll(Placement.listNewControlErrors(current, next));
+    } else if (validator.errors.isEmpty()) {
+      validator.errors.addAll(Placement.listControlErrors(next));
+    } else {
+      validateIncomplete(next);
+      validator.errors.clear();
+    }
+    validator.errors.addAll(Placement.listLinkageOperatorErrors(next));
+    validator.errors.removeAll(Placement.listLinkageOperatorErrors(current));
+    validator.throwErrors();
+  }
+
   /** Throws {@link ConfigException} unless {@code name} is a DNS label, as certificates need. */
   public static void validateName(String name) {
     if (!NAME.matcher(name).matches()) {
@@ -51,6 +71,13 @@ public final class NetworkValidator {
   }
 
   private static NetworkValidator checkAll(NetworkConfig network) {
+    NetworkValidator validator = checkStructure(network);
+    validator.errors.addAll(Placement.listLinkageOperatorErrors(network));
+    return validator;
+  }
+
+  /** Checks all but the {@link Placement} rules. */
+  private static NetworkValidator checkStructure(NetworkConfig network) {
     NetworkValidator validator = new NetworkValidator(network);
     validator.checkFormat();
     validator.checkNames();

@@ -93,10 +93,7 @@ public record NetworkAuthority(Path directory) {
     return network;
   }
 
-  /**
-   * Writes and returns the next version of the description. It may lack required members only if
-   * the current version does too, so no edit breaks a running network.
-   */
+  /** Validates, writes and returns the next version of the description. */
   public NetworkConfig editNetwork(Consumer<NetworkEditor> change) throws IOException {
     NetworkConfig current = readNetwork();
     NetworkEditor editor = new NetworkEditor(current);
@@ -108,11 +105,7 @@ public record NetworkAuthority(Path directory) {
     }
     editor.signRevocationLists(authorities);
     NetworkConfig next = editor.build();
-    if (NetworkValidator.listErrors(current).isEmpty()) {
-      NetworkValidator.validate(next);
-    } else {
-      NetworkValidator.validateIncomplete(next);
-    }
+    NetworkValidator.validateEdit(current, next);
     ConfigFiles.write(getNetworkFile(), next);
     Profiles.copyNetwork(next, directory, Files.createDirectories(getIssuedDirectory()));
     return next;

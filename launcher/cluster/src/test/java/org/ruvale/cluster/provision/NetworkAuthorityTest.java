@@ -62,6 +62,8 @@ class NetworkAuthorityTest {
             Role.AGGREGATOR,
             "c",
             Role.AGGREGATOR);
+    admitRequests(prepareNodes("second-log", Role.CONTROL, 2));
+    admitRequests(prepareNodes("third-log", Role.CONTROL, 2));
     for (var role : roles.entrySet()) {
       admitRequests(prepareNodes(role.getKey(), role.getValue(), 3));
     }
