@@ -129,3 +129,21 @@ Everything else divides by the shard count, and the gateway shards every query f
 operator could instead fetch each row range once and send each worker only its rows. That is not
 built: it needs the shards to agree on their missing columns, which couples their queues. Below 64M
 slots a busy network does not shard, so each operator already fetches once.
+
+## The row counters of the permutation's check
+
+`BitCountCheck` counted each row's slots again for every permutation, although the counters depend on the layout alone.
+`RowCounters` caches them for each segment's slices. The check compares the same numbers as before.
+
+One holder, 45.7M slots, four planes, one thread's CPU time on a busy machine; medians of seven passes in two alternating runs:
+
+| | first pass | both passes |
+|---|---|---|
+| before | 136, 137 ms | 227, 214 ms |
+| cached counters | 82, 82 ms | 182, 185 ms |
+
+The second pass is bound by the second-level cache: a gather from a 512 KB buffer took 1.5 to 1.6 ns, and from a 32 KB buffer
+0.7 to 0.9 ns. Masking the index to remove the bounds check, packing three indexes into a word and storing eight bytes at once each
+changed it by less than the noise. A third pass would cost what the smaller buffer saves.
+
+A parity plane with a public signature needs no counters, but misses half of the single wrong bytes, so it was not built.
