@@ -42,12 +42,6 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- The longest class starts first and short ones last; see journal/decisions/test-duration.md. -->
-          <runOrder>reversealphabetical</runOrder>
-          <properties>
-            <!-- Without this parameter, runOrder also sorts the methods of each class. -->
-            <configurationParameters>junit.jupiter.testmethod.order.default=</configurationParameters>
-          </properties>
           <forkedProcessTimeoutInSeconds>4800</forkedProcessTimeoutInSeconds>
         </configuration>
       </plugin>

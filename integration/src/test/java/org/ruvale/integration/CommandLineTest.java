@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.cluster.PortAllocator;
@@ -18,6 +19,8 @@ import org.ruvale.config.NodeDescriptor;
 import tools.jackson.databind.JsonNode;
 
 /** Uses a cluster through the {@code ruvale} command alone. */
+@Tag("cluster")
+@Tag("long")
 class CommandLineTest {
   private static final String SITES = "hospital-01,hospital-02";
   private static final Path READMISSION = Path.of("../examples/readmission.yaml");

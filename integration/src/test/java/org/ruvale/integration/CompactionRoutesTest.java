@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
@@ -22,6 +23,7 @@ import org.ruvale.verification.bench.CohortQueryFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Compacted cohorts give the oracle's exact answers on a running cluster. */
+@Tag("cluster")
 class CompactionRoutesTest {
   private static final Population POPULATION = new Population(60_000, 18, TestCluster.SITES);
   private static final Pattern ROUTE_METRIC =

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +30,7 @@ import org.ruvale.security.PemFiles;
 import tools.jackson.databind.JsonNode;
 
 /** Drives the web console in a browser. Each test signs in to a new project. */
+@Tag("browser")
 class ConsoleTest {
   private static final int PHONE_WIDTH = 375;
   private static final String COUNT_QUERY =

@@ -19,6 +19,7 @@ import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.cluster.AdminClient;
@@ -44,6 +45,7 @@ import org.ruvale.wire.ControlQuery;
 import org.ruvale.wire.ControlRequest;
 
 /** Five control members in this process, each with its own system clock. */
+@Tag("cluster")
 class ControlClockTest {
   private static final int MEMBER_COUNT = 5;
   private static final String SITE = "hospital-01";

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -51,6 +52,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Control as five real processes, under role checks, failover and lost disks. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Tag("cluster")
 class ControlClusterTest {
   private static final String SITE = "hospital-01";
   private static final Duration TIMEOUT = Duration.ofSeconds(30);

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.RefusalException;
@@ -17,6 +18,7 @@ import org.ruvale.synthetic.Identifiers;
  * A researcher who knows the cost of a synthetic patient's stay tries to learn its diagnosis from
  * the difference of two large counts, both far above the threshold.
  */
+@Tag("cluster")
 class DifferencingTest {
   private static final int TARGET_COUNT = 60;
   private static final int PERSON_COUNT = 1000;

@@ -3,10 +3,13 @@ package org.ruvale.integration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the main job outside the checkout, from the last commit. */
+@Tag("distribution")
+@Tag("long")
 class DistributionTest {
   @TempDir Path directory;
 

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
@@ -36,6 +37,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Epochs go on, and stay right, while shufflers, linkers and sites fail. */
+@Tag("cluster")
 class EpochFailoverTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.ruvale.aggregator.layout.Slice;
 import org.ruvale.client.QueryOptions;
@@ -35,6 +36,7 @@ import org.ruvale.wire.LayoutManifest;
 import tools.jackson.databind.JsonNode;
 
 /** Epochs expire by age alone, and their files and cached memory go unless a query pins them. */
+@Tag("cluster")
 class EpochRetentionTest {
   private static final Population POPULATION = new Population(2000, 7, TestCluster.SITES);
   private static final Duration TIMEOUT = Duration.ofSeconds(90);

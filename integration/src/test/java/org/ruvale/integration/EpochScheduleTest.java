@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.ruvale.client.GatewayClient;
@@ -47,6 +48,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** The policy of a real network, with a short interval. Each test leaves no batch unpublished. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Tag("cluster")
 class EpochScheduleTest {
   private static final Duration INTERVAL = Duration.ofSeconds(3);
   private static final Duration TIMEOUT = Duration.ofMinutes(2);

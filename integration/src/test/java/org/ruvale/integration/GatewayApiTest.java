@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.client.HttpsClients;
@@ -52,6 +53,7 @@ import tools.jackson.databind.node.ObjectNode;
  * Two gateways on real control processes, with a scripted executor in place of the aggregators.
  * Every response is validated against the OpenAPI document that the gateway serves.
  */
+@Tag("cluster")
 class GatewayApiTest {
   private static final List<String> GATEWAYS = List.of("gateway-1", "gateway-2");
   private static final Duration TIMEOUT = Duration.ofSeconds(20);

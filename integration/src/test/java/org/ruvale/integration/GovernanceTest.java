@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.HttpsClients;
@@ -30,6 +31,7 @@ import tools.jackson.databind.json.JsonMapper;
  * Members, budgets, the audit log, site policies and the linkage alarm, administered with the
  * command.
  */
+@Tag("cluster")
 class GovernanceTest {
   private static TestCluster cluster;
 

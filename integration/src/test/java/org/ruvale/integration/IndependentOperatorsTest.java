@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.cluster.NodeMonitor;
@@ -28,6 +29,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * Follows docs/guides/operators.md: each organization has its own directory and shares no secret.
  */
+@Tag("cluster")
 class IndependentOperatorsTest {
   private static final String COUNT_QUERY =
       "{variables: {seen: {aggregate: exists}}, cohort: seen, measure: {type: count}, epsilon: 1000}";

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.QueryOptions;
@@ -27,6 +28,7 @@ import org.ruvale.site.SiteDirectory;
 import tools.jackson.databind.JsonNode;
 
 /** A site that has lost a segment, its backup and its file, in a network with an epoch schedule. */
+@Tag("cluster")
 class LostSegmentTest {
   private static final String SITE = "north";
   private static final String OTHER_SITE = "south";

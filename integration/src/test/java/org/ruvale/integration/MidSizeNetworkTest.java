@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.integration.TestCluster.SITES;
 
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.ruvale.config.LinkageSettings;
 import org.ruvale.config.Role;
@@ -12,6 +13,7 @@ import org.ruvale.synthetic.PopulationWriter;
 import tools.jackson.databind.JsonNode;
 
 /** Sites encode for the network's real size, however many persons its description expects. */
+@Tag("cluster")
 class MidSizeNetworkTest {
   @Test
   void linksNamesBirthDatesAndCitiesUnderTheDefaultExpectedPeople() throws Exception {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.HttpsClients;
@@ -24,6 +25,7 @@ import org.ruvale.synthetic.Population;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Two data sets with one layout and different clinical values differ only in released cells. */
+@Tag("cluster")
 class ObliviousnessTest {
   /** The first two would overflow for some records only; the third selects nobody. */
   private static final List<String> PROBES =

@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +60,7 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * What operators and a site's staff rely on: the audit log, and refusals of a wrong description.
  */
+@Tag("cluster")
 class OperationsTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final String QUERY =

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -25,6 +26,8 @@ import org.ruvale.verification.evaluation.LinkageEvaluation;
 import org.ruvale.verification.evaluation.LinkageQuality;
 
 /** The standard population, before and after daily batches that merge and split persons. */
+@Tag("cluster")
+@Tag("long")
 class OracleEqualityTest {
   private static final Population POPULATION = new Population(40_000, 3, TestCluster.SITES);
 

@@ -10,6 +10,7 @@ import com.google.errorprone.annotations.FormatMethod;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.cluster.PortAllocator;
@@ -17,6 +18,8 @@ import org.ruvale.config.NodeDescriptor;
 import tools.jackson.databind.JsonNode;
 
 /** The procedure of docs/reference/scaling.md, with a directory in place of each machine. */
+@Tag("cluster")
+@Tag("long")
 class PartitionedCheckTest {
   private static final List<String> SITES = List.of("hospital-01", "hospital-02");
   private static final int PERSON_COUNT = 20_000;

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,6 +26,8 @@ import tools.jackson.databind.JsonNode;
  * Compares generated queries with the oracle on edge-case records; the fourth site is empty. The
  * properties {@code ruvale.queries} and {@code ruvale.firstSeed} select a longer or another series.
  */
+@Tag("cluster")
+@Tag("long")
 class QueryLanguageTest {
   private static final int QUERIES_PER_MEASURE = Integer.getInteger("ruvale.queries", 12);
   private static final long FIRST_SEED = Long.getLong("ruvale.firstSeed", 0);

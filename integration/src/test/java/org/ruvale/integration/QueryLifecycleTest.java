@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.TestMethodOrder;
@@ -44,6 +45,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** A query is debited once and reaches a final state, while the network around it changes. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Tag("cluster")
 class QueryLifecycleTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final String LATE_SITE = "late";

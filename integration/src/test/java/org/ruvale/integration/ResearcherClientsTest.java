@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.client.GatewayClient;
@@ -37,6 +38,7 @@ import tools.jackson.databind.JsonNode;
  * Installs the Python and R packages, and runs their own tests against a loaded cluster. The rules
  * for proxies and retries are tested on them and on the command line alike.
  */
+@Tag("cluster")
 class ResearcherClientsTest {
   private static final Path CLIENTS = Path.of("../clients").toAbsolutePath().normalize();
   private static final String PROJECT = "shared";

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.IngestOptions;
@@ -34,6 +35,7 @@ import org.ruvale.site.SiteDirectory;
 import tools.jackson.databind.JsonNode;
 
 /** The restore steps of docs/design/failures.md and docs/design/control.md, on real processes. */
+@Tag("cluster")
 class RestoreTest {
   private static final String SITE = "north";
   private static final Duration TIMEOUT = Duration.ofMinutes(2);

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.client.GatewayClient;
@@ -23,6 +24,7 @@ import org.ruvale.config.Role;
 import tools.jackson.databind.JsonNode;
 
 /** A restore of control after changes of which no worker or gateway has a copy. */
+@Tag("cluster")
 class RestoredRestrictionsTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final String QUERY = "measure: {type: count}\nepsilon: 1";

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -40,6 +41,7 @@ import tools.jackson.databind.node.ObjectNode;
  * Three triples on three hosts, which evaluate each query in shards. Each node has its own copy of
  * the network description, as in a real network.
  */
+@Tag("cluster")
 class ShardedWorkersTest {
   private static final String SITE = "north";
   private static final Duration TIMEOUT = Duration.ofMinutes(2);

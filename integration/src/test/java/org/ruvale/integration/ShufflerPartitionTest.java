@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.cluster.NodeProcess;
@@ -37,6 +38,7 @@ import org.ruvale.wire.LayoutManifest;
 /**
  * Four shufflers divide the files and the work, and the persons do not depend on their failures.
  */
+@Tag("cluster")
 class ShufflerPartitionTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 

@@ -20,6 +20,7 @@ import java.security.GeneralSecurityException;
 import java.util.List;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.ruvale.client.Profile;
@@ -38,6 +39,7 @@ import tools.jackson.databind.JsonNode;
 
 /** A site's ingest tokens and linkage keys, on real processes. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Tag("cluster")
 class SiteKeysTest extends SiteFixture {
   @Test
   void wrongTokenIsRefused() throws Exception {

@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.client.HttpsClients;
@@ -36,6 +37,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A site that has only its backup of {@code segments/}, while control has an older backup. */
+@Tag("cluster")
 class SiteRestoreTest {
   private static final String SITE = "north";
   private static final String LATE_SITE = "south";

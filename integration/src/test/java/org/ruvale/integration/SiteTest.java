@@ -39,6 +39,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.ruvale.client.IngestOptions;
@@ -59,6 +60,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** A site as its staff use it, on real processes. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+@Tag("cluster")
 class SiteTest extends SiteFixture {
   /** Runs first, while the linkers' files hold only the generated population. */
   @Test

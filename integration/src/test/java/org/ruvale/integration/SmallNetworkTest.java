@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.cluster.NodeMonitor;
@@ -24,6 +25,7 @@ import org.ruvale.synthetic.PopulationWriter;
 import tools.jackson.databind.JsonNode;
 
 /** A small network gives up its coarse blocks before its linkers could see households in them. */
+@Tag("cluster")
 class SmallNetworkTest {
   private static final Population POPULATION = new Population(8000, 5, SITES);
   private static final Duration TIMEOUT = Duration.ofMinutes(2);

@@ -25,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.QueryOptions;
@@ -49,6 +50,7 @@ import tools.jackson.databind.node.ObjectNode;
  * Whole-site outages. The first site keeps standby shares from the start and has more than one
  * chunk of rows; the second opts in and out. {@code ruvale.queries} selects a longer series.
  */
+@Tag("cluster")
 class StandbySharesTest {
   private static final int QUERY_COUNT = Integer.getInteger("ruvale.queries", 24);
   private static final Duration TIMEOUT = Duration.ofMinutes(2);

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.ruvale.client.GatewayClient;
@@ -30,6 +31,7 @@ import tools.jackson.databind.json.JsonMapper;
  * Opens the cluster that each release has stored. With {@code -Druvale.newFixture=VERSION} it first
  * writes this version's. See docs/reference/formats.md.
  */
+@Tag("cluster")
 class StoredFormatsTest {
   private static final Path FIXTURE_DIRECTORY = Path.of("src/test/resources/stored-clusters");
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.ruvale.client.GatewayClient;
 import org.ruvale.client.QueryOptions;
@@ -17,6 +18,7 @@ import org.ruvale.verification.evaluation.LinkReader;
 import tools.jackson.databind.JsonNode;
 
 /** Opens a cluster that release 0.2.0 left with unfinished work. See docs/reference/formats.md. */
+@Tag("cluster")
 class UnfinishedClusterTest {
   private static final Path ARCHIVE = Path.of("src/test/resources/unfinished-clusters/0.2.0.zip");
   private static final int ROW_COUNT = 3250;

@@ -31,6 +31,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +64,7 @@ import org.ruvale.shuffler.runtime.HealthMonitor;
 /**
  * The published persons are a function of the live encodings and the model, whatever came before.
  */
+@Tag("cluster")
 class IncrementalLinkageTest {
   private static final long LARGE_BLOCK = -1;
 

@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.ruvale.encoding.Encoder;
@@ -37,6 +38,7 @@ import org.ruvale.synthetic.SyntheticRecord;
 import org.ruvale.synthetic.SyntheticRecord.Truth;
 
 /** Oversized blocks cost a bounded number of comparisons, on all linkers alike. */
+@Tag("cluster")
 class SkewTest {
   private static final SecretBytes LINKAGE_KEY =
       SecretBytes.copyFrom(new byte[32], InsecureSecretKeyAccess.get());

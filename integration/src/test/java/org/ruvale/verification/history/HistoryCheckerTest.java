@@ -14,6 +14,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +28,8 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** Records one short run with faults, and then injects a violation of each promise into it. */
 @SuppressWarnings("NullAway.Init")
+@Tag("cluster")
+@Tag("long")
 class HistoryCheckerTest {
   private static final long SEED = 1;
 

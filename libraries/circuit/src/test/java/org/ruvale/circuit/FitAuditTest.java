@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.ruvale.mpc.party.InMemoryNetwork;
@@ -28,6 +29,7 @@ import org.ruvale.query.simulation.PlaintextRelease;
  * parties sample the noise and open each step's sums, from which the next step follows. The
  * estimate reads no noise scale or sensitivity.
  */
+@Tag("statistical")
 class FitAuditTest {
   private static final int RUN_COUNT = 120;
   private static final int PERSON_COUNT = 2_500;

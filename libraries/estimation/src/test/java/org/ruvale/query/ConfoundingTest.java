@@ -11,6 +11,7 @@ import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -26,6 +27,7 @@ import tools.jackson.databind.JsonNode;
  * draws new persons, so its interval must cover 0.
  */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("statistical")
 class ConfoundingTest {
   private static final int RUN_COUNT = 20;
   private static final Map<String, String> MODELS =

@@ -20,6 +20,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -37,6 +38,7 @@ import tools.jackson.databind.json.JsonMapper;
  * value, which R computes from exact times and values. It prints the accuracy table of the manual.
  */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("statistical")
 class CoverageTest {
   private static final int RUN_COUNT = Integer.getInteger("coverage.runs", 200);
   private static final List<Integer> COHORT_SIZES = List.of(1_000, 5_000, 50_000, 1_000_000);

@@ -23,6 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.hipparchus.distribution.continuous.GammaDistribution;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -35,6 +36,7 @@ import org.ruvale.query.plan.Release;
 import org.ruvale.query.schema.DataDictionary;
 import tools.jackson.databind.JsonNode;
 
+@Tag("statistical")
 class DisclosureControlTest {
   private static final String BOOLEAN_REGRESSION =
       "{type: linear_regression, outcome: event, covariates: {male: male, died: died}}";

@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import java.util.function.ToDoubleFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,6 +20,7 @@ import org.ruvale.query.simulation.PlaintextRecord;
 import tools.jackson.databind.JsonNode;
 
 /** Newton fits of populations that follow a model exactly, so the true coefficients are known. */
+@Tag("statistical")
 class KnownModelTest {
   private static final int RUN_COUNT = 400;
   private static final double BMI_SLOPE = 0.1;

@@ -17,6 +17,7 @@ import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,6 +34,7 @@ import org.ruvale.query.simulation.PlaintextRelease;
 import tools.jackson.databind.JsonNode;
 
 /** The privacy loss of the Newton steps, and the coefficients that a fit withholds. */
+@Tag("statistical")
 class NewtonFitTest {
   /** Cube noise costs twice a vector's largest change, divided by its scale. */
   @ParameterizedTest

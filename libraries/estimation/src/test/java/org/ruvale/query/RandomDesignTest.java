@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.hipparchus.linear.MatrixUtils;
 import org.hipparchus.linear.RealMatrix;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -29,6 +30,7 @@ import tools.jackson.databind.JsonNode;
  * the population's exact records. The cohorts' sizes make a release range from rare to certain.
  */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("statistical")
 class RandomDesignTest {
   private static final int RUN_COUNT = 300;
 

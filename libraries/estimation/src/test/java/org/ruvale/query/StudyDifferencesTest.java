@@ -21,6 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -34,6 +35,7 @@ import tools.jackson.databind.JsonNode;
 /**
  * No two counts of a study differ by 1 to 9 persons. The variable {@code id} numbers the persons.
  */
+@Tag("statistical")
 class StudyDifferencesTest {
   private static final int PERSON_COUNT = 4_000;
 

@@ -14,6 +14,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.hipparchus.distribution.discrete.BinomialDistribution;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -32,6 +33,7 @@ import tools.jackson.databind.json.JsonMapper;
  * value that R computes from the population's exact times.
  */
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("statistical")
 class TimeToEventCoverageTest {
   private static final int DESIGN_COUNT = Integer.getInteger("coverage.designs", 30);
   private static final List<Integer> COHORT_SIZES = List.of(1_000, 5_000, 50_000, 1_000_000);

@@ -19,6 +19,7 @@ import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -34,6 +35,7 @@ import org.ruvale.synthetic.SyntheticRecord;
 import org.ruvale.verification.linkage.LabelledRecords.Row;
 
 /** Regression bounds for the default settings, on small standard populations. */
+@Tag("statistical")
 class LinkageQualityTest {
   private static final SecretBytes LINKAGE_KEY =
       SecretBytes.copyFrom(new byte[32], InsecureSecretKeyAccess.get());
