@@ -22,6 +22,7 @@
     <module>libraries/mpc</module>
     <module>libraries/node</module>
     <module>libraries/plan</module>
+    <module>libraries/scheduling</module>
     <module>libraries/schema</module>
     <module>libraries/sharing</module>
     <module>libraries/storage</module>

@@ -22,6 +22,11 @@
     </dependency>
     <dependency>
       <groupId>org.ruvale</groupId>
+      <artifactId>ruvale-scheduling</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.ruvale</groupId>
       <artifactId>ruvale-layout</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -20,6 +20,11 @@
     </dependency>
     <dependency>
       <groupId>org.ruvale</groupId>
+      <artifactId>ruvale-scheduling</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.ruvale</groupId>
       <artifactId>ruvale-dummy-data</artifactId>
       <version>${project.version}</version>
     </dependency>

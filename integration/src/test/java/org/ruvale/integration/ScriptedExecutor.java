@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.ruvale.gateway.execution.ExecutionRequest;
-import org.ruvale.gateway.execution.OverloadedException;
 import org.ruvale.gateway.execution.QueryExecutor;
+import org.ruvale.scheduling.OverloadedException;
 
 /** Debits, and returns a different count each time, so that equal results must be stored ones. */
 final class ScriptedExecutor implements QueryExecutor {

@@ -3,6 +3,7 @@ package org.ruvale.gateway.execution;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import org.ruvale.error.RefusedException;
+import org.ruvale.scheduling.OverloadedException;
 
 /** Evaluates admitted queries on the aggregators, and retries until their deadline. */
 public interface QueryExecutor extends AutoCloseable {

@@ -25,6 +25,7 @@ import org.ruvale.error.RefusedException;
 import org.ruvale.node.Backoff;
 import org.ruvale.node.Loops;
 import org.ruvale.node.NodeContext;
+import org.ruvale.scheduling.QueryQueue;
 import org.ruvale.wire.AggregatorFailure;
 import org.ruvale.wire.AggregatorFailure.Kind;
 import org.slf4j.Logger;
@@ -80,7 +81,7 @@ public final class WorkerQueryExecutor implements QueryExecutor {
 
   @Override
   public Reservation reserveCapacity(String project, long weight, Duration timeout) {
-    return queue.reserveEntry(project, computeRelativePrice(weight), timeout);
+    return queue.reserveEntry(project, computeRelativePrice(weight), timeout)::close;
   }
 
   @Override

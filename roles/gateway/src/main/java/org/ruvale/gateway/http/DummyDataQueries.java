@@ -14,10 +14,10 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import org.ruvale.dummy.DummyData;
-import org.ruvale.gateway.execution.OverloadedException;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.QueryCompiler;
 import org.ruvale.query.QuerySettings;
+import org.ruvale.scheduling.OverloadedException;
 import tools.jackson.databind.JsonNode;
 
 /**

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.ruvale.gateway.execution.FakeWorkers.Activity;
 import org.ruvale.gateway.execution.WorkerStates.Health;
+import org.ruvale.scheduling.QueryQueue;
 
 /**
  * Runs the queue, the selector and the speed estimates together in virtual time. Two triples

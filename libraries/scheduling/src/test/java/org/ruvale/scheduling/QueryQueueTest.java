@@ -1,11 +1,11 @@
-package org.ruvale.gateway.execution;
+package org.ruvale.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
-import static org.ruvale.gateway.execution.QueueSimulation.Outcome.ANSWERED;
-import static org.ruvale.gateway.execution.QueueSimulation.Outcome.EXPIRED;
-import static org.ruvale.gateway.execution.QueueSimulation.Outcome.REFUSED;
-import static org.ruvale.gateway.execution.QueueSimulation.QUERIES_PER_SECOND;
+import static org.ruvale.scheduling.QueueSimulation.Outcome.ANSWERED;
+import static org.ruvale.scheduling.QueueSimulation.Outcome.EXPIRED;
+import static org.ruvale.scheduling.QueueSimulation.Outcome.REFUSED;
+import static org.ruvale.scheduling.QueueSimulation.QUERIES_PER_SECOND;
 
 import java.time.Duration;
 import java.util.List;
@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.ruvale.gateway.execution.QueueSimulation.Query;
+import org.ruvale.scheduling.QueueSimulation.Query;
 
 class QueryQueueTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);

@@ -1,4 +1,4 @@
-package org.ruvale.gateway.execution;
+package org.ruvale.scheduling;
 
 import com.google.common.base.Ticker;
 import com.google.common.collect.HashMultiset;
@@ -20,7 +20,7 @@ import java.util.function.IntSupplier;
  * Later queries pass an admitted one only while it can still meet its timeout. Prices come from
  * plans alone.
  */
-final class QueryQueue {
+public final class QueryQueue {
   private static final int MAX_QUERY_COUNT = 4096;
   private static final int MAX_PROJECT_QUERY_COUNT = 1024;
   private static final int SLOTS_PER_GROUP = 8;
@@ -58,7 +58,7 @@ final class QueryQueue {
   }
 
   /** One query. Closing it removes it. */
-  final class Entry implements QueryExecutor.Reservation {
+  public final class Entry implements AutoCloseable {
     private final String project;
     private final double price;
     private final double finishTag;
@@ -83,7 +83,7 @@ final class QueryQueue {
     }
 
     /** Returns a future that completes when the query may start an attempt. */
-    CompletableFuture<Void> requestSlot() {
+    public CompletableFuture<Void> requestSlot() {
       synchronized (QueryQueue.this) {
         slot = new CompletableFuture<>();
         state = State.WAITING;
@@ -94,7 +94,7 @@ final class QueryQueue {
     }
 
     /** Ends an attempt. Only a {@code completed} one counts towards the measured capacity. */
-    void releaseSlot(boolean completed) {
+    public void releaseSlot(boolean completed) {
       synchronized (QueryQueue.this) {
         if (state == State.RUNNING) {
           runningProjects.remove(project);
@@ -111,7 +111,7 @@ final class QueryQueue {
      * Returns whether the query is part of a sweep and has left a slot free. On saturated workers a
      * background query would starve.
      */
-    boolean isBackground() {
+    public boolean isBackground() {
       synchronized (QueryQueue.this) {
         return background;
       }
@@ -135,14 +135,14 @@ final class QueryQueue {
   }
 
   /** Creates a queue for as many triples, or groups of shards, as {@code groupCount} returns. */
-  QueryQueue(IntSupplier groupCount, Ticker ticker) {
+  public QueryQueue(IntSupplier groupCount, Ticker ticker) {
     this.groupCount = groupCount;
     this.ticker = ticker;
     meter = new CapacityMeter(ticker);
   }
 
   /** Adds a query, or throws {@link OverloadedException} if it would miss {@code timeout}. */
-  synchronized Entry reserveEntry(String project, double price, Duration timeout) {
+  public synchronized Entry reserveEntry(String project, double price, Duration timeout) {
     if (entries.size() >= MAX_QUERY_COUNT
         || entries.stream().filter(entry -> entry.project.equals(project)).count()
             >= MAX_PROJECT_QUERY_COUNT) {
@@ -171,22 +171,18 @@ final class QueryQueue {
   }
 
   /** Adds a query that the ledger has admitted. */
-  synchronized Entry addEntry(String project, double price, Duration timeout) {
+  public synchronized Entry addEntry(String project, double price, Duration timeout) {
     Entry entry = new Entry(project, price, timeout);
     entries.add(entry);
     return entry;
   }
 
-  synchronized long countWaitingQueries() {
+  public synchronized long countWaitingQueries() {
     return entries.stream().filter(entry -> entry.state == State.WAITING).count();
   }
 
-  synchronized boolean hasFreeSlot() {
-    return runningProjects.size() < countSlots();
-  }
-
   /** Returns the measured capacity, in prices a second. */
-  synchronized double getCapacity() {
+  public synchronized double getCapacity() {
     return meter.getCapacity();
   }
 

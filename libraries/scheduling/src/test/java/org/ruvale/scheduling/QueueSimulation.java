@@ -1,4 +1,4 @@
-package org.ruvale.gateway.execution;
+package org.ruvale.scheduling;
 
 import com.google.common.base.Ticker;
 import java.time.Duration;

@@ -1,4 +1,4 @@
-package org.ruvale.gateway.execution;
+package org.ruvale.scheduling;
 
 import java.time.Duration;
 

@@ -1,0 +1,94 @@
+package org.ruvale.scheduling;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparingLong;
+
+import com.google.common.collect.Comparators;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.hash.Hashing;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The two home triples of each task, by rendezvous hash. Adding or removing a triple changes only
+ * the homes of its own tasks. A triple's name is that of its first operator's worker.
+ *
+ * <p>A gateway must not learn the layout, so every query has the same {@link #TASK_COUNT} tasks.
+ * The workers map the chunks of a segment to consecutive tasks, and a task may have no chunk.
+ */
+public final class Placement {
+  /** Above the 607 chunks of a billion records, so that a task is about one chunk at most. */
+  public static final int TASK_COUNT = 1024;
+
+  private static final int HOME_COUNT = 2;
+
+  /** A row owner has at most this many times the mean number of sites, rounded up. */
+  private static final double MAX_SITE_COUNT_RATIO = 1.25;
+
+  private final List<String> triples;
+  private final List<List<String>> homesByTask;
+
+  public Placement(List<String> triples) {
+    this.triples = List.copyOf(triples);
+    homesByTask =
+        IntStream.range(0, TASK_COUNT)
+            .mapToObj(task ->
+                triples.stream().collect(Comparators.greatest(HOME_COUNT, compareScores(task))))
+            .toList();
+  }
+
+  public static BitSet createAllTasks() {
+    BitSet tasks = new BitSet();
+    tasks.set(0, TASK_COUNT);
+    return tasks;
+  }
+
+  /**
+   * Returns for each site position the one of {@code owners} that fetches the site's rows. It is
+   * the highest in the site's rendezvous order that has room for another site.
+   */
+  public static List<String> assignSites(int siteCount, List<String> owners) {
+    double maxSiteCount = Math.ceil(MAX_SITE_COUNT_RATIO * siteCount / owners.size());
+    Multiset<String> siteCounts = HashMultiset.create();
+    List<String> ownerBySite = new ArrayList<>();
+    for (int site = 0; site < siteCount; site++) {
+      ownerBySite.add(
+          owners.stream()
+              .filter(owner -> siteCounts.count(owner) < maxSiteCount)
+              .max(compareScores(TASK_COUNT + site))
+              .orElseThrow());
+      siteCounts.add(ownerBySite.getLast());
+    }
+    return ownerBySite;
+  }
+
+  public List<String> getTriples() {
+    return triples;
+  }
+
+  /** Returns the tasks whose chunks {@code triple} indexes and caches. */
+  public BitSet getHomeTasks(String triple) {
+    BitSet tasks = new BitSet();
+    IntStream.range(0, TASK_COUNT)
+        .filter(task -> homesByTask.get(task).contains(triple))
+        .forEach(tasks::set);
+    return tasks;
+  }
+
+  /** Returns the homes of {@code task} among {@code usable}, or else its highest usable triple. */
+  List<String> listCandidates(int task, Collection<String> usable) {
+    List<String> homes = homesByTask.get(task).stream().filter(usable::contains).toList();
+    return homes.isEmpty() ? List.of(Collections.max(usable, compareScores(task))) : homes;
+  }
+
+  private static Comparator<String> compareScores(int key) {
+    return comparingLong(triple ->
+        Hashing.murmur3_128().newHasher().putInt(key).putString(triple, UTF_8).hash().asLong());
+  }
+}

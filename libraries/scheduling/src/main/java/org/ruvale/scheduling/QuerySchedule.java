@@ -1,0 +1,333 @@
+package org.ruvale.scheduling;
+
+import static java.util.Comparator.comparingDouble;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * The leases of one query: events in, leases out. One thread uses it.
+ *
+ * <p>The leases form a tree. The children of a lease divide exactly its tasks, either because it
+ * has failed or because it is late. So a lease or else all of its children win, and the winners
+ * have each task once. See journal/decisions/task-scheduling.md.
+ */
+public final class QuerySchedule {
+  /** A lease is late after this many times the duration of the query's median lease. */
+  private static final double LATE_DURATION_RATIO = 1.5;
+
+  /** Garbage collections and busy hosts delay a healthy lease by less. */
+  private static final double MIN_LATE_SECONDS = 0.3;
+
+  /** A slower triple would delay every lease with the rows that it forwards. */
+  private static final double MIN_OWNER_RELATIVE_RATE = 1 / 8.0;
+
+  private enum State {
+    FETCHING,
+    /** It needs no site any more, and continues after the debit. */
+    FETCHED,
+    EVALUATED,
+    /** It has failed or is revoked. */
+    ENDED
+  }
+
+  private static final class Node {
+    final Lease lease;
+    final double grantedAtSeconds;
+    final boolean isHedge;
+    final List<Node> children = new ArrayList<>();
+    State state = State.FETCHING;
+
+    Node(Lease lease, double grantedAtSeconds, boolean isHedge) {
+      this.lease = lease;
+      this.grantedAtSeconds = grantedAtSeconds;
+      this.isHedge = isHedge;
+    }
+
+    boolean isRunning() {
+      return state == State.FETCHING || state == State.FETCHED;
+    }
+
+    boolean hasFetched() {
+      return state == State.FETCHED || state == State.EVALUATED;
+    }
+
+    boolean hasEvaluated() {
+      return state == State.EVALUATED;
+    }
+  }
+
+  /** The first leases that have finished the current stage. */
+  private record Finish(double durationSeconds, int taskCount) {}
+
+  private record Choice(TripleGroup group, TaskDivision division) {}
+
+  private final TripleLoads loads;
+  private final double taskCost;
+  private final boolean isEven;
+  private final List<Node> nodes = new ArrayList<>();
+  private final List<Node> roots = new ArrayList<>();
+  private final List<Finish> finishes = new ArrayList<>();
+  private final List<Lease> revokedLeases = new ArrayList<>();
+  private boolean isDebited;
+  private double debitedAtSeconds = Double.NEGATIVE_INFINITY;
+
+  /**
+   * Creates a schedule without leases.
+   *
+   * @param isEven whether to divide the tasks evenly whatever the loads, and to hedge none. That
+   *     needs the least memory on the fullest worker.
+   */
+  public QuerySchedule(TripleLoads loads, double queryCost, boolean isEven) {
+    this.loads = loads;
+    this.isEven = isEven;
+    taskCost = queryCost / Placement.TASK_COUNT;
+  }
+
+  /**
+   * Returns the new leases: of all tasks at first, and later of failed and of late ones. Call it
+   * after each event, and several times a second.
+   *
+   * @param listGroups returns the groups that may get leases, and may return none
+   */
+  public List<Lease> grantLeases(Supplier<List<TripleGroup>> listGroups, double nowSeconds) {
+    int firstIndex = nodes.size();
+    synchronized (loads) {
+      loads.advanceTime(nowSeconds);
+      if (roots.isEmpty()) {
+        chooseDivision(Placement.createAllTasks(), listGroups.get())
+            .ifPresent(choice -> addLeases(choice, roots, false, nowSeconds));
+      } else {
+        roots.forEach(root -> repeatTasks(root, listGroups, nowSeconds));
+      }
+    }
+    return nodes.subList(firstIndex, nodes.size()).stream().map(node -> node.lease).toList();
+  }
+
+  /** Returns, once each, the leases that can no longer win. Their triples should drop them. */
+  public List<Lease> takeRevokedLeases() {
+    List<Lease> leases = List.copyOf(revokedLeases);
+    revokedLeases.clear();
+    return leases;
+  }
+
+  public void recordFetched(Lease lease, double nowSeconds) {
+    Node node = nodes.get(lease.index());
+    if (node.state == State.FETCHING) {
+      node.state = State.FETCHED;
+      if (!isDebited) {
+        recordFinish(node, nowSeconds);
+      }
+    }
+  }
+
+  /** Starts the evaluation. A lease that is still fetching has lost to its hedge. */
+  public void recordDebit(double nowSeconds) {
+    isDebited = true;
+    debitedAtSeconds = nowSeconds;
+    finishes.clear();
+    roots.forEach(root -> revokeLosers(root, Node::hasFetched, nowSeconds));
+  }
+
+  public void recordEvaluated(Lease lease, double nowSeconds) {
+    Node node = nodes.get(lease.index());
+    if (node.isRunning()) {
+      loads.removeLease(lease, true, nowSeconds);
+      node.state = State.EVALUATED;
+      recordFinish(node, nowSeconds);
+      roots.forEach(root -> revokeLosers(root, Node::hasEvaluated, nowSeconds));
+    }
+  }
+
+  /** Revokes a lease that has failed, or whose partial sum is lost. */
+  public void recordFailure(Lease lease, double nowSeconds) {
+    revokeLease(nodes.get(lease.index()), nowSeconds);
+  }
+
+  /** Revokes all leases. */
+  public void close(double nowSeconds) {
+    nodes.forEach(node -> revokeLease(node, nowSeconds));
+  }
+
+  /** Returns the leases that have neither failed nor been revoked. */
+  public List<Lease> listLiveLeases() {
+    return nodes.stream().filter(x -> x.state != State.ENDED).map(x -> x.lease).toList();
+  }
+
+  public boolean isFetching(Lease lease) {
+    return nodes.get(lease.index()).state == State.FETCHING;
+  }
+
+  /** Returns whether {@code lease} was granted beside another one of the same tasks. */
+  public boolean isHedge(Lease lease) {
+    return nodes.get(lease.index()).isHedge;
+  }
+
+  /** Returns whether each task has a lease that needs no site any more. */
+  public boolean isFetched() {
+    return isCovered(roots, Node::hasFetched);
+  }
+
+  public boolean isEvaluated() {
+    return isCovered(roots, Node::hasEvaluated);
+  }
+
+  /**
+   * Returns the leases that are expected to win, which have each task exactly once. Returns none if
+   * a task has no lease.
+   */
+  public List<Lease> listWinners() {
+    List<Lease> winners = new ArrayList<>();
+    if (isCovered(roots, node -> node.state != State.ENDED)) {
+      collectWinners(roots, winners);
+    }
+    return winners;
+  }
+
+  private static void collectWinners(List<Node> siblings, List<Lease> winners) {
+    for (Node node : siblings) {
+      if (node.state == State.ENDED) {
+        collectWinners(node.children, winners);
+      } else {
+        winners.add(node.lease);
+      }
+    }
+  }
+
+  private static boolean isCovered(List<Node> siblings, Predicate<Node> isDone) {
+    return !siblings.isEmpty()
+        && siblings.stream().allMatch(x -> isDone.test(x) || isCovered(x.children, isDone));
+  }
+
+  private void repeatTasks(Node node, Supplier<List<TripleGroup>> listGroups, double nowSeconds) {
+    if (node.state == State.ENDED && node.children.isEmpty()) {
+      chooseDivision(node.lease.tasks(), listGroups.get())
+          .ifPresent(choice -> addLeases(choice, node.children, false, nowSeconds));
+    } else if (node.state == State.ENDED) {
+      node.children.forEach(child -> repeatTasks(child, listGroups, nowSeconds));
+    } else if (node.children.isEmpty() && !isEven) {
+      hedgeIfLate(node, listGroups, nowSeconds);
+    }
+  }
+
+  /**
+   * Gives a late lease's tasks to their other homes, once it is later than those would need for
+   * them. So busy homes hedge nothing, and idle ones take over early.
+   */
+  private void hedgeIfLate(Node node, Supplier<List<TripleGroup>> listGroups, double nowSeconds) {
+    int medianIndex = (roots.size() - 1) / 2;
+    if (!(isDebited ? node.isRunning() : node.state == State.FETCHING)
+        || finishes.size() <= medianIndex) {
+      return;
+    }
+    Finish median = finishes.get(medianIndex);
+    double taskRatio = (double) node.lease.tasks().cardinality() / median.taskCount();
+    double expectedSeconds = median.durationSeconds() * Math.max(1, taskRatio);
+    double lateSeconds = computeStageSeconds(node, nowSeconds) - expectedSeconds;
+    if (lateSeconds > Math.max(MIN_LATE_SECONDS, (LATE_DURATION_RATIO - 1) * expectedSeconds)) {
+      chooseDivision(node.lease.tasks(), removeTriple(listGroups.get(), node.lease.triple()))
+          .filter(choice -> choice.division().finishSeconds() < lateSeconds)
+          .ifPresent(choice -> {
+            addLeases(choice, node.children, true, nowSeconds);
+          });
+    }
+  }
+
+  private static List<TripleGroup> removeTriple(List<TripleGroup> groups, String triple) {
+    return groups.stream()
+        .map(group ->
+            new TripleGroup(
+                group.placement(),
+                group.usableTriples().stream().filter(other -> !other.equals(triple)).toList()))
+        .filter(group -> !group.usableTriples().isEmpty())
+        .toList();
+  }
+
+  /** Divides {@code tasks} within the group that has the least backlog. */
+  private Optional<Choice> chooseDivision(BitSet tasks, List<TripleGroup> groups) {
+    List<TripleGroup> rotatedGroups = new ArrayList<>(groups);
+    Collections.rotate(rotatedGroups, loads.takeTurn());
+    return rotatedGroups.stream()
+        .min(comparingDouble(this::estimateBacklogSeconds))
+        .map(group -> new Choice(group, TaskDivision.divideTasks(tasks, group, this::getSpeed)));
+  }
+
+  private double estimateBacklogSeconds(TripleGroup group) {
+    return group.usableTriples().stream()
+        .mapToDouble(loads::estimateBacklogSeconds)
+        .average()
+        .orElseThrow();
+  }
+
+  private TaskDivision.Speed getSpeed(String triple) {
+    return isEven
+        ? new TaskDivision.Speed(0, 1)
+        : new TaskDivision.Speed(
+            loads.estimateBacklogSeconds(triple), taskCost / loads.getRate(triple));
+  }
+
+  private void addLeases(Choice choice, List<Node> siblings, boolean isHedge, double nowSeconds) {
+    List<String> usable = choice.group().usableTriples();
+    List<String> fastTriples =
+        usable.stream().filter(x -> loads.getRelativeRate(x) >= MIN_OWNER_RELATIVE_RATE).toList();
+    List<String> rowOwners = fastTriples.isEmpty() ? usable : fastTriples;
+    choice
+        .division()
+        .tasksByTriple()
+        .forEach((triple, tasks) -> {
+          BitSet homeTasks = choice.group().placement().getHomeTasks(triple);
+          homeTasks.or(tasks);
+          double cost = taskCost * tasks.cardinality();
+          var lease = new Lease(nodes.size(), triple, tasks, homeTasks, rowOwners, cost);
+          nodes.add(new Node(lease, nowSeconds, isHedge));
+          siblings.add(nodes.getLast());
+          loads.addLease(lease, nowSeconds);
+        });
+  }
+
+  private void recordFinish(Node node, double nowSeconds) {
+    if (node.lease.index() < roots.size()) {
+      finishes.add(
+          new Finish(computeStageSeconds(node, nowSeconds), node.lease.tasks().cardinality()));
+    }
+  }
+
+  private double computeStageSeconds(Node node, double nowSeconds) {
+    return nowSeconds - Math.max(node.grantedAtSeconds, debitedAtSeconds);
+  }
+
+  /** Of a lease and its children, revokes the side that the other has made unnecessary. */
+  private void revokeLosers(Node node, Predicate<Node> isDone, double nowSeconds) {
+    if (isDone.test(node)) {
+      revokeChildren(node, nowSeconds);
+    } else {
+      if (isCovered(node.children, isDone)) {
+        revokeLease(node, nowSeconds);
+      }
+      node.children.forEach(child -> revokeLosers(child, isDone, nowSeconds));
+    }
+  }
+
+  private void revokeChildren(Node node, double nowSeconds) {
+    for (Node child : node.children) {
+      revokeLease(child, nowSeconds);
+      revokeChildren(child, nowSeconds);
+    }
+    node.children.clear();
+  }
+
+  private void revokeLease(Node node, double nowSeconds) {
+    if (node.isRunning()) {
+      loads.removeLease(node.lease, false, nowSeconds);
+    }
+    if (node.state != State.ENDED) {
+      revokedLeases.add(node.lease);
+      node.state = State.ENDED;
+    }
+  }
+}

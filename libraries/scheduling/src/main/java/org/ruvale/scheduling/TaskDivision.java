@@ -1,0 +1,71 @@
+package org.ruvale.scheduling;
+
+import static java.util.Comparator.comparingDouble;
+
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * Some tasks, each with the home that would finish it first.
+ *
+ * @param finishSeconds the time until the last of these triples would have finished its tasks
+ */
+record TaskDivision(Map<String, BitSet> tasksByTriple, double finishSeconds) {
+  /** When a triple could start a task, and how long it needs for each. */
+  record Speed(double backlogSeconds, double taskSeconds) {}
+
+  private static final class Candidate {
+    final String triple;
+    final Speed speed;
+    final BitSet tasks = new BitSet();
+    int quota;
+    int taskCount;
+
+    Candidate(String triple, Speed speed) {
+      this.triple = triple;
+      this.speed = speed;
+    }
+
+    double computeFinishSeconds(int count) {
+      return speed.backlogSeconds() + count * speed.taskSeconds();
+    }
+  }
+
+  /** Divides {@code tasks} among the usable triples of {@code group}. */
+  static TaskDivision divideTasks(
+      BitSet tasks, TripleGroup group, Function<String, Speed> getSpeed) {
+    Map<String, Candidate> candidates = new LinkedHashMap<>();
+    group.usableTriples().forEach(x -> candidates.put(x, new Candidate(x, getSpeed.apply(x))));
+    int[] taskIndexes = tasks.stream().toArray();
+    List<List<Candidate>> homesByTask =
+        tasks.stream()
+            .mapToObj(task -> group.placement().listCandidates(task, candidates.keySet()))
+            .map(homes -> homes.stream().map(candidates::get).toList())
+            .toList();
+    for (List<Candidate> homes : homesByTask) {
+      Collections.min(homes, comparingDouble(x -> x.computeFinishSeconds(x.quota + 1))).quota++;
+    }
+    // That gives an idle triple a prefix of the tasks, which may have all chunks or none. So the
+    // tasks are dealt again in proportion to the quotas, which then hold in any range of them.
+    for (int i = 0; i < taskIndexes.length; i++) {
+      Candidate home =
+          Collections.min(homesByTask.get(i), comparingDouble(x -> (x.taskCount + 0.5) / x.quota));
+      home.tasks.set(taskIndexes[i]);
+      home.taskCount++;
+    }
+    Map<String, BitSet> tasksByTriple = new LinkedHashMap<>();
+    double finishSeconds = 0;
+    for (Candidate candidate : candidates.values()) {
+      if (candidate.taskCount > 0) {
+        tasksByTriple.put(candidate.triple, candidate.tasks);
+        finishSeconds =
+            Math.max(finishSeconds, candidate.computeFinishSeconds(candidate.taskCount));
+      }
+    }
+    return new TaskDivision(tasksByTriple, finishSeconds);
+  }
+}

@@ -1,0 +1,2 @@
+/** Which triple evaluates which tasks of a query. Nothing here does I/O or reads a clock. */
+package org.ruvale.scheduling;
