@@ -13,6 +13,7 @@ import org.ruvale.node.Failpoints;
 import org.ruvale.node.NodeContext;
 import org.ruvale.query.expression.RecordExpression;
 import org.ruvale.rpc.Caller;
+import org.ruvale.rpc.ResponseStreams;
 import org.ruvale.security.Principal;
 import org.ruvale.site.audit.ShareAuthorizer;
 import org.ruvale.site.columns.ColumnStore;

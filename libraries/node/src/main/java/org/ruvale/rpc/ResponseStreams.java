@@ -1,4 +1,4 @@
-package org.ruvale.site;
+package org.ruvale.rpc;
 
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -11,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs a blocking producer of a response stream under gRPC flow control. */
-final class ResponseStreams {
+public final class ResponseStreams {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResponseStreams.class);
 
   private ResponseStreams() {}
@@ -20,7 +20,7 @@ final class ResponseStreams {
    * Runs {@code producer} on {@code executor}, because gRPC reports readiness only after the
    * handler has returned. Its sink waits while the client is slow, and throws once it has gone.
    */
-  static <T> void sendResponses(
+  public static <T> void sendResponses(
       StreamObserver<T> observer, Executor executor, Consumer<Consumer<T>> producer) {
     var call = (ServerCallStreamObserver<T>) observer;
     Semaphore stateChanges = new Semaphore(0);
@@ -44,7 +44,7 @@ final class ResponseStreams {
         call.onError(e);
       } catch (RuntimeException e) {
         LOGGER.warn("A response stream failed", e);
-        call.onError(Status.UNAVAILABLE.withDescription("The replica failed").asException());
+        call.onError(Status.UNAVAILABLE.withDescription("The node failed").asException());
       }
     });
   }
