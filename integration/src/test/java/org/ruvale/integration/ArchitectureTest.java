@@ -118,6 +118,7 @@ class ArchitectureTest {
                 "rpc",
                 "security",
                 "sharing",
+                "trace",
                 "version",
                 "wire"))
         .check(CLASSES);

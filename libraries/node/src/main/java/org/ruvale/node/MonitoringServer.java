@@ -1,6 +1,7 @@
 package org.ruvale.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -13,11 +14,15 @@ import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import org.ruvale.trace.SpanLog;
 import org.ruvale.version.Versions;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Serves {@code /health} (200 when ready, else 503) and Prometheus {@code /metrics}. */
+/**
+ * Serves {@code /health} (200 when ready, else 503), Prometheus {@code /metrics} and {@code
+ * /spans}.
+ */
 final class MonitoringServer implements AutoCloseable {
   private static final int REQUEST_TIMEOUT_SECONDS = 30;
   private static final JsonMapper JSON =
@@ -66,7 +71,18 @@ final class MonitoringServer implements AutoCloseable {
         "/metrics",
         exchange ->
             sendResponse(exchange, 200, "text/plain; version=0.0.4", context.scrapeMetrics()));
+    server.createContext("/spans", MonitoringServer::sendSpans);
     server.start();
+  }
+
+  private static void sendSpans(HttpExchange exchange) throws IOException {
+    String query = requireNonNullElse(exchange.getRequestURI().getQuery(), "from=0");
+    if (!query.matches("from=\\d{1,18}")) {
+      sendResponse(exchange, 400, "text/plain", "The only parameter is from=INDEX\n");
+      return;
+    }
+    SpanLog.Page page = SpanLog.readPage(Long.parseLong(query.substring("from=".length())));
+    sendResponse(exchange, 200, "application/json", JSON.writeValueAsString(page));
   }
 
   /** The JDK's default reads all requests on one thread and without a timeout. */

@@ -9,10 +9,14 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.aggregator.link.RoundMeter;
 import org.ruvale.aggregator.link.SessionLinks;
+import org.ruvale.aggregator.link.TracedLink;
 import org.ruvale.aggregator.link.TripleLink;
 import org.ruvale.aggregator.schedule.FairQueue;
 import org.ruvale.aggregator.schedule.PrioritySemaphore;
+import org.ruvale.mpc.party.PairKeys;
 import org.ruvale.mpc.party.Party;
+import org.ruvale.trace.Activity;
+import org.ruvale.trace.Trace;
 
 /**
  * Runs a session's protocols, each on a lane and a platform thread of its own. The three workers
@@ -25,6 +29,7 @@ record BatchRunner(
     Assignment assignment,
     SessionLinks links,
     TripleChannel channel,
+    Trace trace,
     long roleSeed) {
   private static final byte[] START_SIGNAL = {1};
 
@@ -81,10 +86,13 @@ record BatchRunner(
   <R> CompletableFuture<R> startLane(Function<Party, R> protocol) {
     TripleLink lane = channel.openLane();
     RoundMeter.MeteredLink meteredLane = worker.roundMeter().meterLink(lane);
-    Party party = channel.createParty(meteredLane);
+    PairKeys keys = channel.createKeys();
     return CompletableFuture.supplyAsync(
         () -> {
-          try (meteredLane) {
+          try (meteredLane;
+              Activity activity = trace.startActivity()) {
+            var party =
+                new Party(channel.getPartyIndex(), new TracedLink(meteredLane, activity), keys);
             R result = protocol.apply(party);
             party.flush();
             lane.finish();
@@ -102,7 +110,13 @@ record BatchRunner(
 
   /** Runs a step without communication. */
   <R> R compute(Supplier<R> step) {
-    return channel.awaitResult(CompletableFuture.supplyAsync(step, worker.computeThreads()));
+    Supplier<R> tracedStep =
+        () -> {
+          try (Activity _ = trace.startActivity()) {
+            return step.get();
+          }
+        };
+    return channel.awaitResult(CompletableFuture.supplyAsync(tracedStep, worker.computeThreads()));
   }
 
   private PrioritySemaphore.@Nullable Permit awaitBatchStart(

@@ -5,33 +5,41 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.ruvale.trace.Trace;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Times the consecutive phases of a session, for the metrics and for the log of slow sessions. */
+/**
+ * Times the consecutive phases of a session, for its trace, the metrics and the log of slow
+ * sessions.
+ */
 final class PhaseTimer {
   private static final Logger LOGGER = LoggerFactory.getLogger(PhaseTimer.class);
   private static final Duration SLOW_SESSION_DURATION = Duration.ofMillis(700);
 
   private final MeterRegistry metrics;
-  private final long startNanos = System.nanoTime();
+  private final Trace trace;
   private final Map<String, Long> millisByPhase = new LinkedHashMap<>();
-  private long phaseStartNanos = startNanos;
+  private Duration totalDuration = Duration.ZERO;
 
-  PhaseTimer(MeterRegistry metrics) {
+  PhaseTimer(MeterRegistry metrics, String queryId) {
     this.metrics = metrics;
+    trace = new Trace(queryId);
+  }
+
+  Trace getTrace() {
+    return trace;
   }
 
   void endPhase(String phase) {
-    long now = System.nanoTime();
-    Duration duration = Duration.ofNanos(now - phaseStartNanos);
+    Duration duration = trace.endPhase(phase);
     metrics.timer("ruvale.aggregator.phase", "phase", phase).record(duration);
     millisByPhase.put(phase, duration.toMillis());
-    phaseStartNanos = now;
+    totalDuration = totalDuration.plus(duration);
   }
 
   void logIfSlow(Task task, InputPlan plan, List<PlannedChunk> chunks) {
-    if (phaseStartNanos - startNanos > SLOW_SESSION_DURATION.toNanos()) {
+    if (totalDuration.compareTo(SLOW_SESSION_DURATION) > 0) {
       LOGGER.info(
           "query {} was slow: {} ms, {} MB to send after the selection, {} MB of shares not cached",
           task.request().getQueryId(),

@@ -93,7 +93,13 @@ final class Session {
     redundantCircuit = new RedundantCircuit(circuit);
     channel = new TripleChannel(assignment, links);
     runner =
-        new BatchRunner(worker, assignment, links, channel, task.query().plan().digest().asLong());
+        new BatchRunner(
+            worker,
+            assignment,
+            links,
+            channel,
+            timer.getTrace(),
+            task.query().plan().digest().asLong());
     rowExchange = new RowExchange(worker, assignment, links, task);
   }
 

@@ -13,6 +13,7 @@ import org.ruvale.aggregator.link.SessionLinks;
 import org.ruvale.config.Role;
 import org.ruvale.node.NodeContext;
 import org.ruvale.rpc.AccessPolicy;
+import org.ruvale.trace.Span;
 import org.ruvale.wire.AggregatorEvaluateRequest;
 import org.ruvale.wire.AggregatorEvaluateResponse;
 import org.ruvale.wire.AggregatorFailure.Kind;
@@ -147,11 +148,12 @@ public final class SessionService extends AggregatorServiceGrpc.AggregatorServic
       Assignment assignment,
       SessionLinks links,
       GatewayCall call) {
-    PhaseTimer timer = new PhaseTimer(worker.metrics());
+    PhaseTimer timer = new PhaseTimer(worker.metrics(), request.getQueryId());
     try {
       Task task = worker.taskLoader().loadTask(request, assignment.shard(), links);
       new Session(worker, assignment, links, task, timer).run(call);
     } catch (RuntimeException | Error e) {
+      timer.endPhase(Span.FAILED_PHASE);
       call.sendFailure(links.abort(worker.handleFailure(e)));
     } finally {
       links.close();

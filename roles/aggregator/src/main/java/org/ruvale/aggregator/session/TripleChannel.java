@@ -93,7 +93,7 @@ public final class TripleChannel {
   }
 
   /** Returns pairwise keys that nothing else uses. */
-  private PairKeys createKeys() {
+  PairKeys createKeys() {
     return requireNonNull(keys).deriveKeys("keys " + keyCount++);
   }
 

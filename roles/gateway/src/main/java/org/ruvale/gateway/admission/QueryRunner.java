@@ -27,6 +27,7 @@ import org.ruvale.node.Failpoints;
 import org.ruvale.node.NodeContext;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.InvalidQueryException;
+import org.ruvale.trace.Trace;
 import org.ruvale.wire.ControlAttempt;
 import org.ruvale.wire.ControlError;
 import org.ruvale.wire.ControlQuery;
@@ -187,15 +188,19 @@ public final class QueryRunner {
     boolean debited = QueryStates.isDebited(query);
     ControlAttempt attempt = LedgerClient.toAttempt(query);
     ExecutionRequest request = createRequest(query, compiled, debited ? DEBITED_TIMEOUT : timeout);
+    Trace trace = new Trace(query.getId());
     try (QueryExecutor.Execution execution = executor.startExecution(request, debited)) {
       executions.put(attempt, execution);
       execution.awaitInputs();
+      trace.endPhase("inputs");
       Failpoints.hit("gateway.fetched");
       if (!debited) {
         ledger.debitQuery(query);
+        trace.endPhase("debit");
         Failpoints.hit("gateway.debited");
       }
       long[] output = execution.computeOutput();
+      trace.endPhase("output");
       Failpoints.hit("gateway.reconstructed");
       ControlResponse response =
           ledger.storeResult(
@@ -206,6 +211,7 @@ public final class QueryRunner {
                   query,
                   ledger.control().getEpoch(EpochNumber.fromQuery(query)),
                   output));
+      trace.endPhase("store");
       Failpoints.hit("gateway.stored");
       return response;
     } finally {

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.ruvale.controlclient.EpochSchedule;
 import org.ruvale.shuffler.layout.StoredSegment;
+import org.ruvale.trace.Trace;
 import org.ruvale.wire.ShufflerQuality;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,7 +72,7 @@ public final class LinkageStatus {
 
   /** Records the time since {@code startNanos}, and returns it in milliseconds. */
   long recordPhase(String phase, long startNanos) {
-    Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
+    Duration duration = new Trace("epoch", startNanos).endPhase(phase);
     metrics.timer("ruvale.shuffler.phase", "phase", phase).record(duration);
     return duration.toMillis();
   }

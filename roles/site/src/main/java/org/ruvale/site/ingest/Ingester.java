@@ -20,6 +20,7 @@ import org.ruvale.site.SiteSecrets;
 import org.ruvale.site.ingest.BatchCommitter.Outcome;
 import org.ruvale.site.input.InputFormat;
 import org.ruvale.storage.FileStore;
+import org.ruvale.trace.Trace;
 import org.ruvale.wire.ControlBatch;
 
 /** The steps of an upload: validate, store, commit, and wait for the acknowledgement. */
@@ -70,7 +71,9 @@ public final class Ingester {
       InputStream upload, InputFormat format, @Nullable String idempotencyKey, Duration timeout)
       throws IOException, InterruptedException {
     Outcome outcome;
+    Trace trace = new Trace("upload");
     try (UploadReader.Upload parsed = reader.readUpload(upload, format)) {
+      trace.endPhase("parse");
       Failpoints.hit("site.batch-validated");
       if (parsed.batch().rows().getRowCount() == 0) {
         return new BatchReceipt(
@@ -80,6 +83,7 @@ public final class Ingester {
             committer.previewBatch(parsed.batch(), parsed.digest(), idempotencyKey).summary());
       }
       outcome = committer.commitBatch(parsed.batch(), parsed.digest(), idempotencyKey);
+      trace.endPhase("commit");
     }
     return awaitOutcome(outcome, timeout, false);
   }
