@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.cli.OutputOption;
 import org.ruvale.synthetic.NameFrequencies;
 import org.ruvale.synthetic.Population;
+import org.ruvale.synthetic.PopulationProfile;
 import org.ruvale.synthetic.PopulationWriter;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,8 +23,16 @@ final class GenerateCommand implements Callable<Integer> {
       names = "--people",
       required = true,
       paramLabel = "N",
-      description = "The number of persons; each has about 2.33 records.")
+      description = "The number of persons.")
   long personCount;
+
+  @Option(
+      names = "--profile",
+      paramLabel = "NAME",
+      description =
+          "standard: about 2.33 records for each person (default); ehr: 50 to 500, and 10,000 to"
+              + " 40,000 for a few.")
+  PopulationProfile profile = PopulationProfile.STANDARD;
 
   @Option(
       names = "--seed",
@@ -86,18 +95,24 @@ final class GenerateCommand implements Callable<Integer> {
     if (day != null && onlySites != null) {
       throw new IllegalArgumentException("--only-sites divides the initial load; omit --day");
     }
-    Population population = new Population(personCount, seed, sites);
+    Population population = new Population(personCount, seed, sites, profile);
     PopulationWriter writer = new PopulationWriter(outputDirectory, gzip, causes);
     long recordCount =
         day == null
             ? writer.writeSites(population, onlySites == null ? sites : onlySites)
             : writer.writeDailyBatch(
-                population, day, rowCount == null ? (int) Math.ceilDiv(personCount, 72) : rowCount);
+                population, day, rowCount == null ? getDailyRowCount() : rowCount);
     if (nameTable) {
       NameFrequencies.writeTable(outputDirectory.resolve("name-table.csv"));
     }
     output.printDocument(
         Map.of("records", recordCount, "output_directory", outputDirectory.toString()));
     return 0;
+  }
+
+  /** 18M standard persons give 250,000 rows a day. */
+  private int getDailyRowCount() {
+    double density = profile.getMeanRecordCount() / PopulationProfile.STANDARD.getMeanRecordCount();
+    return (int) Math.ceil(personCount * density / 72);
   }
 }

@@ -18,6 +18,9 @@ import java.util.random.RandomGenerator;
 final class DailyBatch {
   private static final int MAX_BATCH_NUMBER = 1_000_000;
 
+  /** An EHR person has several rows on a day with any, and simulating a history takes 1 ms. */
+  private static final int EHR_ROWS_PER_HISTORY = 8;
+
   private enum Change {
     NEW_RECORD,
     NEW_PERSON,
@@ -55,10 +58,15 @@ final class DailyBatch {
     checkArgument(rowCount >= 0, "rowCount must not be negative, but is %s", rowCount);
     List<SyntheticRecord> rows = new ArrayList<>();
     Set<String> recordIds = new HashSet<>();
+    int rowsPerHistory = population.profile() == PopulationProfile.EHR ? EHR_ROWS_PER_HISTORY : 1;
+    PersonHistory history = sampleHistory();
     for (long attempt = 0; rows.size() < rowCount; attempt++) {
+      if (attempt > 0 && attempt % rowsPerHistory == 0) {
+        history = sampleHistory();
+      }
       checkArgument(
           attempt < 10_000L * (rows.size() + 10), "the selected site receives too few records");
-      SyntheticRecord row = generateRow(rows.size());
+      SyntheticRecord row = generateRow(history, rows.size());
       if (siteFilter.test(row.siteIndex()) && recordIds.add(row.recordId())) {
         rows.add(row);
       }
@@ -66,9 +74,8 @@ final class DailyBatch {
     return rows;
   }
 
-  private SyntheticRecord generateRow(int rowIndex) {
+  private SyntheticRecord generateRow(PersonHistory history, int rowIndex) {
     String newRecordId = "b" + batchNumber + "-" + rowIndex;
-    PersonHistory history = sampleHistory();
     SyntheticRecord old = pickElement(random, history.getRecords());
     return switch (Change.values()[CHANGES.sampleIndex(random)]) {
       case NEW_RECORD ->
@@ -96,7 +103,7 @@ final class DailyBatch {
 
   private PersonHistory sampleHistory() {
     Person person = population.generatePerson(random.nextLong(population.personCount()));
-    return PersonHistory.simulateHistory(person, network, population.seed());
+    return PersonHistory.simulateHistory(person, network, population);
   }
 
   /** New persons have ids above those of every initial load, in a range for each batch. */

@@ -15,25 +15,43 @@ import java.util.random.RandomGenerator;
 
 /** Simulates one person's records in date order, with moves, name changes and readmissions. */
 final class PersonHistory {
-  private static final int MAX_RECORD_COUNT = 1000;
-  private static final int SERIAL_NUMBERS_PER_PERSON = 1024;
-  // Geometric weights of 2 to 9 records, calibrated to 42M records for 18M persons.
-  private static final WeightedSampler MIDDLE_RECORD_COUNTS =
-      new WeightedSampler(1, 0.548, 0.3003, 0.1646, 0.0902, 0.0494, 0.0271, 0.0148);
   private static final double OTHER_HOSPITAL_RATE = 0.2;
 
   /** Of the cancer patients with two or more records. */
   private static final double CANCER_COURSE_SHARE = 0.5;
 
+  /**
+   * An EHR history has as many stays, emergencies, registry entries, moves, name changes and new
+   * patient numbers as this many standard records: more records do not make a life more eventful.
+   */
+  private static final double EHR_EVENTFUL_RECORD_COUNT = 5;
+
+  /** The share of EHR records for which a site types the chart's identifiers again. */
+  private static final double EHR_RETYPING_RATE = 0.1;
+
+  /** A person's identifiers as one site has typed them. */
+  private record Chart(Identifiers trueIdentifiers, Identifiers typed, Set<ErrorKind> errors) {}
+
+  private final PopulationProfile populationProfile;
   private final SiteNetwork network;
   private final HealthProfile health;
   private final IdentityVariants variants;
   private final List<SyntheticRecord> records = new ArrayList<>();
   private final Map<Integer, String> patientIds = new HashMap<>();
+  private final Map<Integer, Chart> charts = new HashMap<>();
   private Person person;
   private int lastInpatientSite = -1;
+  private int secondHospital = -1;
 
-  private PersonHistory(Person person, SiteNetwork network, RandomGenerator random) {
+  /** Scales the rates of the events of {@link #EHR_EVENTFUL_RECORD_COUNT}. */
+  private double eventFactor = 1;
+
+  private PersonHistory(
+      Person person,
+      SiteNetwork network,
+      PopulationProfile populationProfile,
+      RandomGenerator random) {
+    this.populationProfile = populationProfile;
     this.person = person;
     this.network = network;
     variants = new IdentityVariants(person);
@@ -42,14 +60,18 @@ final class PersonHistory {
 
   /** Returns a history without records, for a person whom no site has seen yet. */
   static PersonHistory createEmpty(Person person, SiteNetwork network, RandomGenerator random) {
-    return new PersonHistory(person, network, random);
+    return new PersonHistory(person, network, PopulationProfile.STANDARD, random);
   }
 
   /** Returns the person's records in the initial load. */
-  static PersonHistory simulateHistory(Person person, SiteNetwork network, long seed) {
+  static PersonHistory simulateHistory(Person person, SiteNetwork network, Population population) {
+    long seed = population.seed();
     RandomGenerator random = Randomness.createStream(seed, Randomness.Purpose.HISTORY, person.id());
-    PersonHistory history = new PersonHistory(person, network, random);
-    int recordCount = sampleRecordCount(random);
+    PersonHistory history = new PersonHistory(person, network, population.profile(), random);
+    int recordCount = population.profile().sampleRecordCount(person.id(), random);
+    if (history.isEhr()) {
+      history.eventFactor = EHR_EVENTFUL_RECORD_COUNT / recordCount;
+    }
     RandomGenerator courseRandom =
         Randomness.createStream(seed, Randomness.Purpose.CANCER_COURSE, person.id());
     if (recordCount > 1
@@ -78,15 +100,16 @@ final class PersonHistory {
             : Condition.sampleForAge(person.getAgeOn(date), random);
     boolean registered =
         (reason.equals(Condition.CANCER) || reason.equals(Condition.DIABETES))
-            && drawBernoulli(random, 0.42);
+            && drawBernoulli(random, 0.42 * eventFactor);
     // Persons with very many records are mostly outpatients, as in dialysis.
-    double inpatientShare = reason.inpatientShare() * Math.min(1, 6.0 / (1 + records.size()));
+    double inpatientShare =
+        reason.inpatientShare() * (isEhr() ? eventFactor : Math.min(1, 6.0 / (1 + records.size())));
     String recordType =
         registered
             ? "registry"
             : drawBernoulli(random, inpatientShare)
                 ? "inpatient"
-                : drawBernoulli(random, 0.3) ? "emergency" : "outpatient";
+                : drawBernoulli(random, 0.3 * eventFactor) ? "emergency" : "outpatient";
     return addRecord(recordId, recordType, date, reason, random);
   }
 
@@ -128,13 +151,17 @@ final class PersonHistory {
 
   private String formatRecordId(int remainingCount) {
     return Randomness.formatIdentifier(
-        'r', person.id() * SERIAL_NUMBERS_PER_PERSON + remainingCount);
+        'r', person.id() * populationProfile.getSerialNumbersPerPerson() + remainingCount);
   }
 
   private void addInitialRecords(int recordCount, RandomGenerator random) {
     int age = person.getAgeOn(Population.LAST_DAY);
     double deathRisk =
-        Math.min(0.6, 0.00068 * Math.exp(0.07 * age) * Math.min(2.5, 0.4 + 0.3 * recordCount));
+        Math.min(
+            0.6,
+            0.00068
+                * Math.exp(0.07 * age)
+                * Math.min(2.5, 0.4 + 0.3 * (recordCount * eventFactor)));
     boolean dies = drawBernoulli(random, deathRisk);
     LocalDate date =
         person.birthDate().isAfter(Population.FIRST_DAY)
@@ -145,7 +172,9 @@ final class PersonHistory {
       String recordId = formatRecordId(remaining);
       long daysLeft = DAYS.between(date, Population.LAST_DAY);
       // The earliest of the remaining records, if their dates are uniform.
-      long gap = (long) ((daysLeft + 1) * (1 - Math.pow(1 - random.nextDouble(), 1.0 / remaining)));
+      double exactGap = (daysLeft + 1) * (1 - Math.pow(1 - random.nextDouble(), 1.0 / remaining));
+      // Truncating the short gaps of a dense history would move its records to its first days.
+      long gap = Math.min(daysLeft, (long) (isEhr() ? exactGap + random.nextDouble() : exactGap));
       long readmissionGap = 1 + (long) (30 * Math.pow(random.nextDouble(), 1.5));
       double readmissionRisk = health.condition().readmissionRisk() * (0.6 + age / 150.0);
       SyntheticRecord record;
@@ -198,7 +227,8 @@ final class PersonHistory {
     }
     int site = chooseSite(recordType, reason, random);
     if (!patientIds.containsKey(site)
-        || profile.drawError(ErrorKind.NEW_PATIENT_ID, ErrorProfile.NEW_PATIENT_ID_RATE)) {
+        || profile.drawError(
+            ErrorKind.NEW_PATIENT_ID, ErrorProfile.NEW_PATIENT_ID_RATE * eventFactor)) {
       // Record ids are unique, so the id of the record that opens a chart gives a unique number.
       boolean isShared = variants.hasSharedPatientId() && !patientIds.containsKey(site);
       if (isShared) {
@@ -210,25 +240,47 @@ final class PersonHistory {
               ? Randomness.formatIdentifier('h', person.householdId())
               : "m" + recordId.substring(1));
     }
-    boolean isBirthRecord = records.isEmpty() && person.birthDate().isAfter(Population.FIRST_DAY);
-    Identifiers trueIdentifiers = Identifiers.copyFrom(person);
+    Chart chart = updateChart(site, random);
+    errors.addAll(chart.errors());
     records.add(
         new SyntheticRecord(
             site,
             recordId,
             false,
             patientIds.getOrDefault(site, ""),
-            variants.applyVariants(
-                profile.corruptIdentifiers(trueIdentifiers), site, isBirthRecord, errors),
+            chart.typed(),
             createEncounter.get(),
             new SyntheticRecord.Truth(
                 person.id(),
                 person.householdId(),
                 person.twin(),
                 person.namesake(),
-                trueIdentifiers,
+                chart.trueIdentifiers(),
                 errors)));
     return records.getLast();
+  }
+
+  private Chart updateChart(int site, RandomGenerator random) {
+    Identifiers trueIdentifiers = Identifiers.copyFrom(person);
+    Chart previous = charts.get(site);
+    if (isEhr()
+        && previous != null
+        && previous.trueIdentifiers().equals(trueIdentifiers)
+        && !drawBernoulli(random, EHR_RETYPING_RATE)) {
+      return previous;
+    }
+    Set<ErrorKind> errors = EnumSet.noneOf(ErrorKind.class);
+    boolean isBirthRecord = records.isEmpty() && person.birthDate().isAfter(Population.FIRST_DAY);
+    Identifiers typed = new ErrorProfile(random, errors).corruptIdentifiers(trueIdentifiers);
+    Chart chart =
+        new Chart(
+            trueIdentifiers, variants.applyVariants(typed, site, isBirthRecord, errors), errors);
+    charts.put(site, chart);
+    return chart;
+  }
+
+  private boolean isEhr() {
+    return populationProfile == PopulationProfile.EHR;
   }
 
   private void applyLifeEvents(LocalDate date, ErrorProfile profile, RandomGenerator random) {
@@ -239,10 +291,10 @@ final class PersonHistory {
             : ErrorProfile.OTHER_NAME_CHANGE_RATE;
     person =
         person.withResidence(
-            profile.drawError(ErrorKind.FAMILY_NAME_CHANGED, nameChangeRate)
+            profile.drawError(ErrorKind.FAMILY_NAME_CHANGED, nameChangeRate * eventFactor)
                 ? NameDistribution.FAMILY.sampleNameOtherThan(person.familyName(), random)
                 : person.familyName(),
-            profile.drawError(ErrorKind.MOVED, ErrorProfile.MOVE_RATE)
+            profile.drawError(ErrorKind.MOVED, ErrorProfile.MOVE_RATE * eventFactor)
                 ? person.address().sampleDestination(random)
                 : person.address());
   }
@@ -264,23 +316,14 @@ final class PersonHistory {
             ? lastInpatientSite
             : network.getNearestHospital(person.address());
     if (drawBernoulli(random, OTHER_HOSPITAL_RATE)) {
-      site = network.sampleOtherHospital(site, random);
+      if (!isEhr() || secondHospital < 0 || secondHospital == site) {
+        secondHospital = network.sampleOtherHospital(site, random);
+      }
+      site = secondHospital;
     }
     if (inpatient) {
       lastInpatientSite = site;
     }
     return site;
-  }
-
-  /** Half of all persons have one record, and 2% have ten or more, with a Pareto tail. */
-  private static int sampleRecordCount(RandomGenerator random) {
-    double value = random.nextDouble();
-    if (value < 0.5) {
-      return 1;
-    }
-    if (value < 0.98) {
-      return 2 + MIDDLE_RECORD_COUNTS.sampleIndex(random);
-    }
-    return (int) Math.min(MAX_RECORD_COUNT, 10 * Math.pow(1 - random.nextDouble(), -1 / 2.5));
   }
 }

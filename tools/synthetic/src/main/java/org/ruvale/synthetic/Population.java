@@ -1,6 +1,7 @@
 package org.ruvale.synthetic;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNullElse;
 
 import java.time.LocalDate;
 import java.util.ArrayList;
@@ -10,10 +11,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The standard population: a deterministic function of these parameters, with about 2.33 records
- * for each person. Person ids are 0 to {@code personCount - 1}.
+ * A generated population: a deterministic function of these parameters. Person ids are 0 to {@code
+ * personCount - 1}.
  */
-public record Population(long personCount, long seed, List<String> sites) {
+public record Population(
+    long personCount, long seed, List<String> sites, PopulationProfile profile) {
   /** The first start date of the initial load. */
   public static final LocalDate FIRST_DAY = LocalDate.of(2023, 1, 1);
 
@@ -23,14 +25,13 @@ public record Population(long personCount, long seed, List<String> sites) {
   /** Fourteen hospitals and three registries. */
   public static final List<String> DEFAULT_SITES = createSiteNames(17);
 
-  private static final long MAX_PERSON_COUNT = 1_000_000_000;
-  private static final int CHUNK_PERSON_COUNT = 256 * HouseholdGroup.SIZE;
-
   public Population {
+    // The benchmark's state of release 0.3.0 has no profile.
+    profile = requireNonNullElse(profile, PopulationProfile.STANDARD);
     checkArgument(
-        personCount >= 1 && personCount <= MAX_PERSON_COUNT,
+        personCount >= 1 && personCount <= profile.getMaxPersonCount(),
         "personCount must be between 1 and %s, but is %s",
-        MAX_PERSON_COUNT,
+        profile.getMaxPersonCount(),
         personCount);
     checkArgument(
         !sites.isEmpty() && Set.copyOf(sites).size() == sites.size(),
@@ -43,6 +44,11 @@ public record Population(long personCount, long seed, List<String> sites) {
           site);
     }
     sites = List.copyOf(sites);
+  }
+
+  /** Creates the standard population. */
+  public Population(long personCount, long seed, List<String> sites) {
+    this(personCount, seed, sites, PopulationProfile.STANDARD);
   }
 
   /**
@@ -65,19 +71,20 @@ public record Population(long personCount, long seed, List<String> sites) {
 
   /** Returns the number of chunks, which can be generated independently and in parallel. */
   public int getChunkCount() {
-    return (int) Math.ceilDiv(personCount, CHUNK_PERSON_COUNT);
+    return (int) Math.ceilDiv(personCount, profile.getChunkPersonCount());
   }
 
   /** Returns the records of up to 16,384 consecutive persons, by person and then by date. */
   public List<SyntheticRecord> generateChunk(int chunkIndex) {
     SiteNetwork network = new SiteNetwork(sites);
     List<SyntheticRecord> records = new ArrayList<>();
-    long end = Math.min(personCount, (chunkIndex + 1L) * CHUNK_PERSON_COUNT);
-    for (long id = (long) chunkIndex * CHUNK_PERSON_COUNT; id < end; id += HouseholdGroup.SIZE) {
+    long start = (long) chunkIndex * profile.getChunkPersonCount();
+    long end = Math.min(personCount, start + profile.getChunkPersonCount());
+    for (long id = start; id < end; id += HouseholdGroup.SIZE) {
       int groupSize = (int) Math.min(HouseholdGroup.SIZE, end - id);
       for (Person person :
           HouseholdGroup.generatePersons(seed, id / HouseholdGroup.SIZE, groupSize)) {
-        records.addAll(PersonHistory.simulateHistory(person, network, seed).getRecords());
+        records.addAll(PersonHistory.simulateHistory(person, network, this).getRecords());
       }
     }
     return records;
@@ -100,6 +107,16 @@ public record Population(long personCount, long seed, List<String> sites) {
   /** Returns a later batch whose {@code rowCount} rows all belong to one site. */
   public List<SyntheticRecord> generateSiteBatch(int batchNumber, int rowCount, int siteIndex) {
     return new DailyBatch(this, batchNumber).generateRows(rowCount, site -> site == siteIndex);
+  }
+
+  /**
+   * Returns the indexes of the sites for {@link #generateSiteBatch}. Registry entries are too rare
+   * among EHR records to fill a batch.
+   */
+  public List<Integer> listBatchSites() {
+    return profile == PopulationProfile.EHR
+        ? new SiteNetwork(sites).listHospitals()
+        : IntStream.range(0, sites.size()).boxed().toList();
   }
 
   Person generatePerson(long personId) {

@@ -33,6 +33,10 @@ final class SiteNetwork {
                 .toArray());
   }
 
+  List<Integer> listHospitals() {
+    return IntStream.of(hospitals).boxed().toList();
+  }
+
   int getNearestHospital(Address address) {
     return hospitals[hospitalSampler.getIndexAt(address.position())];
   }

@@ -21,6 +21,7 @@ import org.ruvale.config.PrivacyLimits;
 import org.ruvale.config.Role;
 import org.ruvale.synthetic.NameFrequencies;
 import org.ruvale.synthetic.Population;
+import org.ruvale.synthetic.PopulationProfile;
 import org.ruvale.verification.Reports;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -38,6 +39,13 @@ public final class BenchCommand implements Callable<Integer> {
       paramLabel = "N",
       description = "Persons; 18000000 is the standard population (default: 100000, or as loaded).")
   @Nullable Long personCount;
+
+  @Option(
+      names = "--profile",
+      paramLabel = "NAME",
+      description =
+          "standard, or ehr, where 213000 persons have 42M records (default: standard, or as loaded).")
+  @Nullable PopulationProfile profile;
 
   @Option(
       names = "--seed",
@@ -200,7 +208,8 @@ public final class BenchCommand implements Callable<Integer> {
         new Population(
             requireNonNullElse(personCount, defaults.personCount()),
             requireNonNullElse(seed, defaults.seed()),
-            defaults.sites());
+            defaults.sites(),
+            requireNonNullElse(profile, defaults.profile()));
     LocalCluster cluster =
         Files.exists(directory.resolve("nodes"))
             ? LocalCluster.open(directory)
@@ -209,7 +218,11 @@ public final class BenchCommand implements Callable<Integer> {
     Workspace workspace =
         new Workspace(
             workDirectory,
-            new Population(requested.personCount(), requested.seed(), cluster.getNetwork().sites()),
+            new Population(
+                requested.personCount(),
+                requested.seed(),
+                cluster.getNetwork().sites(),
+                requested.profile()),
             isPartitioned);
 
     List<NodeProcess> startedNodes =

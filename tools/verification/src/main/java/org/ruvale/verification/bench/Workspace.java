@@ -111,13 +111,14 @@ final class Workspace {
 
   /** Writes the next batches in parallel, since a small site's takes seconds. Sites take turns. */
   List<Batch> createBatches(int batchCount, int rowCount) throws IOException, InterruptedException {
+    List<Integer> siteIndexes = population.listBatchSites();
     List<Batch> batches =
         TaskGroup.mapConcurrently(
             IntStream.rangeClosed(1, batchCount).boxed().toList(),
             Runtime.getRuntime().availableProcessors(),
             offset -> {
               int number = state.batches().size() + offset;
-              int siteIndex = (number - 1) % population.sites().size();
+              int siteIndex = siteIndexes.get((number - 1) % siteIndexes.size());
               writeBatch(number, rowCount, siteIndex);
               return new Batch(number, population.sites().get(siteIndex));
             });
