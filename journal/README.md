@@ -58,6 +58,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Sums in many groups](decisions/grouped-sums.md)
 - [Histograms on shares](decisions/histograms.md)
 - [Limits of the circuits](decisions/limits-of-circuits.md)
+- [Long histories and many units](decisions/long-histories.md)
 
 ### Aggregators and scheduling
 

@@ -162,7 +162,7 @@ final class BatchEvaluator {
       int wordCount = records.countUnitWords(inputs);
       try (PlanePool pool = PlanePool.acquire()) {
         List<SharedPlane> units = allocatePlanes(usedPlanes, wordCount, pool);
-        records.evaluate(party, inputs, usedPlanes, units, pool);
+        records.evaluate(party, inputs, units, maxWordsPerPass, pool);
         consumeUnits(usedPlanes, units, wordCount, pool);
         units.forEach(pool::release);
       }
@@ -214,7 +214,7 @@ final class BatchEvaluator {
       List<Chunk> inputs = pass.stream().map(piece -> slicePiece(chunks, piece)).toList();
       try (PlanePool pool = PlanePool.acquire()) {
         List<SharedPlane> units = allocatePlanes(usedPlanes, records.countUnitWords(inputs), pool);
-        records.evaluate(party, inputs, usedPlanes, units, pool);
+        records.evaluate(party, inputs, units, maxWordsPerPass, pool);
         int offset = 0;
         for (Piece piece : pass) {
           Chunk chunk = chunks.get(piece.chunkIndex());

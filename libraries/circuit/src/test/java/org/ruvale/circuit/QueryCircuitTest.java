@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.circuit.record.Derivation;
 import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.mpc.party.PairKeys;
@@ -44,6 +45,40 @@ class QueryCircuitTest {
     long[] expected = ReferenceEvaluator.computeTotals(plan, buckets);
     assertThat(computeTotals(new InMemoryNetwork(), plan, buckets, false)).isEqualTo(expected);
     assertThat(computeTotals(new InMemoryNetwork(), plan, buckets, true)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4, 5, 8, 11, 33, 100})
+  void totalsOfSeveralUnitsForEachPersonEqualTheReference(int limit) {
+    Random random = new Random(limit);
+    for (int run = 0; run < 4; run++) {
+      Plan plan = TestPlans.generatePlan(random, limit);
+      List<TestBucket> buckets = generateBuckets(random);
+      assertThat(computeTotals(new InMemoryNetwork(), plan, buckets, run % 2 == 0))
+          .isEqualTo(ReferenceEvaluator.computeTotals(plan, buckets));
+    }
+  }
+
+  /** One tournament for each unit would take over 7,000 rounds. */
+  @Test
+  void roundsHardlyGrowWithTheLimit() {
+    int[] roundCounts =
+        IntStream.of(2, 100)
+            .map(limit -> {
+              InMemoryNetwork network = new InMemoryNetwork();
+              Plan plan = TestPlans.generatePlan(new Random(3), limit);
+              TestBucket bucket =
+                  TestBucket.generate(new Random(1), 1_000, 64, TestPlans::generateRecord);
+              network.runParties(party -> {
+                QueryCircuit circuit = new QueryCircuit(plan, party.getIndex());
+                List<Chunk> chunks = List.of(bucket.createChunk(plan, party.getIndex(), 1));
+                return circuit.evaluateJobs(
+                    party, TestRuns.planDenseJobs(party, circuit, chunks), 0);
+              });
+              return network.countRounds(0);
+            })
+            .toArray();
+    assertThat(roundCounts[1]).isLessThan(5 * roundCounts[0]);
   }
 
   @Test

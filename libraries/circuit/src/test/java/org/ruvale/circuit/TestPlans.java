@@ -53,14 +53,20 @@ final class TestPlans {
   private final List<Plan.Variable> variables = new ArrayList<>();
   private final List<Expression> unitValues = new ArrayList<>();
 
-  private TestPlans(Random random) {
+  private TestPlans(Random random, boolean hasIndex, int limit) {
     this.random = random;
-    this.hasIndex = random.nextInt(4) > 0;
-    this.limit = hasIndex && random.nextInt(4) == 0 ? 3 : 1;
+    this.hasIndex = hasIndex;
+    this.limit = limit;
   }
 
   static Plan generatePlan(Random random) {
-    return new TestPlans(random).buildPlan();
+    boolean hasIndex = random.nextInt(4) > 0;
+    return new TestPlans(random, hasIndex, hasIndex && random.nextInt(4) == 0 ? 3 : 1).buildPlan();
+  }
+
+  /** Returns a plan with up to {@code limit} units for each person. */
+  static Plan generatePlan(Random random, int limit) {
+    return new TestPlans(random, true, limit).buildPlan();
   }
 
   /** Dates are close, so that ties and window edges are common; so are the ranges' extremes. */

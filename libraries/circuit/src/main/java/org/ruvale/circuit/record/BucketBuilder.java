@@ -1,8 +1,8 @@
 package org.ruvale.circuit.record;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -40,10 +40,8 @@ final class BucketBuilder {
     this.records = wires.createCompiler();
   }
 
-  /** Returns the planes of {@link UnitFields} for each of a person's units in turn. */
-  List<Bit> buildUnits() {
+  BucketCircuit compileCircuit(int partyIndex) {
     Plan.Index index = program.plan.index();
-    List<UnitFields.Unit> units = new ArrayList<>();
     // Only selected persons are live. Each has a record that meets a condition of the selection.
     Plan.Selection preselection = program.plan.selection();
     boolean hasFirstUnit =
@@ -51,17 +49,29 @@ final class BucketBuilder {
             && (index == null || preselection.conditions().contains(index.filter()));
     if (index == null) {
       Bit exists = hasFirstUnit ? Bit.ONE : Rows.reduceOr(wires.present, slotCount);
-      units.add(new UnitBuilder(null).buildUnit(exists));
-    } else {
-      Bit candidates = records.compileCondition(index.filter()).and(wires.present);
-      for (int unit = 0; unit < program.countUnits(slotCount); unit++) {
-        Selection selection = selectRecord(candidates, index.orderKey(), index.last());
-        Bit exists = hasFirstUnit && unit == 0 ? Bit.ONE : selection.exists();
-        units.add(new UnitBuilder(selection).buildUnit(exists));
-        candidates = candidates.xor(selection.oneHot());
-      }
+      return BucketCircuit.compileSingleUnit(partyIndex, wires, buildUnit(null, exists));
     }
-    return program.fields.flattenUnits(units);
+    Bit candidates = records.compileCondition(index.filter()).and(wires.present);
+    int unitCount = program.countUnits(slotCount);
+    if (unitCount == 1) {
+      Selection selection = selectRecord(candidates, index.orderKey(), index.last());
+      Bit exists = hasFirstUnit ? Bit.ONE : selection.exists();
+      return BucketCircuit.compileSingleUnit(partyIndex, wires, buildUnit(selection, exists));
+    }
+    checkArgument(!index.last(), "an index with limit %s cannot be the last record", index.limit());
+    List<Selection> selections =
+        hasOrderMatrix(index.orderKey())
+            ? selectByMatrix(candidates, index.orderKey(), false, unitCount)
+            : Selection.selectSmallest(
+                slotCount, candidates, records.compile(index.orderKey()), unitCount);
+    var parameter = new Selection(slotCount, Bit.input(slotCount), Bit.input());
+    List<Bit> unit = buildUnit(parameter, parameter.exists());
+    return BucketCircuit.compileUnits(
+        partyIndex, wires, program.fields, parameter, selections, unit);
+  }
+
+  private List<Bit> buildUnit(@Nullable Selection index, Bit exists) {
+    return program.fields.flattenUnit(new UnitBuilder(index).buildUnit(exists));
   }
 
   private Selection selectRecord(Bit candidates, Expression orderKey, boolean selectsLast) {
@@ -69,11 +79,16 @@ final class BucketBuilder {
       return new Selection(slotCount, candidates, candidates);
     }
     if (hasOrderMatrix(orderKey)) {
-      Bit matrix = getMatrix(requireNonNull(program.orders.get(orderKey)));
-      return OrderMatrix.selectCandidate(slotCount, matrix, candidates, selectsLast);
+      return selectByMatrix(candidates, orderKey, selectsLast, 1).getFirst();
     }
     return new Tournament(slotCount, candidates, records.compile(orderKey), selectsLast)
         .getSelection();
+  }
+
+  private List<Selection> selectByMatrix(
+      Bit candidates, Expression orderKey, boolean selectsLast, int count) {
+    Bit matrix = getMatrix(requireNonNull(program.orders.get(orderKey)));
+    return OrderMatrix.selectCandidates(slotCount, matrix, candidates, selectsLast, count);
   }
 
   private boolean hasOrderMatrix(Expression orderKey) {

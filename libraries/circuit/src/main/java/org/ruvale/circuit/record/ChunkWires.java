@@ -25,15 +25,17 @@ import org.ruvale.query.plan.Plan;
 
 /** The input wires of a circuit over chunks of one slot count, each created at its first use. */
 final class ChunkWires {
-  /** A compiled circuit that takes its inputs from a chunk. */
-  record ChunkCircuit(
-      SharedCircuit circuit,
-      List<Function<Chunk, SharedPlane>> sources,
-      SortedSet<Integer> columnIndexes) {
+  /** Where a chunk has the planes of the wires. */
+  record ChunkInputs(List<Function<Chunk, SharedPlane>> sources, SortedSet<Integer> columnIndexes) {
+    List<SharedPlane> listPlanes(Chunk chunk) {
+      return sources.stream().map(source -> source.apply(chunk)).toList();
+    }
+  }
 
+  /** A compiled circuit that takes its inputs from a chunk. */
+  record ChunkCircuit(SharedCircuit circuit, ChunkInputs inputs) {
     Execution prepareExecution(Chunk chunk, PlanePool pool) {
-      List<SharedPlane> planes = sources.stream().map(source -> source.apply(chunk)).toList();
-      return circuit.prepareExecution(planes, chunk.wordCount(), pool);
+      return circuit.prepareExecution(inputs.listPlanes(chunk), chunk.wordCount(), pool);
     }
   }
 
@@ -92,10 +94,18 @@ final class ChunkWires {
   }
 
   ChunkCircuit compile(int partyIndex, List<Bit> outputs) {
-    return new ChunkCircuit(
-        new SharedCircuit(partyIndex, inputs, outputs),
-        List.copyOf(sources),
-        Collections.unmodifiableSortedSet(new TreeSet<>(columns.keySet())));
+    return new ChunkCircuit(new SharedCircuit(partyIndex, inputs, outputs), listInputs());
+  }
+
+  /** Returns the wires that have been used so far. */
+  List<Bit> listWires() {
+    return List.copyOf(inputs);
+  }
+
+  /** Returns the sources of {@link #listWires}. */
+  ChunkInputs listInputs() {
+    return new ChunkInputs(
+        List.copyOf(sources), Collections.unmodifiableSortedSet(new TreeSet<>(columns.keySet())));
   }
 
   private BitVector getRecordInput(Input input) {

@@ -43,7 +43,8 @@ final class EpisodeCircuit {
     starts = records.compile(definition.start());
     int width = starts.getWidth();
     network =
-        new SortingNetwork(slotCount, starts.xor(BitVector.of(isMember.not()).shiftLeft(width)));
+        new SortingNetwork(
+            slotCount, starts.xor(BitVector.of(isMember.not()).shiftLeft(width)), slotCount);
     BitVector keys = network.getSortedKeys();
     BitVector maxEnds = scanMaximum(records.compile(definition.end()).map(network::sortRows));
     Bit isLaterMember =

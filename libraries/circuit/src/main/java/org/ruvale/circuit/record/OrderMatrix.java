@@ -1,6 +1,7 @@
 package org.ruvale.circuit.record;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
@@ -45,16 +46,26 @@ final class OrderMatrix {
         .toList();
   }
 
-  static Selection selectCandidate(int slotCount, Bit matrix, Bit candidates, boolean selectsLast) {
+  /** Returns the first {@code count} candidates in order, or the last ones in reverse order. */
+  static List<Selection> selectCandidates(
+      int slotCount, Bit matrix, Bit candidates, boolean selectsLast, int count) {
     List<Bit> sorted = sortRows(slotCount, matrix, candidates);
-    List<Bit> winners = new ArrayList<>();
-    Bit exists = Bit.ZERO;
-    for (Bit candidate : selectsLast ? sorted.reversed() : sorted) {
-      winners.add(candidate.and(exists.not()));
-      exists = exists.xor(winners.getLast());
+    List<Selection> selections = new ArrayList<>();
+    // By rank: whether the candidates before it include those of all earlier selections.
+    List<Bit> hasEarlier = new ArrayList<>(Collections.nCopies(slotCount, Bit.ONE));
+    while (selections.size() < count) {
+      List<Bit> winners = new ArrayList<>();
+      Bit exists = Bit.ZERO;
+      for (Bit candidate : selectsLast ? sorted.reversed() : sorted) {
+        Bit isNext = hasEarlier.set(winners.size(), exists).xor(exists);
+        winners.add(candidate.and(isNext));
+        exists = exists.xor(winners.getLast());
+      }
+      Bit oneHot =
+          unsortRows(slotCount, matrix, selectsLast ? winners.reversed() : winners, exists);
+      selections.add(new Selection(slotCount, oneHot, exists));
     }
-    Bit oneHot = unsortRows(slotCount, matrix, selectsLast ? winners.reversed() : winners, exists);
-    return new Selection(slotCount, oneHot, exists);
+    return selections;
   }
 
   private static List<Bit> sortRows(int slotCount, Bit matrix, Bit values) {

@@ -12,10 +12,7 @@ import java.util.SortedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.circuit.Chunk;
-import org.ruvale.circuit.record.ChunkWires.ChunkCircuit;
 import org.ruvale.circuit.tally.UnitFields;
-import org.ruvale.mpc.circuit.Bit;
-import org.ruvale.mpc.circuit.Execution;
 import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
@@ -32,9 +29,6 @@ public final class RecordProgram {
    * window) and the rest.
    */
   record SplitFilter(Expression rest, @Nullable Derivation window) {}
-
-  /** {@code usedPlanes} are the unit planes that are not zero by construction. */
-  private record BucketCircuit(ChunkCircuit circuit, BitSet usedPlanes) {}
 
   final Plan plan;
   final UnitFields fields;
@@ -63,15 +57,15 @@ public final class RecordProgram {
   }
 
   public SortedSet<Integer> listRequiredColumns(Chunk.Shape shape) {
-    return getCircuit(shape).circuit().columnIndexes();
+    return getCircuit(shape).inputs().columnIndexes();
   }
 
   public long getSentBitsPerPerson(Chunk.Shape shape) {
-    return getCircuit(shape).circuit().circuit().getSentBitsPerLane();
+    return getCircuit(shape).getSentBitsPerPerson();
   }
 
   public long getMemoryBitsPerPerson(Chunk.Shape shape) {
-    return getCircuit(shape).circuit().circuit().getMemoryBitsPerLane();
+    return getCircuit(shape).getMemoryBitsPerPerson();
   }
 
   /** Returns the unit planes that can be non-zero, whatever the records' values are. */
@@ -86,32 +80,23 @@ public final class RecordProgram {
         .sum();
   }
 
-  /** Evaluates the chunks in shared rounds, and concatenates their units' {@code usedPlanes}. */
+  /**
+   * Evaluates chunks with the same {@link #getUsedPlanes} in shared rounds, and concatenates their
+   * units in {@code unitPlanes}, which has one element for each of those planes.
+   */
   public void evaluate(
       Party party,
       List<Chunk> chunks,
-      BitSet usedPlanes,
       List<SharedPlane> unitPlanes,
+      long maxWordsPerPass,
       PlanePool pool) {
-    List<Execution> executions = new ArrayList<>();
-    for (Chunk chunk : chunks) {
-      executions.add(getCircuit(chunk.getShape()).circuit().prepareExecution(chunk, pool));
-    }
-    Execution.runAll(party, executions);
+    List<BucketRun> runs = new ArrayList<>();
     int offset = 0;
-    for (int index = 0; index < chunks.size(); index++) {
-      Chunk chunk = chunks.get(index);
-
-      for (int unit = 0; unit < countUnits(chunk.slotCount()); unit++) {
-        int plane = -1;
-        for (SharedPlane target : unitPlanes) {
-          plane = usedPlanes.nextSetBit(plane + 1);
-          executions.get(index).copyOutput(unit * fields.getPlaneCount() + plane, target, offset);
-        }
-        offset += chunk.wordCount();
-      }
-      executions.get(index).releaseOutputs();
+    for (Chunk chunk : chunks) {
+      runs.add(new BucketRun(getCircuit(chunk.getShape()), chunk, unitPlanes, offset, pool));
+      offset += countUnits(chunk.slotCount()) * chunk.wordCount();
     }
+    BucketRun.runAll(party, runs, maxWordsPerPass);
   }
 
   public int countUnits(int slotCount) {
@@ -121,17 +106,9 @@ public final class RecordProgram {
   private BucketCircuit getCircuit(Chunk.Shape shape) {
     return circuits.computeIfAbsent(
         shape,
-        _ -> {
-          ChunkWires wires = ChunkWires.createSelected(plan, shape);
-          List<Bit> outputs = new BucketBuilder(this, wires, shape.derivedKeys()).buildUnits();
-          BitSet usedPlanes = new BitSet();
-          for (int output = 0; output < outputs.size(); output++) {
-            if (outputs.get(output) != Bit.ZERO) {
-              usedPlanes.set(output % fields.getPlaneCount());
-            }
-          }
-          return new BucketCircuit(wires.compile(partyIndex, outputs), usedPlanes);
-        });
+        _ ->
+            new BucketBuilder(this, ChunkWires.createSelected(plan, shape), shape.derivedKeys())
+                .compileCircuit(partyIndex));
   }
 
   private void addOrder(Expression orderKey) {

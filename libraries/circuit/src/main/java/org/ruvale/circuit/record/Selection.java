@@ -1,5 +1,7 @@
 package org.ruvale.circuit.record;
 
+import java.util.List;
+import java.util.stream.IntStream;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
 import org.ruvale.mpc.circuit.RowTerms;
@@ -12,6 +14,32 @@ import org.ruvale.mpc.circuit.Rows;
  * @param exists whether a record is selected
  */
 record Selection(int slotCount, Bit oneHot, Bit exists) {
+  /**
+   * Returns the {@code count} candidates with the smallest keys, in order. A tie goes to the lower
+   * slot. One network finds them all, so the rounds hardly grow with {@code count}.
+   */
+  static List<Selection> selectSmallest(int slotCount, Bit candidates, BitVector keys, int count) {
+    int width = keys.getWidth();
+    var network =
+        new SortingNetwork(
+            slotCount, keys.xor(BitVector.of(candidates.not()).shiftLeft(width)), count);
+    Bit exists = network.getSortedKeys().getBit(width).not();
+    Bit isSelected =
+        network.unsortRows(exists.and(Rows.createMask(network.getRowCount(), row -> row < count)));
+    List<Bit> oneHots =
+        Rows.createIndexes(network.getRowCount(), BitVector.constant(count - 1).getWidth())
+            .map(network::unsortRows)
+            .decode(isSelected, count);
+    return IntStream.range(0, count)
+        .mapToObj(
+            rank -> new Selection(slotCount, oneHots.get(rank), exists.sliceRows(rank, rank + 1)))
+        .toList();
+  }
+
+  List<Bit> listWires() {
+    return List.of(oneHot, exists);
+  }
+
   /**
    * Returns the selected record's value, for one communicated bit for each bit of the value.
    * Without a selected record it is zero or some slot's value.

@@ -2,8 +2,11 @@ package org.ruvale.circuit.record;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
+import org.ruvale.mpc.circuit.RowTerms;
 import org.ruvale.mpc.circuit.Rows;
 
 /**
@@ -11,51 +14,87 @@ import org.ruvale.mpc.circuit.Rows;
  * slots. Applying it to a wire, or undoing it, costs one communicated bit for each comparator.
  */
 final class SortingNetwork {
-  private record Layer(RowPairs pairs, Bit isSwapped) {}
+  private record Step(UnaryOperator<Bit> forward, UnaryOperator<Bit> backward) {}
 
-  private final List<Layer> layers = new ArrayList<>();
-  private final BitVector sortedKeys;
+  private final List<Step> steps = new ArrayList<>();
+  private BitVector keys;
+  private int rowCount;
 
-  SortingNetwork(int slotCount, BitVector keys) {
-    // The slot's index breaks ties. The slots of one merge differ only in its low bits.
-    List<Bit> bits = new ArrayList<>(keys.bits());
-    int tieWidth = 0;
-    for (int runLength = 1; runLength < slotCount; runLength *= 2) {
-      bits.add(tieWidth, createSlotIndexBit(slotCount, tieWidth));
-      tieWidth++;
-      for (RowPairs pairs : RowPairs.listMergeLayers(slotCount, runLength)) {
-        var comparison = PairComparison.compareKeys(pairs, new BitVector(bits));
-        for (int index = 0; index < bits.size(); index++) {
-          bits.set(index, pairs.toggleBoth(bits.get(index), comparison.toggles().getBit(index)));
-        }
-        layers.add(new Layer(pairs, comparison.isInverted()));
+  /**
+   * Finds the {@code minRowCount} smallest keys, or more. Each merge keeps only that many rows,
+   * rounded up to a power of two, so the comparators for each slot do not grow with {@code
+   * slotCount}.
+   */
+  SortingNetwork(int slotCount, BitVector slotKeys, int minRowCount) {
+    keys = slotKeys;
+    rowCount = slotCount;
+    for (int runLength = 1; runLength < rowCount; ) {
+      mergeRuns(runLength);
+      if (runLength < minRowCount) {
+        runLength *= 2;
+      } else {
+        dropUpperHalves(runLength);
       }
     }
-    sortedKeys = new BitVector(bits).shiftRight(tieWidth);
+  }
+
+  /** Returns the row count of a sorted wire. */
+  int getRowCount() {
+    return rowCount;
   }
 
   BitVector getSortedKeys() {
-    return sortedKeys;
+    return keys;
   }
 
   Bit sortRows(Bit rows) {
-    return applyLayers(layers, rows);
-  }
-
-  Bit unsortRows(Bit sortedRows) {
-    return applyLayers(layers.reversed(), sortedRows);
-  }
-
-  private static Bit applyLayers(List<Layer> layers, Bit rows) {
     Bit result = rows;
-    for (Layer layer : layers) {
-      result = layer.pairs().swapRows(result, layer.isSwapped());
+    for (Step step : steps) {
+      result = step.forward().apply(result);
     }
     return result;
   }
 
-  private static Bit createSlotIndexBit(int slotCount, int bitIndex) {
-    return Bit.ONE.sumRows(
-        Rows.createGather(slotCount, slot -> ((slot >> bitIndex) & 1) == 1 ? 0 : Rows.ZERO_ROW));
+  /** Returns zeros in the slots that have no sorted row. */
+  Bit unsortRows(Bit sortedRows) {
+    Bit result = sortedRows;
+    for (Step step : steps.reversed()) {
+      result = step.backward().apply(result);
+    }
+    return result;
+  }
+
+  /** A row's index within its pair of runs breaks ties, since each run is already stable. */
+  private void mergeRuns(int runLength) {
+    int tieWidth = BitVector.constant(runLength).getWidth();
+    BitVector stableKeys = Rows.createIndexes(rowCount, tieWidth).xor(keys.shiftLeft(tieWidth));
+    for (RowPairs pairs : RowPairs.listMergeLayers(rowCount, runLength)) {
+      BitVector previous = stableKeys;
+      var comparison = PairComparison.compareKeys(pairs, previous);
+      stableKeys =
+          BitVector.generate(
+              previous.getWidth(),
+              index ->
+                  pairs.toggleBoth(previous.getBit(index), comparison.toggles().getBit(index)));
+      UnaryOperator<Bit> swap = rows -> pairs.swapRows(rows, comparison.isInverted());
+      steps.add(new Step(swap, swap));
+    }
+    keys = stableKeys.shiftRight(tieWidth);
+  }
+
+  private void dropUpperHalves(int keptLength) {
+    int[] keptRows = IntStream.range(0, rowCount).filter(row -> (row & keptLength) == 0).toArray();
+    RowTerms gather = Rows.createGather(keptRows.length, index -> keptRows[index]);
+    RowTerms.Builder builder = new RowTerms.Builder(rowCount);
+    for (int index = 0; index < keptRows.length; index++) {
+      builder.add(keptRows[index], index);
+    }
+    RowTerms scatter = builder.build();
+    var step =
+        new Step(
+            rows -> rows.isConstant() ? rows : rows.sumRows(gather), rows -> rows.sumRows(scatter));
+    steps.add(step);
+    keys = keys.map(step.forward());
+    rowCount = keptRows.length;
   }
 }

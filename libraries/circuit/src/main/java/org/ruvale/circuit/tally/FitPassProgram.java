@@ -39,9 +39,7 @@ public final class FitPassProgram {
         fields.listExpressions().stream().map(x -> compiler.compile(x).and(isCounted)).toList();
     circuit =
         new SharedCircuit(
-            partyIndex,
-            inputs,
-            fields.flattenUnits(List.of(new UnitFields.Unit(isCounted, values))));
+            partyIndex, inputs, fields.flattenUnit(new UnitFields.Unit(isCounted, values)));
     tally = new TallyProgram(pass.tabulation(), fields, partyIndex);
     usedPlanes.set(0, fields.getPlaneCount());
     sentBitsPerUnit =

@@ -4,11 +4,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.plan.Tabulation;
-import org.ruvale.query.plan.Tabulation.Factor;
 import org.ruvale.query.plan.Tabulation.Histogram;
 import org.ruvale.query.plan.Tabulation.ProductSum;
 
@@ -52,25 +52,32 @@ public final class UnitFields {
     return getFirstPlane(expressions.size()) + personHistograms.size();
   }
 
-  /** Returns the planes of each of one person's units in turn. */
-  public List<Bit> flattenUnits(List<Unit> units) {
-    List<Bit> planes = new ArrayList<>();
-    for (int position = 0; position < units.size(); position++) {
-      Unit unit = units.get(position);
-      planes.add(unit.isCounted());
-      for (int field = 0; field < expressions.size(); field++) {
-        int width = expressions.get(field).getRange().getWidth();
-        planes.addAll(unit.values().get(field).resize(width).bits());
-      }
-      for (Histogram histogram : personHistograms) {
-        List<Bit> repeats =
-            units.subList(0, position).stream()
-                .map(earlier -> earlier.isCounted().and(isSameCell(earlier, unit, histogram)))
-                .toList();
-        planes.add(unit.isCounted().and(Bit.orAll(repeats).not()));
-      }
+  /** Returns a unit's planes, as if it were its person's only one. */
+  public List<Bit> flattenUnit(Unit unit) {
+    List<Bit> planes = new ArrayList<>(List.of(unit.isCounted()));
+    for (int field = 0; field < expressions.size(); field++) {
+      int width = expressions.get(field).getRange().getWidth();
+      planes.addAll(unit.values().get(field).resize(width).bits());
     }
+    personHistograms.forEach(_ -> planes.add(unit.isCounted()));
     return planes;
+  }
+
+  /**
+   * Returns the correct last planes of {@link #flattenUnit}, one for each histogram that counts
+   * persons. Each of {@code planes} has one row for each of a person's {@code unitCount} units.
+   */
+  public List<Bit> markFirstUnits(List<Bit> planes, int unitCount) {
+    Bit isCounted = planes.getFirst();
+    List<Bit> flags = new ArrayList<>();
+    for (Histogram histogram : personHistograms) {
+      List<Bit> cell =
+          Stream.concat(tabulation.groups().stream(), histogram.factors().stream())
+              .flatMap(factor -> getValue(planes, factor.level()).bits().stream())
+              .toList();
+      flags.add(Repeats.removeRepeats(isCounted, new BitVector(cell), unitCount));
+    }
+    return flags;
   }
 
   /** Returns the planes of {@code expression} minus the minimum of its range. */
@@ -87,16 +94,5 @@ public final class UnitFields {
 
   private int getFirstPlane(int field) {
     return 1 + expressions.stream().limit(field).mapToInt(e -> e.getRange().getWidth()).sum();
-  }
-
-  private Bit isSameCell(Unit left, Unit right, Histogram histogram) {
-    List<Bit> equalities = new ArrayList<>();
-    for (List<Factor> factors : List.of(tabulation.groups(), histogram.factors())) {
-      for (Factor factor : factors) {
-        int field = expressions.indexOf(factor.level());
-        equalities.add(left.values().get(field).equalTo(right.values().get(field)));
-      }
-    }
-    return Bit.andAll(equalities);
   }
 }

@@ -35,8 +35,7 @@ public final class Bit {
   final @Nullable Bit right;
   final @Nullable RowTerms terms;
 
-  private Bit(
-      Gate gate, int rowCount, @Nullable Bit left, @Nullable Bit right, @Nullable RowTerms terms) {
+  Bit(Gate gate, int rowCount, @Nullable Bit left, @Nullable Bit right, @Nullable RowTerms terms) {
     checkArgument(rowCount > 0, "rowCount must be positive: %s", rowCount);
     this.gate = gate;
     this.rowCount = rowCount;

@@ -1,5 +1,6 @@
 package org.ruvale.mpc.circuit;
 
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 
 /** Circuits across the rows of a wire. Each takes a logarithmic number of rounds. */
@@ -28,6 +29,16 @@ public final class Rows {
       terms.add(0, row, row);
     }
     return terms.build();
+  }
+
+  /** Returns the public wire that is set in the rows that match {@code isSet}. */
+  public static Bit createMask(int rowCount, IntPredicate isSet) {
+    return Bit.ONE.sumRows(createGather(rowCount, row -> isSet.test(row) ? 0 : ZERO_ROW));
+  }
+
+  /** Returns the low {@code width} bits of each row's index, as public wires. */
+  public static BitVector createIndexes(int rowCount, int width) {
+    return BitVector.generate(width, bit -> createMask(rowCount, row -> ((row >> bit) & 1) == 1));
   }
 
   /** Returns the OR of the rows, with {@code rowCount - 1} ANDs. */

@@ -26,6 +26,10 @@ public final class SharedCircuit {
     return program.peakRowCount;
   }
 
+  public int getOutputCount() {
+    return program.outputRowCounts.length;
+  }
+
   /** Binds inputs for {@link Execution#runAll}, which runs several circuits in shared rounds. */
   public Execution prepareExecution(List<SharedPlane> inputs, int wordCount, PlanePool pool) {
     return new Execution(program, inputs, wordCount, pool);

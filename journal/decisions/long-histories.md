@@ -1,0 +1,40 @@
+# Long histories and many units
+
+## Problem
+
+Two legal workloads ended workers with `OutOfMemoryError` at 2 GB of heap.
+
+1. `select: all` with `limit: 100` and 24 `last` variables. The circuit of a unit was unrolled 100 times for each of 19 buckets, before admission
+   and before the debit, so the query was free.
+2. One patient with 40,000 records beside four episode queries. A plane has at least 64 lanes, so that patient filled 65,536 slots of 64 persons.
+
+## Many units
+
+| option | outcome |
+|---|---|
+| a loop of one program that selects a record and evaluates its unit | not built. It repeats the gates that all units share, and its rounds are `limit` times those of both steps |
+| units as further rows of each wire | not built. Every wire would have `limit` times the slots at once |
+| **a prologue, and a body that runs once for each unit** | chosen. `RepeatedCircuit` divides one unit's gate graph after equal gates have merged; dividing the wires before would lose that merging in the body |
+
+The prologue still had one tournament for each unit, 7,588 rounds for 100 units of 1,024 slots. A full sorting network would cost 1,800 bits
+a slot there whatever the limit, against 35 for each tournament. Keeping only the first rows of each merge makes the cost
+about that of the tournaments. The flags that count each person once in a cell compared all pairs of units with gates of their own, and now use rows.
+
+Compilation for the 19 standard buckets, one thread's CPU time and the retained heap:
+
+| query | before | after |
+|---|---|---|
+| `limit: 100`, one variable | 1.9 s, 62 MB | 0.25 s, 7 MB |
+| `limit: 100`, 24 `last` variables with windows | 42 s, 1,176 MB | 0.8 s, 27 MB |
+
+One evaluation of a readmission rate on one dense chunk without cached matrices, as MB that a party sends / rounds:
+
+| slots x persons | limit 10, before | after | limit 100, before | after |
+|---|---|---|---|---|
+| 2 x 6,400 | 0.20 / 56 | 0.20 / 54 | 0.21 / 59 | 0.21 / 59 |
+| 8 x 640 | 0.35 / 305 | 0.31 / 90 | 0.34 / 298 | 0.30 / 83 |
+| 64 x 128 | 0.70 / 612 | 0.82 / 142 | 4.3 / 3,542 | 3.0 / 162 |
+| 1,024 x 64 | 5.7 / 822 | 6.9 / 213 | 56 / 7,588 | 40 / 341 |
+
+So a limit of 10 sends up to a fifth more for long histories, because the network keeps 16 rows. The network's tie-breaking bits now start
+public in each merge, which saves episodes 3 to 5% of their bytes from 64 slots on.
