@@ -26,7 +26,6 @@ import org.ruvale.mpc.compact.PlaneTable;
 import org.ruvale.mpc.compact.SharedTable;
 import org.ruvale.mpc.compact.ShuffleCompaction;
 import org.ruvale.mpc.party.Party;
-import org.ruvale.mpc.party.ShareChecksum;
 import org.ruvale.mpc.party.SharedPlane;
 
 /**
@@ -44,7 +43,7 @@ final class BatchEvaluator {
   private final int dealer;
   private final long maxWordsPerPass;
   private final long[] totals;
-  private final ShareChecksum checksum = new ShareChecksum();
+
   private final boolean computesTotals;
   private final Consumer<UnitPlanes> unitConsumer;
   private int overflowCount;
@@ -83,7 +82,7 @@ final class BatchEvaluator {
           tallyChunks(usedPlanes, listChunks(requireNonNull(byUnitShuffle.get(false))));
           tallyShuffledUnits(usedPlanes, requireNonNull(byUnitShuffle.get(true)));
         });
-    checksum.verify(party);
+
     return new QueryCircuit.BatchResult(totals, overflowCount, List.of());
   }
 
@@ -123,14 +122,12 @@ final class BatchEvaluator {
       PlaneTable table = job.chunk().toTable();
       tables.add(table);
       GroupSchedule schedule = job.route().schedule();
-      if (schedule == null) {
-        table.listPlanes().forEach(plane -> checksum.addWords(plane, 0, plane.own().length));
-      } else {
+      if (schedule != null) {
         inputs.add(new FirstMemberCompaction.Input(table, schedule, job.groupSeed()));
       }
     }
     Iterator<Optional<AdditiveTable>> results =
-        FirstMemberCompaction.compactTables(party, inputs, checksum, pool).iterator();
+        FirstMemberCompaction.compactTables(party, inputs, pool).iterator();
     IntStream.range(0, jobs.size())
         .filter(index -> jobs.get(index).route().schedule() != null)
         .forEach(index ->

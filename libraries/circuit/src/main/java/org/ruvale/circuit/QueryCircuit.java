@@ -1,5 +1,9 @@
 package org.ruvale.circuit;
 
+import org.ruvale.circuit.compact.Route;
+import com.google.common.collect.Sets;
+import java.util.EnumSet;
+import java.util.Set;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -17,6 +21,7 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.ruvale.circuit.compact.Capacity;
 import org.ruvale.circuit.compact.RoutePlanner;
@@ -27,6 +32,8 @@ import org.ruvale.circuit.release.ReleaseProgram;
 import org.ruvale.circuit.tally.FitPassProgram;
 import org.ruvale.circuit.tally.TallyProgram;
 import org.ruvale.circuit.tally.UnitPlanes;
+import org.ruvale.mpc.check.LocalReplay;
+import org.ruvale.mpc.check.SumChecksum;
 import org.ruvale.mpc.compact.GroupSchedule;
 import org.ruvale.mpc.noise.CubeNoise;
 import org.ruvale.mpc.noise.Padding;
@@ -36,6 +43,7 @@ import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.ShareChecksum;
 import org.ruvale.mpc.party.SharedPlane;
+import org.ruvale.mpc.selftest.SelfTest;
 import org.ruvale.query.plan.CapacityNoise;
 import org.ruvale.query.plan.FitPass;
 import org.ruvale.query.plan.Plan;
@@ -47,6 +55,10 @@ import org.ruvale.query.plan.Plan;
  * #openCapacities} and {@link #planJob} make a chunk cheaper. Then call {@link #evaluateJobs}, add
  * the results, and pass the sum to {@link #release}. Messages and control flow depend only on the
  * plan, the chunks' shapes, the capacities, and the overflows.
+ *
+ * <p>Each method with a {@link Party} verifies its fault checks before it returns, and throws a
+ * {@link CorruptShareException} after a fault. Every array of additive shares ends with a {@link
+ * SumChecksum}, which is added like the other words.
  */
 public final class QueryCircuit {
   /** Names the mapping from keys to noise. A change gives a repeated query new noise. */
@@ -80,6 +92,7 @@ public final class QueryCircuit {
   private final TallyProgram tally;
 
   public QueryCircuit(Plan plan, int partyIndex) {
+    SelfTest.recordAll();
     this.plan = plan;
     programs = ProgramCache.getPrograms(plan, partyIndex);
     records = programs.records();
@@ -115,8 +128,18 @@ public final class QueryCircuit {
         && (long) wordCount * Long.SIZE > 2 * selection.capacityNoise().offset();
   }
 
+  /** Returns the size of the units of {@link #evaluateJobs}, unless a compaction overflows. */
+  public long countUnitBytes(ChunkJob job) {
+    return countDenseUnitBytes(job.chunk().slotCount(), job.countOutputWords());
+  }
+
+  /** Returns the size of a chunk's units that is certain before the capacities open. */
+  public long countMinUnitBytes(int slotCount, int wordCount) {
+    return hasCapacity(wordCount) ? 0 : countDenseUnitBytes(slotCount, wordCount);
+  }
+
   /** Returns the size of the units that the dense route retains of a chunk; 0 without unit fits. */
-  long countDenseUnitBytes(int slotCount, int wordCount) {
+  private long countDenseUnitBytes(int slotCount, int wordCount) {
     return 2L
         * Long.BYTES
         * tally.countRetainedPlanes()
@@ -129,10 +152,6 @@ public final class QueryCircuit {
     return records.countUnits(job.chunk().slotCount()) * job.countOutputWords();
   }
 
-  boolean hasSelection() {
-    return programs.selection().isPresent();
-  }
-
   public int getPartialLength() {
     return tally.getResultLength();
   }
@@ -141,28 +160,23 @@ public final class QueryCircuit {
    * Applies the plan's selection, if it has one. Nothing is opened.
    *
    * @param batchIndex any number that the parties agree on; it rotates their roles
-   * @throws CorruptShareException if an input of the selection differs between its two holders
    */
   public List<SelectedChunk> selectPersons(Party party, List<Chunk> chunks, int batchIndex) {
     if (programs.selection().isEmpty()) {
+      party.verify();
       return chunks.stream().map(chunk -> new SelectedChunk(chunk, 0)).toList();
     }
     int dealer = assignRoles(party, batchIndex);
     SelectionProgram selection = programs.selection().orElseThrow();
-    ShareChecksum checksum = new ShareChecksum();
-    for (Chunk chunk : chunks) {
-      for (int column : selection.listRequiredColumns(chunk.slotCount())) {
-        requireNonNull(chunk.columns().get(column))
-            .forEach(plane -> checksum.addWords(plane, 0, plane.own().length));
-      }
-    }
     List<SharedPlane> members = selection.selectPersons(party, chunks);
-    long[] counts =
-        SelectionProgram.countLanes(
-            party,
-            dealer,
-            members.stream().filter(plane -> hasCapacity(plane.own().length)).toList());
-    checksum.verify(party);
+    List<SharedPlane> counted =
+        members.stream().filter(plane -> hasCapacity(plane.own().length)).toList();
+    long[] checkedCounts =
+        LocalReplay.computeSums(
+            party, nested -> SelectionProgram.countLanes(nested, dealer, counted));
+    members.forEach(party.getSyndrome()::addPlane);
+    party.verify();
+    long[] counts = SumChecksum.removeChecksum(checkedCounts);
     List<SelectedChunk> selected = new ArrayList<>();
     for (int index = 0, countIndex = 0; index < chunks.size(); index++) {
       Chunk chunk = chunks.get(index);
@@ -183,8 +197,22 @@ public final class QueryCircuit {
   public List<Padding> samplePaddings(
       Party party, int chunkCount, SecretBytes operatorNoiseKey, byte[] layoutDigest) {
     CapacityNoise noise = requireNonNull(plan.selection()).capacityNoise();
-    PairKeys keys = exchangeNoiseKeys(party, PADDING_LABEL, operatorNoiseKey, layoutDigest);
-    return Padding.sample(party, keys, noise.scale(), noise.offset(), noise.width(), chunkCount);
+    List<Padding> paddings =
+        LocalReplay.runProtocol(
+            party,
+            nested -> {
+              PairKeys keys =
+                  exchangeNoiseKeys(nested, PADDING_LABEL, operatorNoiseKey, layoutDigest);
+              return Padding.sample(
+                  nested, keys, noise.scale(), noise.offset(), noise.width(), chunkCount);
+            },
+            samples ->
+                LocalReplay.digestWords(
+                    samples.stream()
+                        .flatMapToLong(
+                            x -> LongStream.of(x.additiveShare(), x.ownBits(), x.previousBits()))
+                        .toArray()));
+    return finishStage(party, paddings, EnumSet.of(SelfTest.NOISE, SelfTest.COUNTS));
   }
 
   /** Opens each chunk's count plus its padding, in two rounds. The debit must be durable. */
@@ -250,7 +278,6 @@ public final class QueryCircuit {
    * Evaluates selected chunks in common rounds.
    *
    * @param batchIndex any number that the parties agree on; it rotates their roles
-   * @throws CorruptShareException if an input differs between its two holders
    */
   public BatchResult evaluateJobs(Party party, List<ChunkJob> jobs, int batchIndex) {
     return evaluateJobs(party, jobs, batchIndex, MAX_WORDS_PER_PASS);
@@ -263,34 +290,42 @@ public final class QueryCircuit {
         new BatchEvaluator(
                 party, programs, assignRoles(party, batchIndex), maxWords, true, units::add)
             .evaluateJobs(jobs);
-    return new BatchResult(result.totals(), result.overflowCount(), units);
+    return finishStage(party, new BatchResult(result.totals(), result.overflowCount(), units), listSelfTests(jobs));
   }
 
-  /** Like {@link #evaluateJobs}, but retains no units. */
-  BatchResult tallyJobs(Party party, List<ChunkJob> jobs, int batchIndex) {
+  /**
+   * Like {@link #evaluateJobs}, but without units; a fit then needs {@link #recomputeFitTotals}.
+   */
+  public BatchResult tallyJobs(Party party, List<ChunkJob> jobs, int batchIndex) {
     int dealer = assignRoles(party, batchIndex);
-    return new BatchEvaluator(party, programs, dealer, MAX_WORDS_PER_PASS, true, _ -> {})
-        .evaluateJobs(jobs);
+    var evaluator = new BatchEvaluator(party, programs, dealer, MAX_WORDS_PER_PASS, true, _ -> {});
+ return finishStage(party, evaluator.evaluateJobs(jobs), listSelfTests(jobs));
+  }
+
+  /** Returns the totals of {@code program} over {@code parts} of the units of the batches. */
+  public static long[] computeFitTotals(
+      Party party, FitPassProgram program, int batchIndex, List<UnitPlanes> parts) {
+    long[] totals = program.computeTotals(party, assignRoles(party, batchIndex), parts);
+ return finishStage(party, totals, program.listSelfTests());
   }
 
   /**
    * Returns the totals of {@code program} over the units of {@code jobs}, and holds only one pass's
    * units at a time. Like a rerun, it opens nothing that {@link #evaluateJobs} has not opened.
    */
-  long[] recomputeFitTotals(
-      Party party, FitPassProgram program, List<ChunkJob> jobs, int batchIndex) {
+  public long[] recomputeFitTotals(
+      Party party, FitPassProgram program, int batchIndex, List<ChunkJob> jobs) {
     int dealer = assignRoles(party, batchIndex);
     long[] totals = new long[program.getResultLength()];
     Consumer<UnitPlanes> addUnits =
-        units -> {
-          long[] shares =
-              program.computeTotals(party, dealer, units.viewParts(program.getMaxPartWords()));
-          Arrays.setAll(totals, index -> totals[index] + shares[index]);
-        };
+        units ->
+            SumChecksum.addInto(
+                totals,
+                program.computeTotals(party, dealer, units.viewParts(program.getMaxPartWords())));
     var _ =
         new BatchEvaluator(party, programs, dealer, MAX_WORDS_PER_PASS, false, addUnits)
             .evaluateJobs(jobs);
-    return totals;
+    return finishStage(party, totals, Sets.union(program.listSelfTests(), listSelfTests(jobs)));
   }
 
   /**
@@ -307,8 +342,18 @@ public final class QueryCircuit {
         "partial has %s totals, expected %s",
         partial.length,
         getPartialLength());
-    PairKeys keys = exchangeNoiseKeys(party, NOISE_LABEL, operatorNoiseKey, epochContentDigest);
-    return new ReleaseProgram(plan).evaluate(party, finishTotals(party, partial), keys);
+    SharedPlane output =
+        LocalReplay.runProtocol(
+            party,
+            nested -> {
+              PairKeys keys =
+                  exchangeNoiseKeys(nested, NOISE_LABEL, operatorNoiseKey, epochContentDigest);
+              return new ReleaseProgram(plan)
+                  .evaluate(nested, tally.finishTotals(nested, partial), keys);
+            },
+            plane -> LocalReplay.digestPlanes(List.of(plane)));
+    party.getSyndrome().addPlane(output);
+    return finishStage(party, output, Set.of(SelfTest.NOISE));
   }
 
   /** Opens the words at {@code indexes} of the output of {@link #release}, for a model fit. */
@@ -331,17 +376,58 @@ public final class QueryCircuit {
   public long[] sampleFitNoise(
       Party party, FitPass pass, SecretBytes operatorNoiseKey, byte[] epochContentDigest) {
     byte[] dataDigest = Bytes.concat(pass.computeDigest().asBytes(), epochContentDigest);
-    return CubeNoise.sample(
-        party,
-        exchangeNoiseKeys(party, FIT_NOISE_LABEL, operatorNoiseKey, dataDigest),
+    List<CubeNoise.Cube> cubes =
         pass.vectors().stream()
             .map(x -> new CubeNoise.Cube(x.statistics().size(), x.noiseScale()))
-            .toList());
+            .toList();
+    long[] noise =
+        LocalReplay.computeSums(
+            party,
+            nested ->
+                CubeNoise.sample(
+                    nested,
+                    exchangeNoiseKeys(nested, FIT_NOISE_LABEL, operatorNoiseKey, dataDigest),
+                    cubes));
+    return finishStage(party, noise, Set.of(SelfTest.NOISE));
+  }
+
+  /** Opens the noisy statistics of a pass, given additive shares of its totals and its noise. */
+  public static long[] openFitPass(Party party, FitPass pass, long[] totals, long[] noise) {
+    long[] statistics = SumChecksum.mapLinearly(totals, pass::computeStatistics);
+    SumChecksum.addInto(statistics, noise);
+    var _ = SumChecksum.removeChecksum(statistics);
+    return SumChecksum.removeChecksum(party.openSums(statistics));
   }
 
   /** Returns additive shares of the totals, in (group, total) order. */
   public long[] finishTotals(Party party, long[] partial) {
-    return tally.finishTotals(party, partial);
+    long[] totals = LocalReplay.computeSums(party, nested -> tally.finishTotals(nested, partial));
+ return finishStage(party, totals, Set.of(SelfTest.NOISE));
+  }
+
+  private Set<SelfTest> listSelfTests(List<ChunkJob> jobs) {
+    Set<SelfTest> tests = EnumSet.noneOf(SelfTest.class);
+    for (ChunkJob job : jobs) {
+      tests.addAll(tally.listSelfTests(records.getUsedPlanes(job.chunk().getShape())));
+      if (!job.route().equals(Route.DENSE)) {
+        tests.add(SelfTest.COMPACTION);
+      }
+    }
+    return tests;
+  }
+
+  /** Returns {@code result} once {@code tests} and all earlier checks have passed. */
+  private static <R> R finishStage(Party party, R result, Set<SelfTest> tests) {
+    tests.forEach(test -> test.replayTranscripts(party));
+    party.verify();
+    return result;
+  }
+
+  /** Returns the verified result of {@link Derivation#derive}. */
+  public static List<SharedPlane> derivePlanes(Party party, Derivation derivation, Chunk chunk) {
+    List<SharedPlane> planes = derivation.derive(party, chunk);
+    planes.forEach(party.getSyndrome()::addPlane);
+    return finishStage(party, planes, Set.of());
   }
 
   /** Spreads the batches over both directions of each link, and returns this batch's dealer. */

@@ -19,6 +19,7 @@ import org.ruvale.circuit.QueryCircuit.BatchResult;
 import org.ruvale.circuit.compact.Capacity;
 import org.ruvale.circuit.compact.Route;
 import org.ruvale.circuit.compact.Route.ShuffleStage;
+import org.ruvale.mpc.check.SumChecksum;
 import org.ruvale.mpc.compact.GroupSchedule;
 import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.CorruptShareException;
@@ -277,7 +278,9 @@ class CompactionTest {
           BatchResult result =
               circuit.evaluateJobs(party, jobs, 1, buckets.size() > 1 ? 9_000 : 1 << 22);
           return new Outcome(
-              circuit.finishTotals(party, result.totals()), result.overflowCount(), jobs);
+              SumChecksum.removeChecksum(circuit.finishTotals(party, result.totals())),
+              result.overflowCount(),
+              jobs);
         });
     long[] totals = new long[shares.getFirst().totals().length];
     Arrays.setAll(totals, i -> shares.stream().mapToLong(share -> share.totals()[i]).sum());

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.ruvale.circuit.compact.Route;
 import org.ruvale.circuit.compact.Route.ShuffleStage;
+import org.ruvale.mpc.check.SumChecksum;
 import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.plan.Plan;
@@ -109,7 +110,8 @@ class EpisodeCircuitTest {
                       circuit,
                       chunks,
                       (chunk, capacity) -> new ChunkJob(chunk, route, capacity, 1));
-              return circuit.finishTotals(party, circuit.evaluateJobs(party, jobs, 0).totals());
+              return SumChecksum.removeChecksum(
+                  circuit.finishTotals(party, circuit.evaluateJobs(party, jobs, 0).totals()));
             });
     return IntStream.range(0, shares.getFirst().length)
         .mapToLong(index -> shares.stream().mapToLong(share -> share[index]).sum())

@@ -3,7 +3,6 @@ package org.ruvale.circuit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
-import com.google.common.primitives.Longs;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ruvale.mpc.check.SumChecksum;
 import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.query.fit.FitBackend;
 import org.ruvale.query.fit.PlanFits;
@@ -118,10 +118,11 @@ class FitAuditTest {
         .runParties(party -> {
           int index = party.getIndex();
           long[] noise =
-              new RedundantCircuit(circuits.get(index))
+              circuits
+                  .get(index)
                   .sampleFitNoise(party, pass, TestRuns.createKey((byte) index), epochDigest);
           long[] shares = index == 0 ? totals : new long[totals.length];
-          return RedundantCircuit.openFitPass(party, pass, Longs.concat(shares, shares), noise);
+          return QueryCircuit.openFitPass(party, pass, SumChecksum.appendChecksum(shares), noise);
         })
         .getFirst();
   }

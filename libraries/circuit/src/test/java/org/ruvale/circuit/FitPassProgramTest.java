@@ -1,5 +1,6 @@
 package org.ruvale.circuit;
 
+import org.ruvale.mpc.check.SumChecksum;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -37,6 +38,19 @@ import org.ruvale.query.simulation.PlaintextTally;
  * The steps of a large cohort have wider numbers and larger tables than any test cluster reaches.
  */
 class FitPassProgramTest {
+  static final String SELECTIVE_FIT =
+      """
+      index: {select: all, limit: 2, where: "age > 50 AND sex = 'male'"}
+      variables:
+        age: {aggregate: index, value: age}
+        died: {aggregate: index, value: record_type = 'death'}
+      measure:
+        type: logistic_regression
+        outcome: died
+        covariates: {age: {value: age, min: 0, max: 90}}
+      epsilon: 1
+      """;
+
   private static final int WORD_COUNT = 8;
   private static final int UNIT_COUNT = WORD_COUNT * Long.SIZE;
 
@@ -75,7 +89,7 @@ class FitPassProgramTest {
                         .computeTotals(party, 0, List.of(units)));
         long[] totals = new long[shares.getFirst().length];
         Arrays.setAll(totals, index -> shares.stream().mapToLong(share -> share[index]).sum());
-        assertThat(totals).isEqualTo(WeightedRows.of(rows).computeTotals(pass));
+        assertThat(SumChecksum.removeChecksum(totals)).isEqualTo(WeightedRows.of(rows).computeTotals(pass));
       }
     }
   }
@@ -91,19 +105,7 @@ class FitPassProgramTest {
   })
   void recomputedUnitsOfEveryRouteGiveTheTotalsOfRetainedDenseUnits(
       boolean hasSchedule, ShuffleStage stage) {
-    Plan plan =
-        SampleQuery.compilePlan(
-            """
-            index: {select: all, limit: 2, where: "age > 50 AND sex = 'male'"}
-            variables:
-              age: {aggregate: index, value: age}
-              died: {aggregate: index, value: record_type = 'death'}
-            measure:
-              type: logistic_regression
-              outcome: died
-              covariates: {age: {value: age, min: 0, max: 90}}
-            epsilon: 1
-            """);
+    Plan plan = SampleQuery.compilePlan(SELECTIVE_FIT);
     FitPass pass = recordPasses(plan, 1_000, new ArrayList<>()).getLast();
     var random = new Random(1);
     TestBucket bucket =
@@ -112,16 +114,15 @@ class FitPassProgramTest {
     List<List<long[]>> shares =
         new InMemoryNetwork()
             .runParties(party -> {
-              var circuit = new RedundantCircuit(new QueryCircuit(plan, party.getIndex()));
+              var circuit = new QueryCircuit(plan, party.getIndex());
               var program = new FitPassProgram(plan.tabulation(), pass, party.getIndex());
               List<Chunk> chunks = List.of(bucket.createChunk(plan, party.getIndex(), 1));
               var dense =
-                  circuit.evaluateJobs(
-                      party, TestRuns.planDenseJobs(party, circuit.circuit(), chunks), 0);
+                  circuit.evaluateJobs(party, TestRuns.planDenseJobs(party, circuit, chunks), 0);
               List<ChunkJob> jobs =
                   TestRuns.planJobs(
                       party,
-                      circuit.circuit(),
+                      circuit,
                       chunks,
                       (chunk, capacity) -> {
                         var schedule =
@@ -138,7 +139,7 @@ class FitPassProgramTest {
               var tallied = circuit.tallyJobs(party, jobs, 1);
               assertThat(tallied.units()).isEmpty();
               return List.of(
-                  RedundantCircuit.computeFitTotals(
+                  QueryCircuit.computeFitTotals(
                       party,
                       program,
                       0,
@@ -161,7 +162,7 @@ class FitPassProgramTest {
   }
 
   /** Fits random units that each occur {@code frequency} times, and adds them to {@code rows}. */
-  private static List<FitPass> recordPasses(Plan plan, long frequency, List<long[]> rows) {
+  static List<FitPass> recordPasses(Plan plan, long frequency, List<long[]> rows) {
     var random = new SplittableRandom(1);
     long[] totals = new long[plan.tabulation().getTotalCount()];
     var tally = new PlaintextTally(plan);

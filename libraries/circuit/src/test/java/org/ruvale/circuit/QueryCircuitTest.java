@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.circuit.record.Derivation;
+import org.ruvale.mpc.check.SumChecksum;
 import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.mpc.party.PairKeys;
 import org.ruvale.mpc.party.Party;
@@ -143,7 +144,7 @@ class QueryCircuitTest {
   /** Evaluates the buckets in three batches, one for each dealer. */
   private static long[] computeTotals(
       InMemoryNetwork network, Plan plan, List<TestBucket> buckets, boolean usesMatrices) {
-    long[] totals = new long[new QueryCircuit(plan, 0).getPartialLength()];
+    long[] totals = new long[new QueryCircuit(plan, 0).getPartialLength() - SumChecksum.WORD_COUNT];
     network
         .runParties(party -> {
           QueryCircuit circuit = new QueryCircuit(plan, party.getIndex());

@@ -1,5 +1,6 @@
 package org.ruvale.circuit;
 
+import org.ruvale.mpc.check.SumChecksum;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.query.expression.Expressions.FALSE;
 import static org.ruvale.query.expression.Expressions.TRUE;
@@ -194,7 +195,7 @@ class ReleaseTest {
                 new QueryCircuit(plan, party.getIndex())
                     .release(
                         party,
-                        List.of(first, second, third).get(party.getIndex()),
+                        SumChecksum.appendChecksum(List.of(first, second, third).get(party.getIndex())),
                         TestRuns.createKey(keyBytes[party.getIndex()]),
                         new byte[] {(byte) epoch})
                     .own());

@@ -1,5 +1,6 @@
 package org.ruvale.aggregator;
 
+import org.ruvale.mpc.selftest.SelfTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
@@ -49,6 +50,11 @@ final class WarmUp {
   private boolean started;
   private volatile boolean running;
   private volatile boolean hasBeenReady;
+
+  /** Records the self-tests in the background, so that the first query does not wait for that. */
+  WarmUp() {
+    Thread.ofPlatform().name("self-tests").daemon().start(SelfTest::recordAll);
+  }
 
   /** Starts the warm-up in the background, the first time that the sites have enough rows. */
   synchronized void startIfNeeded(NetworkState state) {

@@ -1,9 +1,10 @@
 package org.ruvale.circuit.tally;
 
+import java.util.Set;
+import org.ruvale.mpc.selftest.SelfTest;
 import java.util.BitSet;
 import java.util.List;
 import org.ruvale.circuit.QueryCircuit;
-import org.ruvale.circuit.RedundantCircuit;
 import org.ruvale.circuit.expression.ExpressionCompiler;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
@@ -11,7 +12,6 @@ import org.ruvale.mpc.circuit.Execution;
 import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.circuit.SharedCircuit;
 import org.ruvale.mpc.party.Party;
-import org.ruvale.mpc.party.ShareChecksum;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Input;
 import org.ruvale.query.plan.FitPass;
@@ -45,7 +45,7 @@ public final class FitPassProgram {
     sentBitsPerUnit =
         (double) circuit.getSentBitsPerLane() + tally.estimateSentBitsPerUnit(usedPlanes);
     memoryBitsPerUnit =
-        2L * RedundantCircuit.EVALUATION_COUNT * sourceFields.getPlaneCount()
+        2L * sourceFields.getPlaneCount()
             + circuit.getMemoryBitsPerLane()
             + tally.estimateMemoryBitsPerUnit(usedPlanes);
   }
@@ -64,12 +64,17 @@ public final class FitPassProgram {
     return tally.getResultLength();
   }
 
-  /** Returns additive shares modulo 2^64 of the pass's totals over {@code parts}. */
+  /** Returns the self-tests of the protocols of {@link #computeTotals}. */
+  public Set<SelfTest> listSelfTests() {
+    return tally.listSelfTests(usedPlanes);
+  }
+
+  /** Returns additive shares modulo 2^64 of the pass's totals, with a checksum. */
   public long[] computeTotals(Party party, int dealer, List<UnitPlanes> parts) {
     long[] totals = new long[getResultLength()];
-    ShareChecksum checksum = new ShareChecksum();
+
     for (UnitPlanes units : parts) {
-      units.planes().forEach(plane -> checksum.addWords(plane, 0, units.wordCount()));
+
       try (PlanePool pool = PlanePool.acquire()) {
         Execution execution = circuit.prepareExecution(units.planes(), units.wordCount(), pool);
         Execution.runAll(party, List.of(execution));
@@ -78,7 +83,7 @@ public final class FitPassProgram {
         execution.releaseOutputs();
       }
     }
-    checksum.verify(party);
+
     return totals;
   }
 }

@@ -1,10 +1,15 @@
 package org.ruvale.circuit.tally;
 
+import org.ruvale.mpc.sum.SortedSums;
+import java.util.Set;
+import org.ruvale.mpc.selftest.SelfTest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.ruvale.circuit.tally.SumBuilder.Contribution;
+import org.ruvale.mpc.check.LocalReplay;
+import org.ruvale.mpc.check.SumChecksum;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
 import org.ruvale.mpc.circuit.Execution;
@@ -56,12 +61,14 @@ final class TallyCircuit {
         + sumProtocol.estimateSentBitsPerLane();
   }
 
-  /** {@link ParityCounter} bounds its own memory. */
+  /** {@link ParityCounter} bounds its own memory. The replay holds all received bytes. */
   long estimateMemoryBitsPerUnit() {
-    return circuit.getMemoryBitsPerLane() + sumProtocol.estimateMemoryBitsPerLane();
+    return circuit.getMemoryBitsPerLane()
+        + sumProtocol.estimateMemoryBitsPerLane()
+        + Math.round(estimateSentBitsPerUnit());
   }
 
-  /** Adds this party's additive shares to {@code totals}. */
+  /** Adds this party's additive shares to {@code totals}, which end with a {@link SumChecksum}. */
   void addTotals(
       Party party,
       int dealer,
@@ -72,6 +79,32 @@ final class TallyCircuit {
     Execution execution = circuit.prepareExecution(units, wordCount, pool);
     Execution.runAll(party, List.of(execution));
     List<SharedPlane> planes = execution.viewOutputs();
+    int totalCount = totals.length - SumChecksum.WORD_COUNT;
+    SumChecksum.addInto(
+        totals,
+        LocalReplay.computeSums(
+            party, nested -> sumPlanes(nested, dealer, planes, wordCount, pool, totalCount)));
+    planes.forEach(plane -> party.getSyndrome().addPlane(plane, 0, wordCount));
+    execution.releaseOutputs();
+  }
+
+  /** Returns the self-tests of the protocols that {@link #addTotals} replays. */
+  Set<SelfTest> listSelfTests() {
+    if (contributions.isEmpty()) {
+      return Set.of(SelfTest.COUNTS);
+    }
+    return Set.of(SelfTest.COUNTS, sumProtocol instanceof SortedSums ? SelfTest.SORTED_SUMS : SelfTest.PRODUCT_SUMS);
+  }
+
+  private long[] sumPlanes(
+      Party party,
+      int dealer,
+      List<SharedPlane> outputs,
+      int wordCount,
+      PlanePool pool,
+      int totalCount) {
+    long[] totals = new long[totalCount];
+    List<SharedPlane> planes = outputs;
     List<ParityCounter.Input> inputs = new ArrayList<>();
     for (Counts count : counts) {
       inputs.add(
@@ -91,7 +124,7 @@ final class TallyCircuit {
     for (Contribution term : contributions) {
       totals[term.totalIndex()] += term.coefficient() * sums[term.sumIndex()];
     }
-    execution.releaseOutputs();
+    return totals;
   }
 
   private void addHistogram(

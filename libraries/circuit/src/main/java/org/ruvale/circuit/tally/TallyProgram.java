@@ -1,5 +1,7 @@
 package org.ruvale.circuit.tally;
 
+import java.util.Set;
+import org.ruvale.mpc.selftest.SelfTest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -8,6 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.ruvale.mpc.check.SumChecksum;
 import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
@@ -37,8 +40,9 @@ public final class TallyProgram {
     }
   }
 
+  /** Returns the length of the partial totals, with their {@link SumChecksum}. */
   public int getResultLength() {
-    return tabulation.getGroupCount() * tabulation.getTotalCount();
+    return tabulation.getGroupCount() * tabulation.getTotalCount() + SumChecksum.WORD_COUNT;
   }
 
   /** Returns about how many bits a party sends for each unit. */
@@ -68,6 +72,11 @@ public final class TallyProgram {
     getCircuit(usedPlanes).addTotals(party, dealer, units, wordCount, pool, totals);
   }
 
+  /** Returns the self-tests of the protocols of {@link #addTotals}. */
+  public Set<SelfTest> listSelfTests(BitSet usedPlanes) {
+    return getCircuit(usedPlanes).listSelfTests();
+  }
+
   /** Returns the number of planes of {@link #retainUnits}, or 0 if it retains nothing. */
   public int countRetainedPlanes() {
     return tabulation.listUnitFits().isEmpty() ? 0 : fields.getPlaneCount();
@@ -81,8 +90,11 @@ public final class TallyProgram {
         : Optional.of(UnitPlanes.copyPlanes(fields.getPlaneCount(), usedPlanes, units, wordCount));
   }
 
-  /** Returns additive shares modulo 2^64 of the totals, in (group, total) order. */
-  public long[] finishTotals(Party party, long[] partial) {
+  /**
+   * Returns additive shares modulo 2^64 of the totals, in (group, total) order, and no checksum.
+   */
+  public long[] finishTotals(Party party, long[] checkedPartial) {
+    long[] partial = SumChecksum.removeChecksum(checkedPartial);
     int shift = histograms.stream().mapToInt(HistogramBasis::getMinShift).max().orElse(0);
     long[] scaled =
         histograms.stream()

@@ -1,10 +1,12 @@
 package org.ruvale.mpc.circuit;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.ruvale.mpc.circuit.Program.Opcode;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
@@ -17,6 +19,9 @@ public final class Execution {
   private final PlanePool pool;
   private final long[][] registers;
   private int position;
+
+  /** Null for a plaintext circuit. */
+  private @Nullable ExecutionCheck check;
 
   Execution(Program program, List<SharedPlane> inputs, int wordCount, PlanePool pool) {
     checkArgument(
@@ -34,9 +39,16 @@ public final class Execution {
     }
   }
 
-  /** Runs the executions in lockstep, so that they share each round's messages. */
+  /**
+   * Runs the executions in lockstep, so that they share each round's messages. A fault in an input
+   * or a gate is detected by the next {@link Party#verify}.
+   */
   public static void runAll(Party party, List<Execution> executions) {
     int roundCount = executions.stream().mapToInt(run -> run.program.roundCount).max().orElse(0);
+    for (Execution run : executions) {
+      run.check =
+          new ExecutionCheck(run.program, run.wordCount, run.registers, party.getSyndrome());
+    }
     for (int round = 0; round <= roundCount; round++) {
       for (Execution execution : executions) {
         execution.runLocalInstructions(round);
@@ -47,6 +59,7 @@ public final class Execution {
         execution.receiveShares(party, round);
       }
     }
+    executions.forEach(execution -> requireNonNull(execution.check).checkOutputs());
   }
 
   /** Returns the outputs without copying. They are valid until {@link #releaseOutputs}. */
@@ -92,6 +105,9 @@ public final class Execution {
         position++) {
       long[] target = pool.allocate(countWords(position));
       runInstruction(position, target);
+      if (check != null && program.getOpcode(position) != Opcode.MULTIPLY) {
+        check.predictDigests(position);
+      }
       registers[program.getTarget(position)] = target;
       releaseOperands(position);
     }
@@ -113,15 +129,7 @@ public final class Execution {
               getOperand(index, 1),
               program.getTerms(index),
               wordCount);
-      case MULTIPLY ->
-          PlaneKernels.sumProducts(
-              target,
-              getOperand(index, 0),
-              getOperand(index, 1),
-              getOperand(index, 2),
-              getOperand(index, 3),
-              program.getTerms(index),
-              wordCount);
+      case MULTIPLY -> requireNonNull(check).multiplyShares(index, target);
       case RESHARE -> throw new IllegalStateException("RESHARE is not a local instruction");
     }
   }
@@ -130,7 +138,9 @@ public final class Execution {
     for (int index = position; program.isInRound(index, round); index++) {
       long[] share = pool.allocate(countWords(index));
       party.sendRerandomized(getOperand(index, 0), share, countWords(index));
-      registers[getShareRegister(index, party.getReshareTarget())] = share;
+      int register = getShareRegister(index, party.getReshareTarget());
+      registers[register] = share;
+      requireNonNull(check).addSentShare(index, register, party.getReshareTarget());
       releaseOperands(index);
     }
   }
@@ -139,7 +149,10 @@ public final class Execution {
     for (; program.isInRound(position, round); position++) {
       long[] share = pool.allocate(countWords(position));
       party.receiveRerandomized(share, countWords(position));
-      registers[getShareRegister(position, party.getReshareTarget().getOpposite())] = share;
+      Peer sender = party.getReshareTarget().getOpposite();
+      int register = getShareRegister(position, sender);
+      registers[register] = share;
+      requireNonNull(check).addShare(register, program.getRowCount(position), sender);
     }
   }
 
@@ -171,6 +184,9 @@ public final class Execution {
     if (registers[register] != null) {
       pool.release(registers[register]);
       registers[register] = null;
+      if (check != null) {
+        check.releaseDigests(register);
+      }
     }
   }
 }

@@ -10,7 +10,7 @@ import jdk.incubator.vector.VectorSpecies;
  * The local operations on planes. A plane is a row-major array of {@code wordCount} words a row.
  * Loops with one index vectorize by themselves; loops with offsets need the Vector API.
  */
-final class PlaneKernels {
+public final class PlaneKernels {
   private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
 
   private PlaneKernels() {}
@@ -65,45 +65,8 @@ final class PlaneKernels {
     }
   }
 
-  /** Computes this party's additive share of the products (Araki et al., CCS 2016). */
-  static void sumProducts(
-      long[] target,
-      long[] leftOwn,
-      long[] leftPrevious,
-      long[] rightOwn,
-      long[] rightPrevious,
-      RowTerms terms,
-      int wordCount) {
-    clearUnlessAssigned(target, terms, wordCount);
-    long keepMask = terms.isAssignment ? 0 : -1;
-    int[] runs = terms.runs;
-    for (int run = 0; run < runs.length; run += RowTerms.RUN_STRIDE) {
-      int to = runs[run] * wordCount;
-      int leftFrom = runs[run + 1] * wordCount;
-      int rightFrom = runs[run + 2] * wordCount;
-      int length = runs[run + 3] * wordCount;
-      int index = 0;
-      for (int bound = SPECIES.loopBound(length); index < bound; index += SPECIES.length()) {
-        LongVector right = LongVector.fromArray(SPECIES, rightOwn, rightFrom + index);
-        LongVector.fromArray(SPECIES, leftOwn, leftFrom + index)
-            .and(
-                right.lanewise(
-                    XOR, LongVector.fromArray(SPECIES, rightPrevious, rightFrom + index)))
-            .lanewise(XOR, LongVector.fromArray(SPECIES, leftPrevious, leftFrom + index).and(right))
-            .lanewise(XOR, LongVector.fromArray(SPECIES, target, to + index).and(keepMask))
-            .intoArray(target, to + index);
-      }
-      for (; index < length; index++) {
-        long right = rightOwn[rightFrom + index];
-        target[to + index] =
-            (target[to + index] & keepMask)
-                ^ (leftOwn[leftFrom + index] & (right ^ rightPrevious[rightFrom + index]))
-                ^ (leftPrevious[leftFrom + index] & right);
-      }
-    }
-  }
-
-  private static void addRun(long[] target, int to, long[] source, int from, int length) {
+  /** XORs {@code length} words of {@code source} into {@code target}. */
+  public static void addRun(long[] target, int to, long[] source, int from, int length) {
     int index = 0;
     for (int bound = SPECIES.loopBound(length); index < bound; index += SPECIES.length()) {
       LongVector.fromArray(SPECIES, target, to + index)

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,8 +60,11 @@ final class Program {
   private final int[] code;
 
   private final @Nullable RowTerms[] terms;
+  private final List<RowTerms> distinctTerms;
+  private final int codeHash;
 
   final int inputCount;
+  final int[] inputRowCounts;
   final int registerCount;
 
   /** For each register, the last instruction that reads it; -1 for inputs and outputs. */
@@ -76,7 +80,7 @@ final class Program {
 
   Program(
       List<Instruction> emitted,
-      int inputCount,
+      int[] inputRowCounts,
       int registerCount,
       int[] outputRegisters,
       int[] outputRowCounts,
@@ -88,7 +92,8 @@ final class Program {
             2 * instruction.round() + (instruction.opcode() == Opcode.RESHARE ? 1 : 0)));
     this.code = new int[INSTRUCTION_LENGTH * live.size()];
     this.terms = new RowTerms[live.size()];
-    this.inputCount = inputCount;
+    this.inputCount = inputRowCounts.length;
+    this.inputRowCounts = inputRowCounts;
     this.registerCount = registerCount;
     this.outputRegisters = outputRegisters;
     this.outputRowCounts = outputRowCounts;
@@ -112,6 +117,21 @@ final class Program {
     }
     this.roundCount = rounds;
     this.resharedRowCount = resharedRows;
+    this.distinctTerms = Arrays.stream(terms).filter(Objects::nonNull).distinct().toList();
+    this.codeHash = computeCodeHash();
+  }
+
+  /** Returns zero unless the instructions have changed, which the digests of rows would follow. */
+  long computeCodeError() {
+    long error = codeHash ^ computeCodeHash();
+    for (RowTerms rowTerms : distinctTerms) {
+      error |= rowTerms.hashCode() ^ rowTerms.computeHash();
+    }
+    return error;
+  }
+
+  private int computeCodeHash() {
+    return 31 * Arrays.hashCode(code) + Arrays.hashCode(outputRegisters);
   }
 
   /** Returns whether instruction {@code index} exists and belongs to {@code round}. */

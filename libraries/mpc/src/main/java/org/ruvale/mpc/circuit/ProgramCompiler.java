@@ -109,7 +109,7 @@ final class ProgramCompiler {
     }
     return new Program(
         instructions,
-        graph.inputCount,
+        graph.nodes.stream().limit(graph.inputCount).mapToInt(Node::rowCount).toArray(),
         registerCount,
         outputRegisters,
         outputRowCounts,

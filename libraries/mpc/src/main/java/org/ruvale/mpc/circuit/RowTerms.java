@@ -59,7 +59,12 @@ public final class RowTerms {
     this.isAssignment = termCount == rowCount && targets.cardinality() == rowCount;
     this.leftRowLimit = leftLimit;
     this.rightRowLimit = rightLimit;
-    this.hash = 31 * Arrays.hashCode(runs) + rowCount;
+    this.hash = computeHash();
+  }
+
+  /** Differs from {@link #hashCode} after a memory fault. */
+  int computeHash() {
+    return 31 * Arrays.hashCode(runs) + rowCount;
   }
 
   /** Returns the terms that pair equal rows, repeating the row of a one-row operand. */

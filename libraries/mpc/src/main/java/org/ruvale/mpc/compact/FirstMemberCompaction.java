@@ -14,10 +14,12 @@ import org.ruvale.mpc.circuit.Execution;
 import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.circuit.Rows;
 import org.ruvale.mpc.circuit.SharedCircuit;
+import org.ruvale.mpc.compact.Extraction.Selector;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.ShareChecksum;
 import org.ruvale.mpc.party.SharedPlane;
+import org.ruvale.mpc.party.Syndrome;
 
 /**
  * Compacts a sparse table in rounds. Each round splits the lanes into groups and selects one
@@ -31,19 +33,14 @@ import org.ruvale.mpc.party.SharedPlane;
  * does not hold. The result is exact in any case, since an overflow is detected.
  */
 public final class FirstMemberCompaction {
-  /** A tile of a row's two shares stays in the first-level cache for all rounds. */
-  private static final int TILE_WORDS = 1024;
-
   /** A table and its schedule. The three parties must have the same {@code groupSeed}. */
   public record Input(PlaneTable table, GroupSchedule schedule, long groupSeed) {}
-
-  private record Selector(Grouping grouping, long[] own, long[] sum) {}
 
   private final PlaneTable table;
   private final PlanePool pool;
   private final GroupSchedule schedule;
   private final int partWordCount;
-  private final int outputWordCount;
+
   private final List<Grouping> groupings = new ArrayList<>();
   private final List<Selector> selectors = new ArrayList<>();
   private final SharedPlane remaining;
@@ -57,7 +54,7 @@ public final class FirstMemberCompaction {
     for (int groupWordCount : schedule.wordCounts()) {
       groupings.add(new Grouping(partWordCount, groupWordCount, random));
     }
-    outputWordCount = schedule.countOutputWords();
+
     remaining = pool.allocatePlane(partWordCount);
   }
 
@@ -71,12 +68,13 @@ public final class FirstMemberCompaction {
    * Compacts the tables in common rounds. A lane of a result that is no member is all zeros, or
    * another lane of its table.
    *
-   * @param checksum receives the shares of the members and all fields, while they are in the
-   *     processor's cache
    * @return nothing for a table of which a member remains after the last round
    */
   public static List<Optional<AdditiveTable>> compactTables(
-      Party party, List<Input> inputs, ShareChecksum checksum, PlanePool pool) {
+      Party party, List<Input> inputs, PlanePool pool) {
+    if (inputs.isEmpty()) {
+      return List.of();
+    }
     List<FirstMemberCompaction> runs =
         inputs.stream().map(input -> new FirstMemberCompaction(input, pool)).toList();
     bundleMembers(party, runs);
@@ -85,13 +83,13 @@ public final class FirstMemberCompaction {
       selectMembers(party, selecting);
       selecting.removeIf(run -> run.selectors.size() == run.groupings.size());
     }
+    List<AdditiveTable> tables =
+        runs.stream().map(run -> run.extractTable(party.getSyndrome())).toList();
+    party.verify();
     runs.forEach(run -> run.sendRemainingDigest(party));
     party.flush();
-    List<AdditiveTable> tables = runs.stream().map(run -> run.extractTable(checksum)).toList();
     long[] overflows = runs.stream().mapToLong(run -> run.detectOverflow(party) ? 1 : 0).toArray();
-    if (!runs.isEmpty()) {
-      ShareChecksum.verifyPublicWords(party, overflows);
-    }
+    ShareChecksum.verifyPublicWords(party, overflows);
     return IntStream.range(0, runs.size())
         .mapToObj(i -> Optional.of(tables.get(i)).filter(_ -> overflows[i] == 0))
         .toList();
@@ -174,62 +172,9 @@ public final class FirstMemberCompaction {
     party.send(Peer.NEXT, MemorySegment.ofArray(digestWords(sum)));
   }
 
-  private AdditiveTable extractTable(ShareChecksum checksum) {
-    long[] stripes =
-        pool.allocate(groupings.stream().mapToInt(grouping -> grouping.stripeWordCount).sum());
-    List<Integer> rowCounts = table.listRowCounts();
-    List<long[]> outputs = new ArrayList<>();
-    for (SharedPlane plane : table.listPlanes()) {
-      int rowCount = rowCounts.get(outputs.size());
-      long[] output = pool.allocate(rowCount * outputWordCount);
-      for (int row = 0; row < rowCount; row++) {
-        Arrays.fill(output, row * outputWordCount, (row + 1) * outputWordCount, 0);
-        for (int part = 0; part < schedule.bundleSize(); part++) {
-          extractPart(plane, row, part, checksum, stripes, output);
-        }
-      }
-      outputs.add(output);
-    }
-    pool.release(stripes);
-    for (Selector selector : selectors) {
-      pool.release(selector.own());
-      pool.release(selector.sum());
-    }
-    return new AdditiveTable(outputWordCount, rowCounts, outputs);
-  }
-
-  private void extractPart(
-      SharedPlane plane, int row, int part, ShareChecksum checksum, long[] stripes, long[] output) {
-    Arrays.fill(stripes, 0);
-    int partOffset = row * table.wordCount() + part * partWordCount;
-    int wordCount = Math.min(partWordCount, table.wordCount() - part * partWordCount);
-    for (int from = 0; from < wordCount; from += TILE_WORDS) {
-      int to = Math.min(wordCount, from + TILE_WORDS);
-      checksum.addWords(plane, partOffset + from, partOffset + to);
-      int stripeOffset = 0;
-      for (Selector selector : selectors) {
-        selector
-            .grouping()
-            .addProducts(
-                plane.own(),
-                plane.previous(),
-                partOffset,
-                selector.own(),
-                selector.sum(),
-                from,
-                to,
-                stripes,
-                stripeOffset);
-        stripeOffset += selector.grouping().stripeWordCount;
-      }
-    }
-    int stripeOffset = 0;
-    int outputOffset = row * outputWordCount + part * schedule.countGroupWords();
-    for (Grouping grouping : groupings) {
-      grouping.foldStripe(stripes, stripeOffset, output, outputOffset);
-      stripeOffset += grouping.stripeWordCount;
-      outputOffset += grouping.groupWordCount;
-    }
+  private AdditiveTable extractTable(Syndrome syndrome) {
+    syndrome.addPlane(remaining, 0, partWordCount);
+    return new Extraction(table, schedule, selectors, syndrome, pool).extractTable();
   }
 
   private boolean detectOverflow(Party party) {

@@ -11,6 +11,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.mpc.check.LocalReplay;
 import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.CorruptShareException;
@@ -60,6 +61,10 @@ public final class ShuffleCompaction {
 
   private final Party party;
   private final Input input;
+
+  /** The input table, or a copy of its additive shares, which are masked in place. */
+  private final SharedTable source;
+
   private final PlanePool pool;
   private final Role role;
   private final int laneCount;
@@ -85,6 +90,7 @@ public final class ShuffleCompaction {
   private ShuffleCompaction(Party party, Input input, PlanePool pool) {
     this.party = party;
     this.input = input;
+    source = input.table() instanceof AdditiveTable table ? table.copyPlanes(pool) : input.table();
     this.pool = pool;
     role = Role.values()[Math.floorMod(party.getIndex() - input.middleParty(), Party.COUNT)];
     laneCount = Long.SIZE * (input.table().wordCount() + input.padding().countDummyWords());
@@ -109,8 +115,37 @@ public final class ShuffleCompaction {
     return (2 * shuffledBits + convertedLaneCount * (bitsPerLane + 1)) / Party.COUNT;
   }
 
-  /** Compacts the tables in common rounds. A lane of a result that is no member is all zeros. */
+  /**
+   * Compacts the tables in common rounds, after {@link Party#verify} has covered their members. A
+   * lane of a result that is no member is all zeros.
+   */
   public static List<PlaneTable> compactTables(Party party, List<Input> inputs, PlanePool pool) {
+    if (inputs.isEmpty()) {
+      return List.of();
+    }
+    for (Input input : inputs) {
+      if (input.table() instanceof PlaneTable table) {
+        party.getSyndrome().addPlane(table.members());
+      }
+    }
+    party.verify();
+    List<PlaneTable> results =
+        LocalReplay.runProtocol(
+            party,
+            nested -> runShuffles(nested, inputs, pool),
+            tables ->
+                LocalReplay.digestPlanes(
+                    tables.stream().flatMap(x -> x.listPlanes().stream()).toList()));
+    for (Input input : inputs) {
+      switch (input.table()) {
+        case PlaneTable table -> table.listPlanes().forEach(party.getSyndrome()::addPlane);
+        case AdditiveTable table -> table.releasePlanes(party, pool);
+      }
+    }
+    return results;
+  }
+
+  private static List<PlaneTable> runShuffles(Party party, List<Input> inputs, PlanePool pool) {
     List<ShuffleCompaction> runs =
         inputs.stream().map(input -> new ShuffleCompaction(party, input, pool)).toList();
     runs.forEach(ShuffleCompaction::sendThirdShare);
@@ -134,7 +169,7 @@ public final class ShuffleCompaction {
 
   /** The last and the first party add the same mask, which the middle party lacks. */
   private void sendThirdShare() {
-    if (input.table() instanceof AdditiveTable table && role != Role.MIDDLE) {
+    if (source instanceof AdditiveTable table && role != Role.MIDDLE) {
       for (int index = 0; index < table.planes().size(); index++) {
         long[] plane = table.planes().get(index);
         party.getPrg(getOtherOpener()).maskWords(plane, table.countPlaneWords(index));
@@ -146,7 +181,7 @@ public final class ShuffleCompaction {
   }
 
   private void prepareRows() {
-    SharedTable table = input.table();
+    SharedTable table = source;
     List<Integer> rowCounts = table.listRowCounts();
     switch (table) {
       case PlaneTable replicated -> {
@@ -191,7 +226,7 @@ public final class ShuffleCompaction {
   }
 
   private void releaseInput() {
-    if (input.table() instanceof AdditiveTable table) {
+    if (source instanceof AdditiveTable table) {
       table.planes().forEach(pool::release);
     }
   }

@@ -11,6 +11,9 @@ import java.util.Arrays;
  * common with its peers. The three parties must make matching calls in the same order.
  *
  * <p>Sends are buffered: call {@link #flush} before waiting for a message that depends on them.
+ *
+ * <p>The protocols add their fault checks to the party's {@link Syndrome}. Call {@link #verify}
+ * before a result is opened, cached, or passed to another party object.
  */
 public final class Party {
   public static final int COUNT = 3;
@@ -24,6 +27,7 @@ public final class Party {
   private final Prg previousPrg;
   private final byte[] plainBuffer = new byte[BUFFER_WORDS * Long.BYTES];
   private final byte[] maskedBuffer = new byte[BUFFER_WORDS * Long.BYTES];
+  private final Syndrome syndrome = new Syndrome();
   private Peer reshareTarget = Peer.NEXT;
 
   /**
@@ -45,6 +49,23 @@ public final class Party {
   /** Returns the stream in common with {@code peer}. Both must consume it in the same order. */
   public Prg getPrg(Peer peer) {
     return peer == Peer.NEXT ? nextPrg : previousPrg;
+  }
+
+  public Syndrome getSyndrome() {
+    return syndrome;
+  }
+
+  /**
+   * Verifies all checks since the last call, in two rounds if there are any. The parties learn only
+   * whether one failed, because after a fault the syndrome can depend on the records.
+   *
+   * @throws CorruptShareException on all three parties, if a check failed on any
+   */
+  public void verify() {
+    flush();
+    if (syndrome.isPending() && !ZeroTest.isXorZero(this, syndrome.takeShares(index))) {
+      throw new CorruptShareException("the syndrome of the fault checks is not zero");
+    }
   }
 
   /** Runs {@link PairKeys#exchange} on this party's link. */
@@ -87,8 +108,11 @@ public final class Party {
     }
   }
 
-  /** Reveals additively shared values modulo 2^64 to all three parties, in one round. */
+  /**
+   * Reveals additively shared values modulo 2^64 to all parties, one round after {@link #verify}.
+   */
   public long[] openSums(long[] shares) {
+    verify();
     long[] sums = new long[shares.length];
     long[] addends = new long[shares.length];
     nextPrg.fill(sums, 0, sums.length);

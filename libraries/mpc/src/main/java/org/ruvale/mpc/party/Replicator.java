@@ -47,36 +47,23 @@ public final class Replicator {
   }
 
   /**
-   * Like {@link #replicate}, and verifies in two more rounds that each plane keeps the XOR of its
-   * words. A fault in a holder's masking gives both copies of a share the same wrong value.
-   *
-   * @throws CorruptShareException if it does not
+   * Like {@link #replicate}, and checks in the party's {@link Syndrome} that each plane keeps its
+   * digest. A fault in a holder's masking gives both copies of a share the same wrong value.
    */
-  public static List<SharedPlane> replicateAndVerify(Party party, List<PairShare> planes) {
-    if (planes.isEmpty()) {
-      return List.of();
-    }
-    long[] parities = new long[planes.size()];
-    for (int index = 0; index < parities.length; index++) {
+  public static List<SharedPlane> replicateAndCheck(Party party, List<PairShare> planes) {
+    long[] digests = new long[planes.size()];
+    for (int index = 0; index < digests.length; index++) {
       PairShare plane = planes.get(index);
       if (party.getIndex() != plane.absentParty()) {
-        parities[index] = xorWords(requireNonNull(plane.share()), plane.length());
+        digests[index] = RowDigests.digestRow(requireNonNull(plane.share()), 0, plane.length());
       }
     }
     List<SharedPlane> results = replicate(party, planes);
-    for (int index = 0; index < parities.length; index++) {
-      parities[index] ^= xorWords(results.get(index).own(), planes.get(index).length());
+    for (int index = 0; index < digests.length; index++) {
+      long digest = RowDigests.digestRow(results.get(index).own(), 0, planes.get(index).length());
+      party.getSyndrome().addZeroShare(digests[index] ^ digest);
     }
-    ShareEquality.verifyZeroXor(party, parities, "the replicated planes' parities");
     return results;
-  }
-
-  private static long xorWords(long[] words, int length) {
-    long parity = 0;
-    for (int index = 0; index < length; index++) {
-      parity ^= words[index];
-    }
-    return parity;
   }
 
   private static boolean isExchanged(int planeIndex) {

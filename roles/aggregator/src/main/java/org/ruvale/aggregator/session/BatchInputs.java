@@ -92,7 +92,7 @@ record BatchInputs(
         }
       }
     }
-    List<SharedPlane> replicated = Replicator.replicateAndVerify(party, pairShares);
+    List<SharedPlane> replicated = Replicator.replicateAndCheck(party, pairShares);
     Map<SliceColumn, List<SharedPlane>> newShares = new HashMap<>();
     int firstPlane = 0;
     for (SliceColumn key : missing) {

@@ -94,7 +94,7 @@ record BatchRunner(
             var party =
                 new Party(channel.getPartyIndex(), new TracedLink(meteredLane, activity), keys);
             R result = protocol.apply(party);
-            party.flush();
+            party.verify();
             lane.finish();
             return result;
           } catch (RuntimeException | Error e) {

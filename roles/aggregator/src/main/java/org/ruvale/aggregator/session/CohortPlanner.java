@@ -9,7 +9,6 @@ import org.ruvale.aggregator.layout.Slice;
 import org.ruvale.circuit.ChunkJob;
 import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.QueryCircuit.SelectedChunk;
-import org.ruvale.circuit.RedundantCircuit;
 import org.ruvale.circuit.compact.Capacity;
 import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.Party;
@@ -31,9 +30,8 @@ record CohortPlanner(Task task, QueryCircuit circuit) {
 
   /** Samples for the whole layout, so that a chunk's padding does not depend on the shards. */
   List<Padding> samplePaddings(Party party, SecretBytes operatorNoiseKey) {
-    return new RedundantCircuit(circuit)
-        .samplePaddings(
-            party, task.layoutChunkCount(), operatorNoiseKey, task.chunkingDigest().asBytes());
+    return circuit.samplePaddings(
+        party, task.layoutChunkCount(), operatorNoiseKey, task.chunkingDigest().asBytes());
   }
 
   /**

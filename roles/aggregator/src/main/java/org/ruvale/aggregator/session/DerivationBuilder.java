@@ -7,7 +7,7 @@ import java.util.List;
 import org.ruvale.aggregator.column.SliceShareCache.Entry;
 import org.ruvale.aggregator.layout.Slice;
 import org.ruvale.circuit.Chunk;
-import org.ruvale.circuit.RedundantCircuit;
+import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.record.Derivation;
 import org.ruvale.mpc.party.Party;
 
@@ -53,7 +53,7 @@ record DerivationBuilder(
           getSlice(chunk),
           new Entry(
               generation,
-              RedundantCircuit.derivePlanes(
+              QueryCircuit.derivePlanes(
                   party, derivations.get(derivationIndex), chunk.job().chunk())));
     }
   }

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
 import org.ruvale.aggregator.link.PeerStream;
 import org.ruvale.aggregator.schedule.FairQueue;
 import org.ruvale.circuit.QueryCircuit;
-import org.ruvale.circuit.RedundantCircuit;
 import org.ruvale.circuit.tally.FitPassProgram;
 import org.ruvale.circuit.tally.UnitPlanes;
+import org.ruvale.mpc.check.SumChecksum;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.query.fit.FitBackend;
 import org.ruvale.query.fit.PlanFits;
@@ -34,7 +34,7 @@ final class FitStage {
 
   private final Task task;
   private final Plan plan;
-  private final RedundantCircuit circuit;
+  private final QueryCircuit circuit;
   private final BatchRunner runner;
   private final FairQueue.@Nullable Ticket ticket;
   private final List<PeerStream> shardStreams;
@@ -53,7 +53,7 @@ final class FitStage {
    */
   FitStage(
       Task task,
-      RedundantCircuit circuit,
+      QueryCircuit circuit,
       BatchRunner runner,
       FairQueue.@Nullable Ticket ticket,
       List<PeerStream> shardStreams,
@@ -109,8 +109,7 @@ final class FitStage {
                         return new long[0];
                       }
                       long[] shares = totals.get();
-                      return runner.compute(
-                          () -> RedundantCircuit.mapHalves(shares, computeTotals));
+                      return runner.compute(() -> SumChecksum.mapLinearly(shares, computeTotals));
                     });
               }
             });
@@ -134,7 +133,7 @@ final class FitStage {
         noise
             .map(runner.channel()::awaitResult)
             .map(shares ->
-                runner.runLane(party -> RedundantCircuit.openFitPass(party, pass, totals, shares))),
+                runner.runLane(party -> QueryCircuit.openFitPass(party, pass, totals, shares))),
         pass.countStatistics());
   }
 
@@ -147,15 +146,14 @@ final class FitStage {
     long totalBytes = parts.stream().mapToLong(getSentBytes).sum();
     long batchBytes =
         Math.clamp(totalBytes / PREFERRED_LANE_COUNT, 1, Batches.chooseBatchBytes(totalBytes));
-    PartialSums totals =
-        new PartialSums(RedundantCircuit.EVALUATION_COUNT * pass.tabulation().getTotalCount());
+    PartialSums totals = new PartialSums(program.getResultLength());
     runner
         .runBatches(
             Batches.packItems(parts, getSentBytes, batchBytes),
             getSentBytes,
             ticket,
             (party, batch, batchIndex) ->
-                RedundantCircuit.computeFitTotals(
+                QueryCircuit.computeFitTotals(
                     party,
                     program,
                     batchIndex,
@@ -168,7 +166,7 @@ final class FitStage {
             units.recomputedBatches(),
             chunk ->
                 chunk.estimate().sentBytes()
-                    + program.estimateSentBytes(circuit.circuit().countUnitWords(chunk.job())),
+                    + program.estimateSentBytes(circuit.countUnitWords(chunk.job())),
             ticket,
             (party, batch, batchIndex) ->
                 circuit.recomputeFitTotals(

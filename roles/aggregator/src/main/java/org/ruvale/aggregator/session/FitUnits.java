@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.ruvale.aggregator.link.SessionFailure;
 import org.ruvale.aggregator.schedule.PrioritySemaphore;
-import org.ruvale.circuit.RedundantCircuit;
+import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.tally.UnitPlanes;
 import org.ruvale.wire.AggregatorFailure.Kind;
 
@@ -23,7 +23,7 @@ import org.ruvale.wire.AggregatorFailure.Kind;
 record FitUnits(List<UnitPlanes> retained, List<List<PlannedChunk>> recomputedBatches) {
   /** Divides {@code batches}. All three workers call it, and the leader decides. */
   static FitUnits planUnits(
-      BatchRunner runner, RedundantCircuit circuit, List<List<PlannedChunk>> batches) {
+      BatchRunner runner, QueryCircuit circuit, List<List<PlannedChunk>> batches) {
     long[] unitBytes =
         batches.stream()
             .mapToLong(

@@ -32,8 +32,8 @@ import org.ruvale.circuit.ChunkJob;
 import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.QueryCircuit.BatchResult;
 import org.ruvale.circuit.QueryCircuit.SelectedChunk;
-import org.ruvale.circuit.RedundantCircuit;
 import org.ruvale.circuit.compact.Capacity;
+import org.ruvale.mpc.check.SumChecksum;
 import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
@@ -53,7 +53,6 @@ final class Session {
   private final SessionLinks links;
   private final Task task;
   private final QueryCircuit circuit;
-  private final RedundantCircuit redundantCircuit;
   private final TripleChannel channel;
   private final BatchRunner runner;
   private final RowExchange rowExchange;
@@ -90,7 +89,6 @@ final class Session {
     this.task = task;
     this.timer = timer;
     circuit = new QueryCircuit(task.query().plan(), assignment.partyIndex());
-    redundantCircuit = new RedundantCircuit(circuit);
     channel = new TripleChannel(assignment, links);
     runner =
         new BatchRunner(
@@ -157,7 +155,7 @@ final class Session {
             .orElse(List.of());
     List<PlannedChunk> chunks = runner.compute(() -> planner.planChunks(selected, capacities));
     List<List<PlannedChunk>> batches = packBatches(chunks);
-    FitUnits units = FitUnits.planUnits(runner, redundantCircuit, batches);
+    FitUnits units = FitUnits.planUnits(runner, circuit, batches);
     PartialSums sums = evaluateBatches(batches, agreement, units);
     ChunkCoverage coverage = new ChunkCoverage(task.layoutChunkCount());
     chunks.forEach(chunk -> coverage.addChunk(chunk.source().index()));
@@ -193,8 +191,7 @@ final class Session {
   private void checkUnitSize() {
     long unitBytes =
         task.chunks().stream()
-            .mapToLong(
-                x -> redundantCircuit.countMinUnitBytes(x.getSlotCount(), x.liveWords().length))
+            .mapToLong(x -> circuit.countMinUnitBytes(x.getSlotCount(), x.liveWords().length))
             .sum();
     FitUnits.checkSize(unitBytes, channel.getMinHeapBytes());
   }
@@ -309,8 +306,7 @@ final class Session {
             agreement.getTicket(),
             (party, batch, batchIndex) -> {
               List<SelectedChunk> shares =
-                  redundantCircuit.selectPersons(
-                      party, inputs.assembleInputs(party, batch), batchIndex);
+                  circuit.selectPersons(party, inputs.assembleInputs(party, batch), batchIndex);
               return IntStream.range(0, batch.size())
                   .mapToObj(index -> new Selected(batch.get(index), shares.get(index)))
                   .toList();
@@ -339,7 +335,7 @@ final class Session {
 
   private PartialSums evaluateBatches(
       List<List<PlannedChunk>> batches, Agreement agreement, FitUnits units) {
-    PartialSums sums = new PartialSums(redundantCircuit.getPartialLength());
+    PartialSums sums = new PartialSums(circuit.getPartialLength());
     List<BatchResult> results =
         new ArrayList<>(
             runner.runBatches(
@@ -371,8 +367,8 @@ final class Session {
     List<ChunkJob> jobs = batch.stream().map(PlannedChunk::job).toList();
     BatchResult result =
         retainsUnits
-            ? redundantCircuit.evaluateJobs(party, jobs, batchIndex)
-            : redundantCircuit.tallyJobs(party, jobs, batchIndex);
+            ? circuit.evaluateJobs(party, jobs, batchIndex)
+            : circuit.tallyJobs(party, jobs, batchIndex);
     Failpoints.corruptBit("aggregator.totals", result.totals());
     // The rerun of an attempt without shards is on another triple. A rerun omits a checkpoint's
     // chunks, so it could not compute their units again.
@@ -399,11 +395,7 @@ final class Session {
       PartialSums sums, ChunkCoverage coverage, FitUnits units, FairQueue.@Nullable Ticket ticket) {
     if (assignment.shardIndex() != 0) {
       // Shard 0 would detect a corrupt checkpoint too, but only this triple can remove it.
-      var _ =
-          runner.runLane(party -> {
-            RedundantCircuit.verifyTotals(party, sums.getSums());
-            return true;
-          });
+      var _ = runner.runLane(_ -> SumChecksum.removeChecksum(sums.getSums()));
     }
     List<PeerStream> shardStreams =
         assignment.listShardPeers().stream().map(peer -> links.openStream(peer, 0)).toList();
@@ -412,7 +404,7 @@ final class Session {
     Optional<SharedPlane> released = releaseSums(sums);
     return task.query().plan().tabulation().fits().isEmpty()
         ? released
-        : new FitStage(task, redundantCircuit, runner, ticket, shardStreams, units)
+        : new FitStage(task, circuit, runner, ticket, shardStreams, units)
             .appendFits(released, sums);
   }
 
@@ -423,8 +415,8 @@ final class Session {
     }
     byte[] contentDigest = task.epoch().getContentDigest().toByteArray();
     return Optional.of(
-        runner.runLane(party ->
-            redundantCircuit.release(party, sums.getSums(), worker.noiseKey(), contentDigest)));
+        runner.runLane(
+            party -> circuit.release(party, sums.getSums(), worker.noiseKey(), contentDigest)));
   }
 
   private void buildDerivations(List<PlannedChunk> chunks, Agreement agreement) {

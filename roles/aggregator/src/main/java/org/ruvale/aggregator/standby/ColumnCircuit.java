@@ -13,7 +13,6 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ruvale.aggregator.column.Column;
-import org.ruvale.circuit.RedundantCircuit;
 import org.ruvale.circuit.expression.CodeListCircuit;
 import org.ruvale.circuit.expression.ExpressionCompiler;
 import org.ruvale.mpc.circuit.Bit;
@@ -22,8 +21,6 @@ import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.circuit.SharedCircuit;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
-import org.ruvale.mpc.party.ShareChecksum;
-import org.ruvale.mpc.party.ShareEquality;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.expression.Input;
@@ -88,7 +85,7 @@ final class ColumnCircuit {
   }
 
   long getSentBitsPerRow() {
-    return RedundantCircuit.EVALUATION_COUNT * circuit.getSentBitsPerLane();
+    return circuit.getSentBitsPerLane();
   }
 
   /** Returns an upper bound of the replicated planes that one evaluation holds. */
@@ -96,16 +93,8 @@ final class ColumnCircuit {
     return planes.length + circuit.getSentBitsPerLane();
   }
 
-  /**
-   * Evaluates the first {@code wordCount} words of rows of a chunk twice, to detect a fault, and
-   * adds their checksum.
-   */
-  Outputs evaluateChunk(
-      Party party,
-      ChunkFile file,
-      int wordCount,
-      List<SharedPlane> cachedMatches,
-      ShareChecksum checksum)
+  /** Evaluates the first {@code wordCount} words of rows of a chunk. */
+  Outputs evaluateChunk(Party party, ChunkFile file, int wordCount, List<SharedPlane> cachedMatches)
       throws IOException {
     try (PlanePool pool = PlanePool.acquire()) {
       List<SharedPlane> stored =
@@ -121,10 +110,9 @@ final class ColumnCircuit {
           wordCount,
           stored.stream().map(SharedPlane::previous).toArray(long[][]::new));
       List<SharedPlane> inputs = Stream.concat(cachedMatches.stream(), stored.stream()).toList();
-      inputs.forEach(plane -> checksum.addWords(plane, 0, wordCount));
+
       List<SharedPlane> outputs = circuit.evaluate(party, inputs, wordCount);
-      ShareEquality.verifyEqualPlanes(
-          party, outputs, circuit.evaluate(party, inputs, wordCount), "a standby column");
+      outputs.forEach(party.getSyndrome()::addPlane);
       stored.forEach(pool::release);
       return new Outputs(
           outputs.subList(0, columnPlaneCount), outputs.subList(columnPlaneCount, outputs.size()));

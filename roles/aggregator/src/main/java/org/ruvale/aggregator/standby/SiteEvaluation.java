@@ -21,7 +21,6 @@ import org.ruvale.aggregator.standby.ColumnCircuit.Outputs;
 import org.ruvale.mpc.party.CorruptShareException;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
-import org.ruvale.mpc.party.ShareChecksum;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.sharing.ColumnSharing;
 import org.ruvale.wire.AggregatorFailure.Kind;
@@ -108,7 +107,7 @@ final class SiteEvaluation {
   }
 
   private void evaluateChunks(Party party, int firstChunk, int stride) {
-    ShareChecksum checksum = new ShareChecksum();
+
     for (int index = firstChunk; index < outputsByChunk.length; index += stride) {
       List<SharedPlane> cachedMatches = new ArrayList<>();
       for (int call : listCachedCalls(index)) {
@@ -119,17 +118,13 @@ final class SiteEvaluation {
             circuitByChunk
                 .get(index)
                 .evaluateChunk(
-                    party,
-                    agreement.chunks().get(index),
-                    getWordCount(index),
-                    cachedMatches,
-                    checksum);
+                    party, agreement.chunks().get(index), getWordCount(index), cachedMatches);
       } catch (IOException e) {
         LOGGER.warn("cannot read standby shares: {}", e.toString());
         throw new SessionFailure(Kind.TRANSIENT, "A worker cannot read its standby shares");
       }
     }
-    checksum.verify(party);
+    party.verify();
   }
 
   private List<Integer> listCachedCalls(int chunkIndex) {

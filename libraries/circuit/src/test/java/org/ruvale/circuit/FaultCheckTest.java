@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.circuit.compact.Route;
 import org.ruvale.circuit.compact.Route.ShuffleStage;
 import org.ruvale.circuit.tally.UnitPlanes;
@@ -29,14 +28,13 @@ import org.ruvale.mpc.party.Link;
 import org.ruvale.mpc.party.PairKeys;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
-import org.ruvale.mpc.party.ShareChecksum;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.query.plan.Plan;
 
 /**
  * A fault of one party gives the correct output or an exception, and no fault gives no exception.
  */
-class RedundantCircuitTest {
+class FaultCheckTest {
   private static final int FAULT_COUNT = 40;
   private static final byte[] DIGEST = {1};
 
@@ -46,7 +44,7 @@ class RedundantCircuitTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void bothEvaluationsOfEveryRouteGiveTheReferenceTotals(int seed) {
+  void everyRouteGivesTheReferenceTotalsWithoutAnAlarm(int seed) {
     Random random = new Random(seed * 15_485_863L);
     Plan plan = TestPlans.addSelection(TestPlans.generatePlan(random));
     List<TestBucket> buckets =
@@ -58,18 +56,17 @@ class RedundantCircuitTest {
     List<long[]> shares =
         new InMemoryNetwork()
             .runParties(party -> {
-              var circuit = new RedundantCircuit(new QueryCircuit(plan, party.getIndex()));
+              var circuit = new QueryCircuit(plan, party.getIndex());
               List<Chunk> chunks =
                   buckets.stream().map(x -> x.createChunk(plan, party.getIndex(), 1)).toList();
               circuit.selectPersons(party, chunks, seed);
               circuit
-                  .circuit()
                   .listDerivations()
-                  .forEach(x -> RedundantCircuit.derivePlanes(party, x, chunks.getLast()));
+                  .forEach(x -> QueryCircuit.derivePlanes(party, x, chunks.getLast()));
               List<ChunkJob> jobs =
                   TestRuns.planJobs(
                       party,
-                      circuit.circuit(),
+                      circuit,
                       chunks,
                       (chunk, capacity) ->
                           new ChunkJob(
@@ -86,36 +83,22 @@ class RedundantCircuitTest {
             });
 
     long[] expected = ReferenceEvaluator.computeTotals(plan, buckets);
-    for (int index = 0; index < 2 * expected.length; index++) {
+    for (int index = 0; index < expected.length; index++) {
       assertThat(shares.get(0)[index] + shares.get(1)[index] + shares.get(2)[index])
-          .isEqualTo(expected[index % expected.length]);
+          .isEqualTo(expected[index]);
     }
   }
 
   @Test
   void aChangedWordOfTheTotalsIsDetected() {
-    assertChangedTotalsAreDetected(1);
-  }
-
-  @ExpectedToFail(
-      value = "The evaluations are only compared with each other",
-      withExceptions = AssertionError.class)
-  @Test
-  void anEqualFaultInBothEvaluationsIsDetected() {
-    assertChangedTotalsAreDetected(2);
-  }
-
-  private static void assertChangedTotalsAreDetected(int faultyEvaluationCount) {
     Plan plan = SampleQuery.RATE.compilePlan();
 
     assertThatThrownBy(() ->
             new InMemoryNetwork()
                 .runParties(party -> {
-                  var circuit = new RedundantCircuit(new QueryCircuit(plan, party.getIndex()));
+                  var circuit = new QueryCircuit(plan, party.getIndex());
                   long[] totals = new long[circuit.getPartialLength()];
-                  for (int half = 0; half < faultyEvaluationCount; half++) {
-                    totals[half * totals.length / 2] ^= party.getIndex() == 1 ? 1L << 20 : 0;
-                  }
+                  totals[0] ^= party.getIndex() == 1 ? 1L << 20 : 0;
                   return circuit.release(
                       party, totals, TestRuns.createKey(party.getIndex()), DIGEST);
                 }))
@@ -151,21 +134,20 @@ class RedundantCircuitTest {
     List<Long> retainedBytes =
         new InMemoryNetwork()
             .runParties(party -> {
-              var circuit = new RedundantCircuit(new QueryCircuit(plan, party.getIndex()));
+              var circuit = new QueryCircuit(plan, party.getIndex());
               List<Chunk> chunks = List.of(bucket.createChunk(plan, party.getIndex(), 1));
-              var jobs = TestRuns.planDenseJobs(party, circuit.circuit(), chunks);
+              var jobs = TestRuns.planDenseJobs(party, circuit, chunks);
               return circuit.evaluateJobs(party, jobs, 0).units().stream()
                   .mapToLong(UnitPlanes::countBytes)
                   .sum();
             });
 
-    var circuit = new RedundantCircuit(new QueryCircuit(plan, 0));
+    var circuit = new QueryCircuit(plan, 0);
     assertThat(retainedBytes.getFirst())
         .isPositive()
         .isEqualTo(circuit.countMinUnitBytes(3, personCount / Long.SIZE));
   }
 
-  /** The single evaluation shows that the faults matter, and that the noise is unchanged. */
   @ParameterizedTest
   @EnumSource(names = {"RATE", "MEAN", "REGRESSION"})
   void aCorruptByteAtARandomStepNeverChangesTheOutput(SampleQuery query) {
@@ -182,28 +164,18 @@ class RedundantCircuitTest {
                     .toArray());
     List<Chunk> chunks =
         IntStream.range(0, Party.COUNT).mapToObj(x -> bucket.createChunk(plan, x, 1)).toList();
-    Function<Party, long[]> evaluateOnce =
+    Function<Party, long[]> evaluate =
         party -> {
           QueryCircuit circuit = new QueryCircuit(plan, party.getIndex());
           var jobs = TestRuns.planDenseJobs(party, circuit, List.of(chunks.get(party.getIndex())));
           long[] totals = circuit.evaluateJobs(party, jobs, 0).totals();
           return circuit.release(party, totals, TestRuns.createKey(party.getIndex()), DIGEST).own();
         };
-    Function<Party, long[]> evaluateTwice =
-        party -> {
-          var circuit = new RedundantCircuit(new QueryCircuit(plan, party.getIndex()));
-          List<ChunkJob> jobs =
-              circuit.selectPersons(party, List.of(chunks.get(party.getIndex())), 0).stream()
-                  .map(selected -> ChunkJob.createDense(selected.chunk()))
-                  .toList();
-          long[] totals = circuit.evaluateJobs(party, jobs, 0).totals();
-          return circuit.release(party, totals, TestRuns.createKey(party.getIndex()), DIGEST).own();
-        };
-    long[] expected = computeOutput(new InMemoryNetwork(), evaluateOnce, 0, -1);
+    long[] expected = computeOutput(new InMemoryNetwork(), evaluate, 0, -1);
 
-    assertThat(computeOutput(new InMemoryNetwork(), evaluateTwice, 0, -1)).isEqualTo(expected);
-    assertThat(listUndetectedOutputs(evaluateOnce)).anyMatch(x -> !Arrays.equals(x, expected));
-    assertThat(listUndetectedOutputs(evaluateTwice)).allMatch(x -> Arrays.equals(x, expected));
+    assertThat(listUndetectedOutputs(evaluate))
+        .hasSizeLessThan(FAULT_COUNT / 2)
+        .allMatch(x -> Arrays.equals(x, expected));
   }
 
   /** Otherwise one party would go on with all persons, and the others with the compact table. */
@@ -214,7 +186,7 @@ class RedundantCircuitTest {
           var table = new PlaneTable(64, SharedPlane.allocate(64), List.of());
           var input = new FirstMemberCompaction.Input(table, new GroupSchedule(1, List.of(2)), 1);
           try (PlanePool pool = PlanePool.acquire()) {
-            FirstMemberCompaction.compactTables(party, List.of(input), new ShareChecksum(), pool);
+            FirstMemberCompaction.compactTables(party, List.of(input), pool);
           }
           return new long[0];
         };

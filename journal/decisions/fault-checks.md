@@ -1,0 +1,47 @@
+# Fault checks without a second evaluation
+
+## The problem
+
+[The second evaluation](../bugs/aggregators/fault-inside-a-circuit.md) doubled every byte and round. `CircuitBenchmark`, on 100 standard
+queries and 18M persons, gave 182 MB from each party and 431 rounds, against 91 MB and 216 for one unchecked evaluation. It also missed a
+fault that changed both evaluations equally.
+
+## Options
+
+| option | verdict |
+|---|---|
+| a syndrome of recomputed products alone | A corrupt operand enters the product and its recomputation equally. A prototype missed 3,460 of 7,115 faults that changed an output |
+| row digests, operand checks and a comparison between holders | Chosen for circuits. The prototype missed none of those 7,115 |
+| local replay | Chosen for steps with one holder. It needs no design for each protocol, but it repeats a persistent fault exactly, and the one fault seen in production was a miscompilation |
+| known-answer tests | Alone they miss every transient fault. Chosen beside the replay, for the faults that it repeats |
+| a second evaluation of a sample of the lanes | A tally's fixed costs, which grow with its cells, would double, and so would its rounds |
+| a parity row | Chosen for the extraction, which is linear in its rows and too costly to replay |
+
+The known answers are transcripts that a worker records at its start, in the interpreter. Constants in the source would also cover a fault that is
+present from the start, but every change of a protocol would change them.
+
+All checks end in one syndrome and one zero test of two rounds. Comparing digests directly between two holders takes one round, but after a fault
+the difference can be a function of the share that the receiver lacks. Sending keyed tags to the third party takes one round too, but then the two
+holders do not learn the result, and would go on to open a value.
+
+The digests follow the compiled program, so a changed instruction would pass them. The second evaluation had caught that by its fresh masks. A hash of the
+program is therefore checked after each run.
+
+## Injected faults
+
+`FaultInjectionTest` loads a second copy of the classes, in which every method of `mpc` passes its array arguments to an injector on return. A trial
+picks one argument of one method, at one party, and runs one of seven queries, one of them a Newton step, on one of six routes. A transient fault never
+hits a replay, which would flatter the checks. The same test ran against release 0.3.0. Each cell has 1,260 trials.
+
+| fault | two evaluations: wrong, detected | checks: wrong, detected |
+|---|---|---|
+| one bit in one call | 0, 320 | 0, 576 |
+| a random word in one call, and in 1% of the others | 2, 688 | 0, 840 |
+| the first word of every call, by an error that depends on its value | 7, 764 | 2, 859 |
+| the same bit of every call | 14, 658 | 8, 855 |
+
+The other trials gave the right output, except for 6 with two evaluations in which the parties stalled. The permutation was not part of the trials.
+Standby columns use only the circuits' checks.
+
+The first self-tests were too weak. Their ring had 12 bits, so a fault in a higher bit of an element had no effect, and their chains of adders had an even
+number of rows, so an equal error in each cancelled.
