@@ -1,13 +1,10 @@
 package org.ruvale.circuit;
 
-import org.ruvale.circuit.compact.Route;
-import com.google.common.collect.Sets;
-import java.util.EnumSet;
-import java.util.Set;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import com.google.crypto.tink.InsecureSecretKeyAccess;
@@ -16,7 +13,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -24,6 +23,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.ruvale.circuit.compact.Capacity;
+import org.ruvale.circuit.compact.Route;
 import org.ruvale.circuit.compact.RoutePlanner;
 import org.ruvale.circuit.record.Derivation;
 import org.ruvale.circuit.record.RecordProgram;
@@ -290,7 +290,10 @@ public final class QueryCircuit {
         new BatchEvaluator(
                 party, programs, assignRoles(party, batchIndex), maxWords, true, units::add)
             .evaluateJobs(jobs);
-    return finishStage(party, new BatchResult(result.totals(), result.overflowCount(), units), listSelfTests(jobs));
+    return finishStage(
+        party,
+        new BatchResult(result.totals(), result.overflowCount(), units),
+        listSelfTests(jobs));
   }
 
   /**
@@ -299,14 +302,14 @@ public final class QueryCircuit {
   public BatchResult tallyJobs(Party party, List<ChunkJob> jobs, int batchIndex) {
     int dealer = assignRoles(party, batchIndex);
     var evaluator = new BatchEvaluator(party, programs, dealer, MAX_WORDS_PER_PASS, true, _ -> {});
- return finishStage(party, evaluator.evaluateJobs(jobs), listSelfTests(jobs));
+    return finishStage(party, evaluator.evaluateJobs(jobs), listSelfTests(jobs));
   }
 
   /** Returns the totals of {@code program} over {@code parts} of the units of the batches. */
   public static long[] computeFitTotals(
       Party party, FitPassProgram program, int batchIndex, List<UnitPlanes> parts) {
     long[] totals = program.computeTotals(party, assignRoles(party, batchIndex), parts);
- return finishStage(party, totals, program.listSelfTests());
+    return finishStage(party, totals, program.listSelfTests());
   }
 
   /**
@@ -402,7 +405,7 @@ public final class QueryCircuit {
   /** Returns additive shares of the totals, in (group, total) order. */
   public long[] finishTotals(Party party, long[] partial) {
     long[] totals = LocalReplay.computeSums(party, nested -> tally.finishTotals(nested, partial));
- return finishStage(party, totals, Set.of(SelfTest.NOISE));
+    return finishStage(party, totals, Set.of(SelfTest.NOISE));
   }
 
   private Set<SelfTest> listSelfTests(List<ChunkJob> jobs) {

@@ -1,6 +1,5 @@
 package org.ruvale.circuit;
 
-import org.ruvale.mpc.check.SumChecksum;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -20,6 +19,7 @@ import org.ruvale.circuit.compact.Route.ShuffleStage;
 import org.ruvale.circuit.tally.FitPassProgram;
 import org.ruvale.circuit.tally.UnitFields;
 import org.ruvale.circuit.tally.UnitPlanes;
+import org.ruvale.mpc.check.SumChecksum;
 import org.ruvale.mpc.compact.GroupSchedule;
 import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.mpc.party.SharedPlane;
@@ -89,7 +89,8 @@ class FitPassProgramTest {
                         .computeTotals(party, 0, List.of(units)));
         long[] totals = new long[shares.getFirst().length];
         Arrays.setAll(totals, index -> shares.stream().mapToLong(share -> share[index]).sum());
-        assertThat(SumChecksum.removeChecksum(totals)).isEqualTo(WeightedRows.of(rows).computeTotals(pass));
+        assertThat(SumChecksum.removeChecksum(totals))
+            .isEqualTo(WeightedRows.of(rows).computeTotals(pass));
       }
     }
   }

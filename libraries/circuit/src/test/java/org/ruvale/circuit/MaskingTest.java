@@ -63,7 +63,8 @@ class MaskingTest {
         party -> {
           try (PlanePool pool = PlanePool.acquire()) {
             AdditiveTable zeros =
-                new AdditiveTable(wordCount, List.of(1), List.of(new long[wordCount]), new long[wordCount]);
+                new AdditiveTable(
+                    wordCount, List.of(1), List.of(new long[wordCount]), new long[wordCount]);
             ShuffleCompaction.compactTables(
                 party,
                 List.of(new ShuffleCompaction.Input(zeros, new Padding(6, 0, 0, 0), 0, 0)),

@@ -1,6 +1,5 @@
 package org.ruvale.circuit;
 
-import org.ruvale.mpc.check.SumChecksum;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.ruvale.query.expression.Expressions.FALSE;
 import static org.ruvale.query.expression.Expressions.TRUE;
@@ -16,6 +15,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ruvale.mpc.check.SumChecksum;
 import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Release;
@@ -195,7 +195,8 @@ class ReleaseTest {
                 new QueryCircuit(plan, party.getIndex())
                     .release(
                         party,
-                        SumChecksum.appendChecksum(List.of(first, second, third).get(party.getIndex())),
+                        SumChecksum.appendChecksum(
+                            List.of(first, second, third).get(party.getIndex())),
                         TestRuns.createKey(keyBytes[party.getIndex()]),
                         new byte[] {(byte) epoch})
                     .own());

@@ -1,6 +1,5 @@
 package org.ruvale.aggregator;
 
-import org.ruvale.mpc.selftest.SelfTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
@@ -27,6 +26,7 @@ import org.ruvale.controlclient.NetworkState;
 import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
+import org.ruvale.mpc.selftest.SelfTest;
 import org.ruvale.node.JitCompiler;
 import org.ruvale.query.QueryCompiler;
 import org.ruvale.query.QuerySettings;

@@ -1,9 +1,8 @@
 package org.ruvale.circuit.tally;
 
-import java.util.Set;
-import org.ruvale.mpc.selftest.SelfTest;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import org.ruvale.circuit.QueryCircuit;
 import org.ruvale.circuit.expression.ExpressionCompiler;
 import org.ruvale.mpc.circuit.Bit;
@@ -12,6 +11,7 @@ import org.ruvale.mpc.circuit.Execution;
 import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.circuit.SharedCircuit;
 import org.ruvale.mpc.party.Party;
+import org.ruvale.mpc.selftest.SelfTest;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Input;
 import org.ruvale.query.plan.FitPass;

@@ -1,11 +1,9 @@
 package org.ruvale.circuit.tally;
 
-import org.ruvale.mpc.sum.SortedSums;
-import java.util.Set;
-import org.ruvale.mpc.selftest.SelfTest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.ruvale.circuit.tally.SumBuilder.Contribution;
 import org.ruvale.mpc.check.LocalReplay;
@@ -17,9 +15,11 @@ import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.circuit.SharedCircuit;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
+import org.ruvale.mpc.selftest.SelfTest;
 import org.ruvale.mpc.sum.LaneSums;
 import org.ruvale.mpc.sum.ParityCounter;
 import org.ruvale.mpc.sum.ParitySet;
+import org.ruvale.mpc.sum.SortedSums;
 import org.ruvale.query.plan.Tabulation;
 
 /**
@@ -93,7 +93,9 @@ final class TallyCircuit {
     if (contributions.isEmpty()) {
       return Set.of(SelfTest.COUNTS);
     }
-    return Set.of(SelfTest.COUNTS, sumProtocol instanceof SortedSums ? SelfTest.SORTED_SUMS : SelfTest.PRODUCT_SUMS);
+    return Set.of(
+        SelfTest.COUNTS,
+        sumProtocol instanceof SortedSums ? SelfTest.SORTED_SUMS : SelfTest.PRODUCT_SUMS);
   }
 
   private long[] sumPlanes(

@@ -1,12 +1,11 @@
 package org.ruvale.circuit.tally;
 
-import java.util.Set;
-import org.ruvale.mpc.selftest.SelfTest;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -14,6 +13,7 @@ import org.ruvale.mpc.check.SumChecksum;
 import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
+import org.ruvale.mpc.selftest.SelfTest;
 import org.ruvale.mpc.sum.RingConversion;
 import org.ruvale.query.plan.CostModel;
 import org.ruvale.query.plan.Tabulation;

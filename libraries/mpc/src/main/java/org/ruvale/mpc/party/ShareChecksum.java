@@ -25,7 +25,7 @@ public final class ShareChecksum {
     party.flush();
     party.receive(Peer.PREVIOUS, message, 1);
     if (message[0] != digest) {
-throw new CorruptShareException("two operators hold different copies of an opened value");
+      throw new CorruptShareException("two operators hold different copies of an opened value");
     }
   }
 

@@ -73,7 +73,9 @@ public enum SelfTest {
       long[] single =
           counter
               .countLanes(
-                  List.of(new ParityCounter.Input(ParitySet.SINGLE, planes.subList(0, 1), WORD_COUNT)))[0];
+                  List.of(
+                      new ParityCounter.Input(ParitySet.SINGLE, planes.subList(0, 1), WORD_COUNT)))[
+              0];
       return LocalReplay.digestWords(many) ^ single[0];
     }
   },
@@ -81,10 +83,15 @@ public enum SelfTest {
   PRODUCT_SUMS {
     @Override
     long runProtocol(Party party, PlanePool pool) {
-      var pairs = List.of(new ProductSums.Pair(0, 1), new ProductSums.Pair(2, 1), new ProductSums.Pair(2, 2), new ProductSums.Pair(0, 2));
+      var pairs =
+          List.of(
+              new ProductSums.Pair(0, 1),
+              new ProductSums.Pair(2, 1),
+              new ProductSums.Pair(2, 2),
+              new ProductSums.Pair(0, 2));
       // In the widest ring, nearly every bit of an element matters.
- var sums = new ProductSums(List.of(0, 1, ProductSums.MAX_COLUMN_WIDTH), pairs);
- return sumLanes(party, sums, 1 + ProductSums.MAX_COLUMN_WIDTH, 9, pool);
+      var sums = new ProductSums(List.of(0, 1, ProductSums.MAX_COLUMN_WIDTH), pairs);
+      return sumLanes(party, sums, 1 + ProductSums.MAX_COLUMN_WIDTH, 9, pool);
     }
   },
 

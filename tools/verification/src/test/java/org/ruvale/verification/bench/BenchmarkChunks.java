@@ -25,7 +25,9 @@ import org.ruvale.query.plan.Plan;
 final class BenchmarkChunks {
   private static final int PERSON_COUNT = Integer.getInteger("persons", 18_000_000);
   private static final int MAX_CHUNK_PERSONS = 1 << 20;
-  private static final double[] MIDDLE_WEIGHTS = {1, .548, .3003, .1646, .0902, .0494, .0271, .0148};
+  private static final double[] MIDDLE_WEIGHTS = {
+    1, .548, .3003, .1646, .0902, .0494, .0271, .0148
+  };
 
   /** The sample has too few persons with more slots. */
   private static final int MAX_SAMPLED_SLOT_COUNT = 64;
@@ -35,13 +37,16 @@ final class BenchmarkChunks {
   /** By chunk index, plane index and length. Later queries reuse them. */
   private final Map<List<Integer>, SharedPlane> planes = new HashMap<>();
 
-  List<Chunk> createChunks(Plan plan, NavigableMap<Integer, Double> sharesBySlotCount, boolean hasMatrices) {
+  List<Chunk> createChunks(
+      Plan plan, NavigableMap<Integer, Double> sharesBySlotCount, boolean hasMatrices) {
     List<Chunk> chunks = new ArrayList<>();
     countPersonsBySlotCount()
         .forEach((slotCount, personCount) -> {
-          int chunkCount = (int) Math.ceil(personCount * Math.max(2, slotCount) / 2 / MAX_CHUNK_PERSONS);
+          int chunkCount =
+              (int) Math.ceil(personCount * Math.max(2, slotCount) / 2 / MAX_CHUNK_PERSONS);
           int wordCount = (int) Math.ceil(personCount / chunkCount / Long.SIZE);
-          double share = sharesBySlotCount.floorEntry(Math.min(slotCount, MAX_SAMPLED_SLOT_COUNT)).getValue();
+          double share =
+              sharesBySlotCount.floorEntry(Math.min(slotCount, MAX_SAMPLED_SLOT_COUNT)).getValue();
           for (int index = 0; index < chunkCount; index++) {
             chunks.add(createChunk(plan, chunks.size(), slotCount, wordCount, share, hasMatrices));
           }
@@ -49,19 +54,24 @@ final class BenchmarkChunks {
     return chunks;
   }
 
-  private Chunk createChunk(Plan plan, int chunkIndex, int slotCount, int wordCount, double share, boolean hasMatrices) {
+  private Chunk createChunk(
+      Plan plan, int chunkIndex, int slotCount, int wordCount, double share, boolean hasMatrices) {
     QueryCircuit circuit = new QueryCircuit(plan, 0);
     int length = slotCount * wordCount;
     Map<String, List<SharedPlane>> derived = new HashMap<>();
     for (Derivation derivation : circuit.listDerivations()) {
       if (hasMatrices && Derivation.supportsSlotCount(slotCount)) {
-        derived.put(derivation.getKey(), List.of(getPlane(chunkIndex, ~derived.size(), slotCount * length)));
+        derived.put(
+            derivation.getKey(),
+            List.of(getPlane(chunkIndex, ~derived.size(), slotCount * length)));
       }
     }
     Chunk.Shape shape = new Chunk.Shape(slotCount, slotCount > 8, derived.keySet());
     List<Input> selectionInputs =
         Expression.listInputs(plan.selection() == null ? List.of() : plan.selection().conditions())
-            .stream().map(Expression::getInput).toList();
+            .stream()
+            .map(Expression::getInput)
+            .toList();
     SharedPlane members = createMembers(length, wordCount, share);
     Map<Integer, List<SharedPlane>> columns = new HashMap<>();
     for (int column : circuit.listRequiredColumns(shape)) {
@@ -70,13 +80,20 @@ final class BenchmarkChunks {
       columns.put(
           column,
           IntStream.range(0, plan.columns().get(column).getWidth())
-              .mapToObj(bit -> isSelecting ? members : getPlane(chunkIndex, firstPlane + bit, length))
+              .mapToObj(
+                  bit -> isSelecting ? members : getPlane(chunkIndex, firstPlane + bit, length))
               .toList());
     }
     long[] ones = new long[length];
     Arrays.fill(ones, -1);
-    return new Chunk(slotCount, wordCount, SharedPlane.wrapPublic(ones), shape.hasEmptySlots(),
-        SharedPlane.wrapPublic(Arrays.copyOf(ones, wordCount)), columns, derived);
+    return new Chunk(
+        slotCount,
+        wordCount,
+        SharedPlane.wrapPublic(ones),
+        shape.hasEmptySlots(),
+        SharedPlane.wrapPublic(Arrays.copyOf(ones, wordCount)),
+        columns,
+        derived);
   }
 
   /** Sets the first slot of about {@code share} of the persons. */

@@ -1,8 +1,5 @@
 package org.ruvale.verification.bench;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.IOException;
 import static java.util.Comparator.comparingDouble;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
@@ -10,8 +7,11 @@ import static org.ruvale.verification.bench.StageMeter.STAGE_COUNT;
 
 import com.google.crypto.tink.InsecureSecretKeyAccess;
 import com.google.crypto.tink.util.SecretBytes;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -40,12 +40,13 @@ import org.ruvale.verification.bench.StageMeter.Stage;
 
 /**
  * Runs queries of a load through three parties in one process, and prints each stage's megabytes
- * from one party and its rounds. Batches would run concurrently, so the deepest of each step counts.
- * Sites, permutation, replication, TLS, compilation and Newton steps are not included. Only the
- * dense classes, whose windows recur, have cached matrices.
+ * from one party and its rounds. Batches would run concurrently, so the deepest of each step
+ * counts. Sites, permutation, replication, TLS, compilation and Newton steps are not included. Only
+ * the dense classes, whose windows recur, have cached matrices.
  *
- * <p>An argument names a query file that replaces the load. Properties: {@code mix}, {@code queries}, {@code warmUpQueries}, {@code persons}, {@code seed},
- * and {@code noStages} (true: no stack walks, which take about 3% of the processor time).
+ * <p>An argument names a query file that replaces the load. Properties: {@code mix}, {@code
+ * queries}, {@code warmUpQueries}, {@code persons}, {@code seed}, and {@code noStages} (true: no
+ * stack walks, which take about 3% of the processor time).
  */
 public final class CircuitBenchmark {
   private static final int QUERY_COUNT = Integer.getInteger("queries", 100);
@@ -65,9 +66,15 @@ public final class CircuitBenchmark {
   public static void main(String[] arguments) throws IOException {
     var compiler =
         new QueryCompiler(
-            new QuerySettings(DataDictionary.DEFAULT, Population.DEFAULT_SITES, BigDecimal.TWO, new BigDecimal("1e-9"), 10));
+            new QuerySettings(
+                DataDictionary.DEFAULT,
+                Population.DEFAULT_SITES,
+                BigDecimal.TWO,
+                new BigDecimal("1e-9"),
+                10));
     var random = new SplittableRandom(SEED);
-    List<QueryKind> kinds = new ArrayList<>(Mixes.listQueryClasses(System.getProperty("mix", "standard")));
+    List<QueryKind> kinds =
+        new ArrayList<>(Mixes.listQueryClasses(System.getProperty("mix", "standard")));
     Collections.shuffle(kinds, random);
     var denseQueries = new QueryFactory(SEED);
     var cohortQueries = new CohortQueryFactory(SEED, Population.DEFAULT_SITES.size());
@@ -79,10 +86,18 @@ public final class CircuitBenchmark {
       String text =
           switch (kind) {
             case QueryClass dense -> denseQueries.createQuery(dense, BigDecimal.ONE);
-            case CohortQueryClass cohort -> cohortQueries.createQuery(cohort, BigDecimal.valueOf(random.nextInt(1, 11), 1));
+            case CohortQueryClass cohort ->
+                cohortQueries.createQuery(cohort, BigDecimal.valueOf(random.nextInt(1, 11), 1));
           };
-      Plan plan = compiler.compile(arguments.length > 0 ? Files.readString(Path.of(arguments[0])) : text).plan();
-      List<Chunk> chunks = chunkFactory.createChunks(plan, sample.estimateSelectedShares(plan), arguments.length == 0 && kind instanceof QueryClass);
+      Plan plan =
+          compiler
+              .compile(arguments.length > 0 ? Files.readString(Path.of(arguments[0])) : text)
+              .plan();
+      List<Chunk> chunks =
+          chunkFactory.createChunks(
+              plan,
+              sample.estimateSelectedShares(plan),
+              arguments.length == 0 && kind instanceof QueryClass);
       runs.add(measureQuery(arguments.length > 0 ? arguments[0] : kind.getLabel(), plan, chunks));
     }
     printTable(runs.subList(WARM_UP_COUNT, runs.size()));
@@ -90,9 +105,12 @@ public final class CircuitBenchmark {
 
   private static void printTable(List<Run> runs) {
     System.out.print("| queries | count |");
-    Arrays.stream(Stage.values()).forEach(stage -> System.out.print(" " + stage.name().toLowerCase(Locale.ROOT) + " |"));
+    Arrays.stream(Stage.values())
+        .forEach(stage -> System.out.print(" " + stage.name().toLowerCase(Locale.ROOT) + " |"));
     System.out.println(" total | core-s |\n|" + "---|".repeat(STAGE_COUNT + 4));
-    runs.stream().collect(groupingBy(Run::label, TreeMap::new, toList())).forEach(CircuitBenchmark::printMeans);
+    runs.stream()
+        .collect(groupingBy(Run::label, TreeMap::new, toList()))
+        .forEach(CircuitBenchmark::printMeans);
     printMeans("all", runs);
     List<Run> sorted = runs.stream().sorted(comparingDouble(Run::sumMegabytes)).toList();
     printMeans("lighter half", sorted.subList(0, Math.ceilDiv(runs.size(), 2)));
@@ -103,7 +121,10 @@ public final class CircuitBenchmark {
     System.out.printf("| %s | %d |", label, runs.size());
     IntStream.range(0, STAGE_COUNT)
         .forEach(stage ->
-            System.out.printf(" %.2f/%.0f |", computeMean(runs, run -> run.megabytes()[stage]), computeMean(runs, run -> run.rounds()[stage])));
+            System.out.printf(
+                " %.2f/%.0f |",
+                computeMean(runs, run -> run.megabytes()[stage]),
+                computeMean(runs, run -> run.rounds()[stage])));
     System.out.printf(
         " %.2f/%.0f | %.3f |%n",
         computeMean(runs, Run::sumMegabytes),
@@ -120,7 +141,11 @@ public final class CircuitBenchmark {
     List<Run> runs = network.runParties(x -> runParty(network, x.getIndex(), plan, chunks));
     double[] megabytes = new double[STAGE_COUNT];
     Arrays.setAll(megabytes, stage -> computeMean(runs, run -> run.megabytes()[stage]));
-    return new Run(label, megabytes, runs.getFirst().rounds(), Party.COUNT * computeMean(runs, Run::coreSeconds));
+    return new Run(
+        label,
+        megabytes,
+        runs.getFirst().rounds(),
+        Party.COUNT * computeMean(runs, Run::coreSeconds));
   }
 
   private static Run runParty(InMemoryNetwork network, int index, Plan plan, List<Chunk> chunks) {
@@ -137,12 +162,17 @@ public final class CircuitBenchmark {
     int batchIndex = 0;
     for (List<Chunk> batch : packBatches(chunks, countSlots, chunks)) {
       int roleIndex = batchIndex++;
-      selected.addAll(meter.runBatch(roundsByStep[0], () -> circuit.selectPersons(party, batch, roleIndex)));
+      selected.addAll(
+          meter.runBatch(roundsByStep[0], () -> circuit.selectPersons(party, batch, roleIndex)));
     }
     List<Capacity> capacities = new ArrayList<>();
     if (plan.selection() != null) {
-      List<Padding> paddings = meter.runBatch(roundsByStep[0], () -> circuit.samplePaddings(party, chunks.size(), key, DIGEST));
-      capacities.addAll(meter.runBatch(roundsByStep[1], () -> QueryCircuit.openCapacities(party, selected, paddings)));
+      List<Padding> paddings =
+          meter.runBatch(
+              roundsByStep[0], () -> circuit.samplePaddings(party, chunks.size(), key, DIGEST));
+      capacities.addAll(
+          meter.runBatch(
+              roundsByStep[1], () -> QueryCircuit.openCapacities(party, selected, paddings)));
     }
 
     List<ChunkJob> jobs = new ArrayList<>();
@@ -153,7 +183,8 @@ public final class CircuitBenchmark {
               : ChunkJob.createDense(chunk.chunk()));
     }
     ToLongFunction<ChunkJob> getCost = job -> (long) circuit.estimateJob(job).cost() / Byte.SIZE;
-    for (List<ChunkJob> group : jobs.stream().collect(groupingBy(circuit::getRoundKey, TreeMap::new, toList())).values()) {
+    for (List<ChunkJob> group :
+        jobs.stream().collect(groupingBy(circuit::getRoundKey, TreeMap::new, toList())).values()) {
       for (List<ChunkJob> batch : packBatches(group, getCost, jobs)) {
         int roleIndex = batchIndex++;
         meter.runBatch(roundsByStep[2], () -> circuit.evaluateJobs(party, batch, roleIndex));
@@ -165,13 +196,17 @@ public final class CircuitBenchmark {
     return new Run(
         "",
         Arrays.stream(meter.sentBytes).mapToDouble(bytes -> bytes / 1e6).toArray(),
-        IntStream.range(0, STAGE_COUNT).mapToDouble(stage -> Arrays.stream(roundsByStep).mapToInt(x -> x[stage]).sum()).toArray(),
+        IntStream.range(0, STAGE_COUNT)
+            .mapToDouble(stage -> Arrays.stream(roundsByStep).mapToInt(x -> x[stage]).sum())
+            .toArray(),
         (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos) / 1e9);
   }
 
   /** Like a worker, aims at ten batches of 2 to 32 MiB for {@code allItems}. Keeps the order. */
-  private static <T> List<List<T>> packBatches(List<T> items, ToLongFunction<T> getBytes, List<T> allItems) {
-    long batchBytes = Math.clamp(allItems.stream().mapToLong(getBytes).sum() / 10, 2 << 20, 32 << 20);
+  private static <T> List<List<T>> packBatches(
+      List<T> items, ToLongFunction<T> getBytes, List<T> allItems) {
+    long batchBytes =
+        Math.clamp(allItems.stream().mapToLong(getBytes).sum() / 10, 2 << 20, 32 << 20);
     List<List<T>> batches = new ArrayList<>();
     long byteCount = batchBytes;
     for (T item : items) {

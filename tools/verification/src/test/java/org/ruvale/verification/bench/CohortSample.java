@@ -12,12 +12,12 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.ruvale.layout.Bucket;
-import org.ruvale.query.schema.CodeRange;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.ExpressionInterpreter;
 import org.ruvale.query.expression.Input;
 import org.ruvale.query.plan.Plan;
+import org.ruvale.query.schema.CodeRange;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.query.simulation.PlaintextRecord;
 import org.ruvale.synthetic.Encounter;
@@ -30,12 +30,15 @@ final class CohortSample {
   private final Collection<List<PlaintextRecord>> persons =
       new Population(PERSON_COUNT, 31, Population.DEFAULT_SITES)
           .streamRecords()
-          .collect(groupingBy(x -> x.truth().personId(), mapping(x -> encodeRecord(x.encounter()), toList())))
+          .collect(
+              groupingBy(
+                  x -> x.truth().personId(), mapping(x -> encodeRecord(x.encounter()), toList())))
           .values();
 
   /** Returns, by slot count, the share of the persons that the plan's selection keeps. */
   NavigableMap<Integer, Double> estimateSelectedShares(Plan plan) {
-    List<Expression> conditions = plan.selection() == null ? List.of() : plan.selection().conditions();
+    List<Expression> conditions =
+        plan.selection() == null ? List.of() : plan.selection().conditions();
     return persons.parallelStream()
         .collect(
             groupingBy(
@@ -44,14 +47,16 @@ final class CohortSample {
                 averagingInt(records -> isSelected(plan, conditions, records) ? 1 : 0)));
   }
 
-  private static boolean isSelected(Plan plan, List<Expression> conditions, List<PlaintextRecord> records) {
+  private static boolean isSelected(
+      Plan plan, List<Expression> conditions, List<PlaintextRecord> records) {
     List<ExpressionInterpreter> interpreters =
         records.stream()
             .map(record -> record.evaluateColumns(plan))
             .map(row -> new ExpressionInterpreter(x -> row[((Input.SharedColumn) x).index()]))
             .toList();
     return conditions.stream()
-        .allMatch(condition -> interpreters.stream().anyMatch(x -> x.evaluateExpression(condition) != 0));
+        .allMatch(
+            condition -> interpreters.stream().anyMatch(x -> x.evaluateExpression(condition) != 0));
   }
 
   /** Has the columns that the load's selections read. */

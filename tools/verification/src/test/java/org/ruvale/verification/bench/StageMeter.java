@@ -1,8 +1,8 @@
 package org.ruvale.verification.bench;
 
+import com.google.common.collect.ImmutableList;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.Supplier;
 import org.ruvale.mpc.party.InMemoryNetwork;
 import org.ruvale.mpc.party.Link;
@@ -23,10 +23,10 @@ final class StageMeter implements Link {
     NOISE("mpc.noise.", "sampleReleaseNoise"),
     RELEASE("");
 
-    private final List<String> markers;
+    private final ImmutableList<String> markers;
 
     Stage(String... markers) {
-      this.markers = List.of(markers);
+      this.markers = ImmutableList.copyOf(markers);
     }
   }
 
