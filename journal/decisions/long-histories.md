@@ -38,3 +38,31 @@ One evaluation of a readmission rate on one dense chunk without cached matrices,
 
 So a limit of 10 sends up to a fifth more for long histories, because the network keeps 16 rows. The network's tie-breaking bits now start
 public in each merge, which saves episodes 3 to 5% of their bytes from 64 slots on.
+
+## Few persons in a chunk
+
+| option | outcome |
+|---|---|
+| a person's slots along the lanes, with segmented scans | not built. Tournaments, windows, sums and the sorting network would each need a second circuit |
+| compress only the messages | not built. It leaves the memory, which is what ended the workers |
+| **pack the rows of the same programs** | chosen. A row has as many bits as the chunk has live persons, so `RowTerms` become bit ranges |
+
+Broadcasts, reductions and a tournament's even rows are one run for each row. `RunSeries` joins equally spaced runs, and one `compress` or `expand`
+then moves as many as fit into a word. Row digests cannot follow bits inside a word, so a packed instruction runs twice, and a known-answer test covers
+faults that repeat.
+
+One evaluation of one dense chunk, as MB that a party sends; the memory of its planes falls by the same factor:
+
+| slots x persons | query | before | after |
+|---|---|---|---|
+| 1,024 x 19, as in the standard population | readmission | 0.68 | 0.21 |
+| | one episode definition | 18.7 | 5.3 |
+| 16,384 x 1 | readmission | 10.9 | 0.17 |
+| | one episode definition | 611 | 9.1 |
+| | `limit: 100`, with the change above | 887 | 10.2 |
+| 65,536 x 1 | four episode definitions | not run | 228 |
+
+The processor time falls far less than the bytes: from 2.0 to 0.6 s a party for the episodes of 16,384 slots, without TLS and with the new checks.
+For 19 persons it rose, from 0.09 to 0.24 s in single cold runs, which the 13 MB less on the links only partly repay.
+
+Left over: slot counts above 64 are powers of two, so up to half of a long history's slots are padding.

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.ruvale.circuit.Passes.Piece;
 import org.ruvale.circuit.compact.Capacity;
 import org.ruvale.circuit.compact.Route.ShuffleStage;
 import org.ruvale.circuit.record.RecordProgram;
@@ -34,9 +35,6 @@ import org.ruvale.mpc.party.SharedPlane;
  * tally of other chunks would spend the gates of all planes on each.
  */
 final class BatchEvaluator {
-  /** The words from {@code from} to {@code to} of the chunk at {@code chunkIndex}. */
-  private record Piece(int chunkIndex, int from, int to) {}
-
   private final Party party;
   private final RecordProgram records;
   private final TallyProgram tally;
@@ -155,7 +153,7 @@ final class BatchEvaluator {
 
   private void tallyChunks(BitSet usedPlanes, List<Chunk> chunks) {
     for (List<Piece> pass : cutPasses(chunks, true)) {
-      List<Chunk> inputs = pass.stream().map(piece -> slicePiece(chunks, piece)).toList();
+      List<Chunk> inputs = pass.stream().map(piece -> piece.sliceChunk(chunks)).toList();
       int wordCount = records.countUnitWords(inputs);
       try (PlanePool pool = PlanePool.acquire()) {
         List<SharedPlane> units = allocatePlanes(usedPlanes, wordCount, pool);
@@ -208,7 +206,7 @@ final class BatchEvaluator {
   private List<PlaneTable> computeUnitTables(BitSet usedPlanes, List<Chunk> chunks) {
     List<PlaneTable> tables = chunks.stream().map(x -> allocateUnitTable(usedPlanes, x)).toList();
     for (List<Piece> pass : cutPasses(chunks, false)) {
-      List<Chunk> inputs = pass.stream().map(piece -> slicePiece(chunks, piece)).toList();
+      List<Chunk> inputs = pass.stream().map(piece -> piece.sliceChunk(chunks)).toList();
       try (PlanePool pool = PlanePool.acquire()) {
         List<SharedPlane> units = allocatePlanes(usedPlanes, records.countUnitWords(inputs), pool);
         records.evaluate(party, inputs, units, maxWordsPerPass, pool);
@@ -254,34 +252,20 @@ final class BatchEvaluator {
     return joined;
   }
 
-  /** Cuts the chunks into passes whose intermediate planes have about the most words allowed. */
+  /** The tally's memory counts only if it follows in the same pass. */
   private List<List<Piece>> cutPasses(List<Chunk> chunks, boolean includesTally) {
-    List<List<Piece>> passes = new ArrayList<>();
-    long passWords = 0;
-    for (int index = 0; index < chunks.size(); index++) {
-      Chunk chunk = chunks.get(index);
-      long bitsPerPerson = estimateMemoryBitsPerPerson(chunk, includesTally);
-      long pieceCount = Math.ceilDiv(bitsPerPerson * chunk.wordCount(), maxWordsPerPass);
-      int step = (int) Math.ceilDiv(chunk.wordCount(), Math.max(1, pieceCount));
-      for (int from = 0; from < chunk.wordCount(); from += step) {
-        int to = Math.min(from + step, chunk.wordCount());
-        if (passes.isEmpty() || passWords + bitsPerPerson * (to - from) > maxWordsPerPass) {
-          passes.add(new ArrayList<>());
-          passWords = 0;
-        }
-        passes.getLast().add(new Piece(index, from, to));
-        passWords += bitsPerPerson * (to - from);
+    var passes = new Passes(maxWordsPerPass);
+    for (Chunk chunk : chunks) {
+      long recordBits = records.getMemoryBitsPerPerson(chunk.getShape());
+      if (includesTally) {
+        BitSet usedPlanes = records.getUsedPlanes(chunk.getShape());
+        long tallyBits = countUnits(chunk) * tally.estimateMemoryBitsPerUnit(usedPlanes);
+        passes.addChunk(chunk, recordBits, tallyBits, true);
+      } else {
+        passes.addChunk(chunk, recordBits, 0, false);
       }
     }
-    return passes;
-  }
-
-  private long estimateMemoryBitsPerPerson(Chunk chunk, boolean includesTally) {
-    long recordBits = records.getMemoryBitsPerPerson(chunk.getShape());
-    BitSet usedPlanes = records.getUsedPlanes(chunk.getShape());
-    return includesTally
-        ? Math.max(recordBits, countUnits(chunk) * tally.estimateMemoryBitsPerUnit(usedPlanes))
-        : recordBits;
+    return passes.listPasses();
   }
 
   private int countUnits(Chunk chunk) {
@@ -290,13 +274,6 @@ final class BatchEvaluator {
 
   private static List<Chunk> listChunks(List<ChunkJob> jobs) {
     return jobs.stream().map(ChunkJob::chunk).toList();
-  }
-
-  private static Chunk slicePiece(List<Chunk> chunks, Piece piece) {
-    Chunk chunk = chunks.get(piece.chunkIndex());
-    return piece.to() - piece.from() == chunk.wordCount()
-        ? chunk
-        : chunk.sliceWords(piece.from(), piece.to());
   }
 
   private static List<SharedPlane> allocatePlanes(BitSet planes, int wordCount, PlanePool pool) {

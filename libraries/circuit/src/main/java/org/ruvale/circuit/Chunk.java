@@ -1,5 +1,7 @@
 package org.ruvale.circuit;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Maps;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import org.ruvale.mpc.circuit.LanePacking;
 import org.ruvale.mpc.compact.PlaneTable;
 import org.ruvale.mpc.party.SharedPlane;
 
@@ -26,6 +29,7 @@ import org.ruvale.mpc.party.SharedPlane;
  * @param columns record planes by index in {@code Plan.columns()}, least significant first
  * @param derived results of {@code Derivation.derive} by key. The three parties must have the same
  *     keys, and shares from the same run.
+ * @param usedLanes one public row that is set wherever {@code live} can be
  */
 public record Chunk(
     int slotCount,
@@ -34,12 +38,30 @@ public record Chunk(
     boolean hasEmptySlots,
     SharedPlane live,
     Map<Integer, List<SharedPlane>> columns,
-    Map<String, List<SharedPlane>> derived) {
+    Map<String, List<SharedPlane>> derived,
+    long[] usedLanes) {
+  /** Creates a chunk of the layout, whose {@code live} persons are public. */
+  public Chunk(
+      int slotCount,
+      int wordCount,
+      SharedPlane present,
+      boolean hasEmptySlots,
+      SharedPlane live,
+      Map<Integer, List<SharedPlane>> columns,
+      Map<String, List<SharedPlane>> derived) {
+    this(slotCount, wordCount, present, hasEmptySlots, live, columns, derived, live.own());
+    checkArgument(Arrays.equals(live.own(), live.previous()), "live is not a public plane");
+  }
+
   /** What determines a chunk's circuit, apart from the plan. */
   public record Shape(int slotCount, boolean hasEmptySlots, Set<String> derivedKeys) {}
 
   public Shape getShape() {
     return new Shape(slotCount, hasEmptySlots, Set.copyOf(derived.keySet()));
+  }
+
+  public LanePacking getLanePacking() {
+    return LanePacking.keepLanes(usedLanes);
   }
 
   /** Returns the planes that a compaction moves, and the live persons as their members. */
@@ -68,7 +90,8 @@ public record Chunk(
         hasEmptySlots,
         table.members(),
         newColumns,
-        newDerived);
+        newDerived,
+        createOnes(table.wordCount()).own());
   }
 
   /** Returns the same records with other live persons, and only the columns {@code indexes}. */
@@ -80,7 +103,8 @@ public record Chunk(
         hasEmptySlots,
         newLive,
         Map.copyOf(Maps.filterKeys(columns, indexes::contains)),
-        derived);
+        derived,
+        usedLanes);
   }
 
   Chunk removeDerived(Collection<String> keys) {
@@ -91,7 +115,8 @@ public record Chunk(
         hasEmptySlots,
         live,
         columns,
-        Map.copyOf(Maps.filterKeys(derived, key -> !keys.contains(key))));
+        Map.copyOf(Maps.filterKeys(derived, key -> !keys.contains(key))),
+        usedLanes);
   }
 
   /** Returns a copy of the persons of the words from {@code from} to {@code to}, exclusive. */
@@ -107,7 +132,17 @@ public record Chunk(
         hasEmptySlots,
         slicePlane.apply(live),
         Map.copyOf(Maps.transformValues(columns, x -> x.stream().map(slicePlane).toList())),
-        Map.copyOf(Maps.transformValues(derived, x -> x.stream().map(slicePlane).toList())));
+        Map.copyOf(Maps.transformValues(derived, x -> x.stream().map(slicePlane).toList())),
+        sliceRows(usedLanes, from, to));
+  }
+
+  /** Returns this chunk of one word with only the persons in {@code lanes}. */
+  Chunk keepLanes(long lanes) {
+    var keptLive =
+        new SharedPlane(
+            new long[] {live.own()[0] & lanes}, new long[] {live.previous()[0] & lanes});
+    return new Chunk(
+        slotCount, 1, present, hasEmptySlots, keptLive, columns, derived, new long[] {lanes});
   }
 
   private long[] sliceRows(long[] plane, int from, int to) {

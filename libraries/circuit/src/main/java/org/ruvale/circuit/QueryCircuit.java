@@ -175,6 +175,7 @@ public final class QueryCircuit {
         LocalReplay.computeSums(
             party, nested -> SelectionProgram.countLanes(nested, dealer, counted));
     members.forEach(party.getSyndrome()::addPlane);
+    SelfTest.PACKED_LANES.replayTranscripts(party);
     party.verify();
     long[] counts = SumChecksum.removeChecksum(checkedCounts);
     List<SelectedChunk> selected = new ArrayList<>();
@@ -409,7 +410,7 @@ public final class QueryCircuit {
   }
 
   private Set<SelfTest> listSelfTests(List<ChunkJob> jobs) {
-    Set<SelfTest> tests = EnumSet.noneOf(SelfTest.class);
+    Set<SelfTest> tests = EnumSet.of(SelfTest.PACKED_LANES);
     for (ChunkJob job : jobs) {
       tests.addAll(tally.listSelfTests(records.getUsedPlanes(job.chunk().getShape())));
       if (!job.route().equals(Route.DENSE)) {

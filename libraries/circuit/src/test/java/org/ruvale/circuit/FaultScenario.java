@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.ruvale.circuit.QueryCircuit.BatchResult;
 import org.ruvale.circuit.compact.Route;
 import org.ruvale.circuit.compact.Route.ShuffleStage;
@@ -30,7 +31,7 @@ public final class FaultScenario implements BiFunction<Integer, FaultInjector, l
   private final int routeIndex;
   private final Plan plan;
   private final FitPass pass;
-  private final TestBucket bucket;
+  private final List<TestBucket> buckets;
 
   public FaultScenario(int index) {
     routeIndex = index % ROUTE_COUNT;
@@ -41,15 +42,16 @@ public final class FaultScenario implements BiFunction<Integer, FaultInjector, l
             : SampleQuery.values()[index / ROUTE_COUNT].compilePlan();
     pass = isFit ? FitPassProgramTest.recordPasses(plan, 1_000, new ArrayList<>()).getLast() : null;
     Random random = new Random(1);
-    bucket =
-        TestBucket.generate(
-            random,
-            3,
-            6_400,
-            _ ->
-                plan.columns().stream()
-                    .mapToLong(x -> random.nextLong(x.getRange().min(), x.getRange().max() + 1))
-                    .toArray());
+    Function<Random, long[]> createRecord =
+        _ ->
+            plan.columns().stream()
+                .mapToLong(x -> random.nextLong(x.getRange().min(), x.getRange().max() + 1))
+                .toArray();
+    // The second bucket has so few persons that its lanes are packed.
+    buckets =
+        List.of(
+            TestBucket.generate(random, 3, 6_400, createRecord),
+            TestBucket.generate(random, 40, 13, createRecord));
   }
 
   @Override
@@ -63,22 +65,22 @@ public final class FaultScenario implements BiFunction<Integer, FaultInjector, l
           Arrays.fill(key, (byte) index);
           Party party = new Party(index, link, PairKeys.exchange(link, key));
           QueryCircuit circuit = new QueryCircuit(plan, index);
-          Chunk chunk = bucket.createChunk(plan, index, 1);
+          List<Chunk> chunks = buckets.stream().map(x -> x.createChunk(plan, index, 1)).toList();
           if (index == faultyParty) {
             injector.install();
           }
-          return runParty(party, circuit, chunk);
+          return runParty(party, circuit, chunks);
         });
     return openOutput(shares);
   }
 
   /** Returns the own and the previous share of the output. */
-  private List<long[]> runParty(Party party, QueryCircuit circuit, Chunk input) {
+  private List<long[]> runParty(Party party, QueryCircuit circuit, List<Chunk> chunks) {
     List<ChunkJob> jobs =
         TestRuns.planJobs(
             party,
             circuit,
-            List.of(input),
+            chunks,
             (chunk, capacity) -> {
               GroupSchedule schedule =
                   GroupSchedule.listSchedules(capacity.value(), 1e-11).getLast();

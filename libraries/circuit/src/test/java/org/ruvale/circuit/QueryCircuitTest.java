@@ -66,20 +66,46 @@ class QueryCircuitTest {
     int[] roundCounts =
         IntStream.of(2, 100)
             .map(limit -> {
-              InMemoryNetwork network = new InMemoryNetwork();
-              Plan plan = TestPlans.generatePlan(new Random(3), limit);
               TestBucket bucket =
                   TestBucket.generate(new Random(1), 1_000, 64, TestPlans::generateRecord);
-              network.runParties(party -> {
-                QueryCircuit circuit = new QueryCircuit(plan, party.getIndex());
-                List<Chunk> chunks = List.of(bucket.createChunk(plan, party.getIndex(), 1));
-                return circuit.evaluateJobs(
-                    party, TestRuns.planDenseJobs(party, circuit, chunks), 0);
-              });
-              return network.countRounds(0);
+              return evaluateBucket(TestPlans.generatePlan(new Random(3), limit), bucket)
+                  .countRounds(0);
             })
             .toArray();
     assertThat(roundCounts[1]).isLessThan(5 * roundCounts[0]);
+  }
+
+  @Test
+  void onePersonCostsAsMuchAsEachOf64() {
+    Plan plan = TestPlans.generatePlan(new Random(3), 3);
+    long[] sentBytes =
+        IntStream.of(1, 64)
+            .mapToLong(personCount -> {
+              TestBucket bucket =
+                  TestBucket.generate(
+                      new Random(1), 16_384, personCount, TestPlans::generateRecord);
+              Arrays.fill(bucket.isLive(), true);
+              return evaluateBucket(plan, bucket).getSentBytes(0);
+            })
+            .toArray();
+    assertThat(sentBytes[0]).isLessThan(sentBytes[1] / 50);
+  }
+
+  /** A pass holds less than one word of each bucket, and most persons of the last are not live. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void totalsOfPassesThatDivideAWordEqualTheReference(int limit) {
+    Random random = new Random(limit);
+    Plan plan = TestPlans.generatePlan(random, limit);
+    List<TestBucket> buckets =
+        IntStream.of(1, 33, 100, 700)
+            .mapToObj(count -> TestBucket.generate(random, 50, count, TestPlans::generateRecord))
+            .toList();
+    for (int person = 0; person < 700; person++) {
+      buckets.getLast().isLive()[person] = random.nextInt(5) == 0;
+    }
+    assertThat(computeTotals(new InMemoryNetwork(), plan, buckets, false))
+        .isEqualTo(ReferenceEvaluator.computeTotals(plan, buckets));
   }
 
   @Test
@@ -126,6 +152,16 @@ class QueryCircuitTest {
         }
       }
     }
+  }
+
+  private static InMemoryNetwork evaluateBucket(Plan plan, TestBucket bucket) {
+    InMemoryNetwork network = new InMemoryNetwork();
+    network.runParties(party -> {
+      QueryCircuit circuit = new QueryCircuit(plan, party.getIndex());
+      List<Chunk> chunks = List.of(bucket.createChunk(plan, party.getIndex(), 1));
+      return circuit.evaluateJobs(party, TestRuns.planDenseJobs(party, circuit, chunks), 0);
+    });
+    return network;
   }
 
   private static Expression getIndexValue(int index, int column) {

@@ -5,6 +5,7 @@ import java.util.List;
 import org.ruvale.circuit.Chunk;
 import org.ruvale.circuit.record.BucketCircuit.Repetition;
 import org.ruvale.mpc.circuit.Execution;
+import org.ruvale.mpc.circuit.LanePacking;
 import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
@@ -16,6 +17,7 @@ final class BucketRun {
 
   private final BucketCircuit circuit;
   private final int wordCount;
+  private final LanePacking lanes;
   private final List<SharedPlane> inputs;
   private final List<SharedPlane> unitPlanes;
   private final int offset;
@@ -34,8 +36,9 @@ final class BucketRun {
     this.offset = offset;
     this.pool = pool;
     wordCount = chunk.wordCount();
-    inputs = circuit.inputs().listPlanes(chunk);
-    first = circuit.first().prepareExecution(inputs, wordCount, pool);
+    lanes = chunk.getLanePacking();
+    inputs = circuit.inputs().packPlanes(chunk, lanes);
+    first = circuit.first().prepareExecution(inputs, lanes, pool);
   }
 
   /**
@@ -53,7 +56,7 @@ final class BucketRun {
         run.storeOutputs(run.first, 0, 0);
         continue;
       }
-      long bodyWords = repetition.units().getBody().getMemoryBitsPerLane() * run.wordCount;
+      long bodyWords = run.lanes.countWords(repetition.units().getBody().getMemoryBitsPerLane());
       for (int unit = 0; unit < repetition.units().getRepetitionCount(); unit++) {
         if (stepWords + bodyWords > maxWordsPerPass / 2) {
           finishSteps(party, steps);
@@ -85,7 +88,7 @@ final class BucketRun {
   private Step prepareUnit(Repetition repetition, int unit) {
     List<SharedPlane> planes = repetition.units().listBodyInputs(inputs, first.viewOutputs(), unit);
     return new Step(
-        this, repetition.units().getBody().prepareExecution(planes, wordCount, pool), 0, unit);
+        this, repetition.units().getBody().prepareExecution(planes, lanes, pool), 0, unit);
   }
 
   private Step prepareFirstUnitFlags(Repetition repetition) {
@@ -95,7 +98,8 @@ final class BucketRun {
       planes.add(SharedPlane.allocate(length));
       source.copyTo(offset, planes.getLast(), 0, length);
     }
-    Execution execution = repetition.firstUnitFlags().prepareExecution(planes, wordCount, pool);
+    Execution execution =
+        repetition.firstUnitFlags().prepareExecution(lanes.packPlanes(planes), lanes, pool);
     return new Step(
         this, execution, unitPlanes.size() - repetition.firstUnitFlags().getOutputCount(), 0);
   }

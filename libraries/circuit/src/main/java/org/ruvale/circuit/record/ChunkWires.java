@@ -17,6 +17,7 @@ import org.ruvale.circuit.expression.ExpressionCompiler;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
 import org.ruvale.mpc.circuit.Execution;
+import org.ruvale.mpc.circuit.LanePacking;
 import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.circuit.SharedCircuit;
 import org.ruvale.mpc.party.SharedPlane;
@@ -27,15 +28,15 @@ import org.ruvale.query.plan.Plan;
 final class ChunkWires {
   /** Where a chunk has the planes of the wires. */
   record ChunkInputs(List<Function<Chunk, SharedPlane>> sources, SortedSet<Integer> columnIndexes) {
-    List<SharedPlane> listPlanes(Chunk chunk) {
-      return sources.stream().map(source -> source.apply(chunk)).toList();
+    List<SharedPlane> packPlanes(Chunk chunk, LanePacking lanes) {
+      return lanes.packPlanes(sources.stream().map(source -> source.apply(chunk)).toList());
     }
   }
 
   /** A compiled circuit that takes its inputs from a chunk. */
   record ChunkCircuit(SharedCircuit circuit, ChunkInputs inputs) {
-    Execution prepareExecution(Chunk chunk, PlanePool pool) {
-      return circuit.prepareExecution(inputs.listPlanes(chunk), chunk.wordCount(), pool);
+    Execution prepareExecution(Chunk chunk, LanePacking lanes, PlanePool pool) {
+      return circuit.prepareExecution(inputs.packPlanes(chunk, lanes), lanes, pool);
     }
   }
 

@@ -10,6 +10,7 @@ import org.ruvale.circuit.Chunk;
 import org.ruvale.circuit.expression.ExpressionCompiler;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.Execution;
+import org.ruvale.mpc.circuit.LanePacking;
 import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
@@ -108,7 +109,10 @@ public final class Derivation {
     List<Bit> outputs = buildPass(wires, pass);
     int length = (chunk.slotCount() - (isOrder ? 1 : 0)) * chunk.wordCount();
     try (PlanePool pool = PlanePool.acquire()) {
-      Execution execution = wires.compile(party.getIndex(), outputs).prepareExecution(chunk, pool);
+      // A matrix outlives the epoch, so it covers the persons who are not live in this one.
+      var lanes = LanePacking.keepAll(chunk.wordCount());
+      Execution execution =
+          wires.compile(party.getIndex(), outputs).prepareExecution(chunk, lanes, pool);
       Execution.runAll(party, List.of(execution));
       for (int output = 0; output < outputs.size(); output++) {
         execution.copyOutput(output, matrix, (pass + output) * length);

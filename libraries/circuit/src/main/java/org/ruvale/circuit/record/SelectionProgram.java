@@ -45,7 +45,9 @@ public final class SelectionProgram {
   public List<SharedPlane> selectPersons(Party party, List<Chunk> chunks) {
     try (PlanePool pool = PlanePool.acquire()) {
       List<Execution> executions =
-          chunks.stream().map(x -> getCircuit(x.slotCount()).prepareExecution(x, pool)).toList();
+          chunks.stream()
+              .map(x -> getCircuit(x.slotCount()).prepareExecution(x, x.getLanePacking(), pool))
+              .toList();
       Execution.runAll(party, executions);
       List<SharedPlane> members = executions.stream().map(run -> run.getOutput(0)).toList();
       executions.forEach(Execution::releaseOutputs);

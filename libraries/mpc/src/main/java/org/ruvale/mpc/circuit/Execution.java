@@ -12,10 +12,14 @@ import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.SharedPlane;
 
-/** One run of a program over {@code wordCount} words of lanes. It never writes to an input. */
+/** One run of a program over the lanes of a {@link LanePacking}. It never writes to an input. */
 public final class Execution {
   private final Program program;
+  private final LanePacking lanes;
+
+  /** The words of a row; 0 if rows share words. */
   private final int wordCount;
+
   private final PlanePool pool;
   private final long[][] registers;
   private int position;
@@ -23,14 +27,15 @@ public final class Execution {
   /** Null for a plaintext circuit. */
   private @Nullable ExecutionCheck check;
 
-  Execution(Program program, List<SharedPlane> inputs, int wordCount, PlanePool pool) {
+  Execution(Program program, List<SharedPlane> inputs, LanePacking lanes, PlanePool pool) {
     checkArgument(
         inputs.size() == program.inputCount,
         "expected %s inputs, got %s",
         program.inputCount,
         inputs.size());
     this.program = program;
-    this.wordCount = wordCount;
+    this.lanes = lanes;
+    this.wordCount = lanes.getLaneCount() / Long.SIZE;
     this.pool = pool;
     this.registers = new long[program.registerCount][];
     for (int input = 0; input < inputs.size(); input++) {
@@ -46,8 +51,7 @@ public final class Execution {
   public static void runAll(Party party, List<Execution> executions) {
     int roundCount = executions.stream().mapToInt(run -> run.program.roundCount).max().orElse(0);
     for (Execution run : executions) {
-      run.check =
-          new ExecutionCheck(run.program, run.wordCount, run.registers, party.getSyndrome());
+      run.check = new ExecutionCheck(run.program, run.lanes, run.registers, party.getSyndrome());
     }
     for (int round = 0; round <= roundCount; round++) {
       for (Execution execution : executions) {
@@ -62,21 +66,21 @@ public final class Execution {
     executions.forEach(execution -> requireNonNull(execution.check).checkOutputs());
   }
 
-  /** Returns the outputs without copying. They are valid until {@link #releaseOutputs}. */
+  /** Returns the packed outputs without copying. They are valid until {@link #releaseOutputs}. */
   public List<SharedPlane> viewOutputs() {
     return IntStream.range(0, program.outputRowCounts.length)
         .mapToObj(output -> new SharedPlane(getOutputShare(output, 0), getOutputShare(output, 1)))
         .toList();
   }
 
-  /** Copies an output's rows into {@code target}, from word {@code offset} on. */
+  /** Unpacks an output's rows into {@code target}, from word {@code offset} on. */
   public void copyOutput(int output, SharedPlane target, int offset) {
-    int length = program.outputRowCounts[output] * wordCount;
-    System.arraycopy(getOutputShare(output, 0), 0, target.own(), offset, length);
-    System.arraycopy(getOutputShare(output, 1), 0, target.previous(), offset, length);
+    int rowCount = program.outputRowCounts[output];
+    lanes.unpackRows(getOutputShare(output, 0), rowCount, target.own(), offset);
+    lanes.unpackRows(getOutputShare(output, 1), rowCount, target.previous(), offset);
   }
 
-  /** Returns a copy of an output. */
+  /** Returns an unpacked copy of an output. */
   public SharedPlane getOutput(int output) {
     return new SharedPlane(copyOutputShare(output, 0), copyOutputShare(output, 1));
   }
@@ -91,8 +95,7 @@ public final class Execution {
   }
 
   long[] copyOutputShare(int output, int share) {
-    return Arrays.copyOf(
-        getOutputShare(output, share), program.outputRowCounts[output] * wordCount);
+    return lanes.unpackRows(getOutputShare(output, share), program.outputRowCounts[output]);
   }
 
   private long[] getOutputShare(int output, int share) {
@@ -104,13 +107,34 @@ public final class Execution {
         program.isInRound(position, round) && program.getOpcode(position) != Opcode.RESHARE;
         position++) {
       long[] target = pool.allocate(countWords(position));
-      runInstruction(position, target);
-      if (check != null && program.getOpcode(position) != Opcode.MULTIPLY) {
-        check.predictDigests(position);
+      if (lanes.hasSharedWords()) {
+        runPackedInstruction(position, target);
+      } else {
+        runInstruction(position, target);
+        if (check != null && program.getOpcode(position) != Opcode.MULTIPLY) {
+          check.predictDigests(position);
+        }
       }
       registers[program.getTarget(position)] = target;
       releaseOperands(position);
     }
+  }
+
+  /** Digests cannot follow bits that move inside a word, so the instruction runs twice. */
+  private void runPackedInstruction(int index, long[] target) {
+    long[] repetition = pool.allocate(countWords(index));
+    for (long[] result : List.of(target, repetition)) {
+      switch (program.getOpcode(index)) {
+        case SUM, AND, MULTIPLY -> {
+          long[][] operands = new long[program.getOpcode(index).operandCount][];
+          Arrays.setAll(operands, operand -> getOperand(index, operand));
+          PackedKernels.sumTerms(result, operands, program.getTerms(index), lanes.getLaneCount());
+        }
+        default -> runInstruction(index, result);
+      }
+    }
+    requireNonNull(check).checkPackedInstruction(index, repetition);
+    pool.release(repetition);
   }
 
   private void runInstruction(int index, long[] target) {
@@ -166,7 +190,7 @@ public final class Execution {
   }
 
   private int countWords(int index) {
-    return program.getRowCount(index) * wordCount;
+    return lanes.countWords(program.getRowCount(index));
   }
 
   private void releaseOperands(int index) {

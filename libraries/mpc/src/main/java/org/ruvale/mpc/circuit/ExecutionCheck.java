@@ -12,19 +12,24 @@ import org.ruvale.mpc.party.Syndrome;
  *
  * <p>The two holders of an input or of a reshared plane compare its digests. Linear gates act on
  * the digests alone. A wrong register is detected where it is read next: by a product, in a
- * resharing, whose masks then do not cancel, or as an output.
+ * resharing, whose masks then do not cancel, or as an output. If rows share words, a register has
+ * one digest for all of them.
  */
 final class ExecutionCheck {
   private final Program program;
+  private final LanePacking lanes;
   private final int wordCount;
+  private final int[] rowCounts;
   private final long[][] registers;
   private final long[][] digests;
   private final Syndrome syndrome;
 
   /** Digests the inputs in {@code registers}, the array that the execution goes on to fill. */
-  ExecutionCheck(Program program, int wordCount, long[][] registers, Syndrome syndrome) {
+  ExecutionCheck(Program program, LanePacking lanes, long[][] registers, Syndrome syndrome) {
     this.program = program;
-    this.wordCount = wordCount;
+    this.lanes = lanes;
+    this.wordCount = lanes.getLaneCount() / Long.SIZE;
+    this.rowCounts = new int[program.registerCount];
     this.registers = registers;
     this.syndrome = syndrome;
     digests = new long[program.registerCount][];
@@ -77,18 +82,34 @@ final class ExecutionCheck {
     }
   }
 
+  /** Takes the digest of a packed instruction's second result, and checks what both runs read. */
+  void checkPackedInstruction(int index, long[] secondResult) {
+    int register = program.getTarget(index);
+    rowCounts[register] = program.getRowCount(index);
+    digests[register] = digestPlane(secondResult, rowCounts[register]);
+    for (int operand = 0; operand < program.getOpcode(index).operandCount; operand++) {
+      checkRegister(program.getOperand(index, operand));
+    }
+    switch (program.getOpcode(index)) {
+      case SUM, AND, MULTIPLY ->
+          syndrome.addLocalError(program.getTerms(index).computeSeriesError());
+      default -> {}
+    }
+  }
+
   /** Checks the share that the RESHARE instruction {@code index} has sent to {@code peer}. */
   void addSentShare(int index, int register, Peer peer) {
     addShare(register, program.getRowCount(index), peer);
     long[] additive = getDigests(index, 0);
-    for (int row = 0; row < program.getRowCount(index); row++) {
+    for (int row = 0; row < additive.length; row++) {
       syndrome.addZeroShare(digests[register][row] ^ additive[row]);
     }
   }
 
   /** Digests a register that {@code peer} holds too. */
   void addShare(int register, int rowCount, Peer peer) {
-    digests[register] = RowDigests.digestRows(registers[register], rowCount, wordCount);
+    rowCounts[register] = rowCount;
+    digests[register] = digestPlane(registers[register], rowCount);
     for (long digest : digests[register]) {
       syndrome.addCommonDigest(peer, digest);
     }
@@ -97,16 +118,25 @@ final class ExecutionCheck {
   void checkOutputs() {
     syndrome.addLocalError(program.computeCodeError());
     for (int register : program.outputRegisters) {
-      for (int row = 0; row < digests[register].length; row++) {
-        syndrome.addLocalError(
-            digests[register][row]
-                ^ RowDigests.digestRow(registers[register], row * wordCount, wordCount));
-      }
+      checkRegister(register);
     }
   }
 
   void releaseDigests(int register) {
     digests[register] = null;
+  }
+
+  private void checkRegister(int register) {
+    long[] actual = digestPlane(registers[register], rowCounts[register]);
+    for (int row = 0; row < actual.length; row++) {
+      syndrome.addLocalError(actual[row] ^ digests[register][row]);
+    }
+  }
+
+  private long[] digestPlane(long[] plane, int rowCount) {
+    return lanes.hasSharedWords()
+        ? RowDigests.digestRows(plane, 1, lanes.countWords(rowCount))
+        : RowDigests.digestRows(plane, rowCount, wordCount);
   }
 
   /** Shares no code with {@link PlaneKernels#sumRows}, whose faults it must not repeat. */
@@ -120,6 +150,7 @@ final class ExecutionCheck {
 
   private long[] allocateDigests(int index) {
     long[] target = new long[program.getRowCount(index)];
+    rowCounts[program.getTarget(index)] = target.length;
     digests[program.getTarget(index)] = target;
     return target;
   }

@@ -21,7 +21,7 @@ public final class PlaintextCircuit {
   public long[][] evaluate(long[][] inputs, int wordCount) {
     try (PlanePool pool = PlanePool.acquire()) {
       List<SharedPlane> planes = Arrays.stream(inputs).map(SharedPlane::wrapPublic).toList();
-      Execution execution = new Execution(program, planes, wordCount, pool);
+      Execution execution = new Execution(program, planes, LanePacking.keepAll(wordCount), pool);
       execution.runLocalInstructions(0);
       long[][] outputs = new long[program.outputRowCounts.length][];
       Arrays.setAll(outputs, output -> execution.copyOutputShare(output, 0));

@@ -2,6 +2,7 @@ package org.ruvale.mpc.circuit;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -9,6 +10,8 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 public final class RowTerms {
   /** Integers for each run: target row, left row, right row, length. */
   static final int RUN_STRIDE = 4;
+
+  private record HashedSeries(List<RunSeries> elements, int hash) {}
 
   private record Pairing(int rowCount, int leftRowCount, int rightRowCount) {
     RowTerms createTerms() {
@@ -40,6 +45,9 @@ public final class RowTerms {
   private final int leftRowLimit;
   private final int rightRowLimit;
   private final int hash;
+
+  /** Only terms of packed planes need their series. */
+  private final Supplier<HashedSeries> series = Suppliers.memoize(this::joinRuns);
 
   private RowTerms(int rowCount, int[] runs) {
     this.rowCount = rowCount;
@@ -74,6 +82,20 @@ public final class RowTerms {
 
   public int getRowCount() {
     return rowCount;
+  }
+
+  List<RunSeries> listSeries() {
+    return series.get().elements();
+  }
+
+  /** Returns zero unless {@link #listSeries} has changed in memory. */
+  long computeSeriesError() {
+    return series.get().hash() ^ listSeries().hashCode();
+  }
+
+  /** The hash is of a second result, so that it also detects a fault in the first. */
+  private HashedSeries joinRuns() {
+    return new HashedSeries(RunSeries.joinRuns(runs), RunSeries.joinRuns(runs).hashCode());
   }
 
   /** Redirects the terms of a one-row operand to its row, and checks the other row indices. */

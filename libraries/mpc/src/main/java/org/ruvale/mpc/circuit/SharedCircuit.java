@@ -32,7 +32,12 @@ public final class SharedCircuit {
 
   /** Binds inputs for {@link Execution#runAll}, which runs several circuits in shared rounds. */
   public Execution prepareExecution(List<SharedPlane> inputs, int wordCount, PlanePool pool) {
-    return new Execution(program, inputs, wordCount, pool);
+    return prepareExecution(inputs, LanePacking.keepAll(wordCount), pool);
+  }
+
+  /** Binds inputs that {@code lanes} has packed. */
+  public Execution prepareExecution(List<SharedPlane> inputs, LanePacking lanes, PlanePool pool) {
+    return new Execution(program, inputs, lanes, pool);
   }
 
   /** Returns one new plane for each output. The inputs are not changed. */

@@ -7,7 +7,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ruvale.mpc.check.LocalReplay;
 import org.ruvale.mpc.check.Transcript;
+import org.ruvale.mpc.circuit.Bit;
+import org.ruvale.mpc.circuit.Execution;
+import org.ruvale.mpc.circuit.LanePacking;
 import org.ruvale.mpc.circuit.PlanePool;
+import org.ruvale.mpc.circuit.Rows;
+import org.ruvale.mpc.circuit.SharedCircuit;
 import org.ruvale.mpc.compact.AdditiveTable;
 import org.ruvale.mpc.compact.FirstMemberCompaction;
 import org.ruvale.mpc.compact.GroupSchedule;
@@ -28,9 +33,9 @@ import org.ruvale.mpc.sum.RingConversion;
 import org.ruvale.mpc.sum.SortedSums;
 
 /**
- * Known-answer tests of the protocols that {@link LocalReplay} checks. Each runs once among three
- * local parties on random data, before the JIT compiler has compiled it. Later replays of these
- * transcripts must give the same messages and results.
+ * Known-answer tests of the protocols that are checked by a repetition, as in {@link LocalReplay}.
+ * Each runs once among three local parties on random data, before the JIT compiler has compiled it.
+ * Later replays of these transcripts must give the same messages and results.
  */
 public enum SelfTest {
   COMPACTION {
@@ -102,6 +107,20 @@ public enum SelfTest {
     }
   },
 
+  /** Has every kind of stride: a gather, a scatter, a broadcast and a reduction. */
+  PACKED_LANES {
+    @Override
+    long runProtocol(Party party, PlanePool pool) {
+      var lanes = LanePacking.keepLanes(new long[] {0b10_0101});
+      Execution execution =
+          PACKED_CIRCUITS
+              .get(party.getIndex())
+              .prepareExecution(lanes.packPlanes(drawPlanes(party, 1, WORD_COUNT)), lanes, pool);
+      Execution.runAll(party, List.of(execution));
+      return LocalReplay.digestPlanes(List.of(execution.getOutput(0)));
+    }
+  },
+
   /** Covers the conversions in both directions too. */
   NOISE {
     @Override
@@ -117,6 +136,9 @@ public enum SelfTest {
 
   private static final ParitySet MANY_PARITIES =
       new ParitySet(IntStream.rangeClosed(1, 64).toArray());
+
+  private static final List<SharedCircuit> PACKED_CIRCUITS =
+      IntStream.range(0, Party.COUNT).mapToObj(SelfTest::compilePackedCircuit).toList();
 
   @SuppressWarnings("ImmutableEnumChecker") // The transcripts do not change after their recording.
   private final Supplier<List<Transcript<Long>>> transcripts =
@@ -153,6 +175,16 @@ public enum SelfTest {
     try (PlanePool pool = PlanePool.acquire()) {
       return runProtocol(party, pool);
     }
+  }
+
+  private static SharedCircuit compilePackedCircuit(int partyIndex) {
+    Bit input = Bit.input(WORD_COUNT);
+    Bit evenRows =
+        input.sumRows(Rows.createGather(WORD_COUNT, row -> row % 2 == 0 ? row : Rows.ZERO_ROW));
+    Bit parity = input.not().sumProducts(evenRows, Rows.createReduction(WORD_COUNT - 1));
+    Bit masked = input.and(Rows.createMask(WORD_COUNT, row -> row % 3 > 0));
+    return new SharedCircuit(
+        partyIndex, List.of(input), List.of(masked.xor(parity.and(input)).xor(evenRows)));
   }
 
   private static long sumLanes(
