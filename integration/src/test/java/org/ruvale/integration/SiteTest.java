@@ -42,6 +42,8 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.ruvale.client.IngestOptions;
 import org.ruvale.client.SiteClient;
 import org.ruvale.cluster.NodeProcess;
@@ -357,6 +359,22 @@ class SiteTest extends SiteFixture {
     assertThat(receipts.stream().map(receipt -> receipt.resultNow().get("added").asInt()).sorted())
         .containsExactly(1, 1, 1, 1, 1, 1, 1, 2);
     cluster.admin.waitUntilPublished(TIMEOUT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "GET, /v1/unknown, 0, 404, not_found",
+    "DELETE, /v1/policy, 0, 405, method_not_allowed",
+    "PUT, /v1/policy, 2000000, 413, request_too_large"
+  })
+  void refusalOfTheHttpServerIsAProblemDocument(
+      String method, String path, int bodySize, int expectedStatus, String expectedCode)
+      throws Exception {
+    HttpResponse<String> response = sendRequest(SITE, method, path, " ".repeat(bodySize));
+    assertThat(response.statusCode()).isEqualTo(expectedStatus);
+    assertThat(response.headers().firstValue("Content-Type")).contains("application/problem+json");
+    assertThat(JsonMapper.shared().readTree(response.body()).path("code").asString())
+        .isEqualTo(expectedCode);
   }
 
   @Test

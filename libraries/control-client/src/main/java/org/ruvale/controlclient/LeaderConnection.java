@@ -19,6 +19,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.error.ErrorCode;
+import org.ruvale.rpc.RpcChannels;
 import org.ruvale.wire.ControlRequest;
 import org.ruvale.wire.ControlResponse;
 import org.ruvale.wire.ControlServiceGrpc;
@@ -30,7 +31,6 @@ import org.ruvale.wire.ControlServiceGrpc;
  * request on to it.
  */
 final class LeaderConnection {
-  private static final int MAX_MESSAGE_BYTES = 64 << 20;
   private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
   /** Longer than a usual election, whose winner the client then calls directly. */
@@ -45,11 +45,12 @@ final class LeaderConnection {
   /** Bounds the wait on a connection whose peer lost power; the member is then asked again. */
   private static final long CALL_TIMEOUT_SECONDS = 5;
 
+  /** gRPC itself reports a transport's limits as {@code RESOURCE_EXHAUSTED}, which is not final. */
   private static final Map<Status.Code, ErrorCode> FINAL_FAILURES =
       Map.of(
           Status.Code.PERMISSION_DENIED, ErrorCode.FORBIDDEN,
           Status.Code.UNAUTHENTICATED, ErrorCode.FORBIDDEN,
-          Status.Code.RESOURCE_EXHAUSTED, ErrorCode.INVALID_REQUEST);
+          Status.Code.INVALID_ARGUMENT, ErrorCode.INVALID_REQUEST);
 
   private record Reply(String member, @Nullable ControlResponse response, Status status) {}
 
@@ -87,7 +88,7 @@ final class LeaderConnection {
 
   ControlServiceGrpc.ControlServiceStub createStub(String member) {
     return ControlServiceGrpc.newStub(channels.apply(member))
-        .withMaxInboundMessageSize(MAX_MESSAGE_BYTES);
+        .withMaxInboundMessageSize(RpcChannels.MAX_MESSAGE_BYTES);
   }
 
   /** Returns the leader's response, or throws its refusal. */
@@ -95,8 +96,15 @@ final class LeaderConnection {
     request
         .setKnownPosition(positions.getPosition())
         .setRequestId(ByteString.copyFromUtf8(UUID.randomUUID().toString()));
+    ControlRequest message = request.build();
+    if (message.getSerializedSize() >= RpcChannels.MAX_MESSAGE_BYTES) {
+      throw new ControlException(
+          ErrorCode.INVALID_REQUEST,
+          "The request to control has %d bytes, and a message's limit is %d"
+              .formatted(message.getSerializedSize(), RpcChannels.MAX_MESSAGE_BYTES));
+    }
     try (Context.CancellableContext context = Context.ROOT.withCancellation()) {
-      ControlResponse response = awaitResponse(request.build(), timeout, context);
+      ControlResponse response = awaitResponse(message, timeout, context);
       positions.advancePosition(response.getPosition());
       historyLost = ErrorCode.CONTROL_HISTORY_LOST.matchesError(response.getError());
       if (response.hasError()) {

@@ -1,6 +1,7 @@
 package org.ruvale.error;
 
 import io.javalin.http.Context;
+import io.javalin.http.HttpResponseException;
 import io.javalin.http.HttpStatus;
 import org.ruvale.wire.ControlError;
 import tools.jackson.databind.json.JsonMapper;
@@ -16,6 +17,20 @@ public final class Problem {
 
   public static Problem fromCode(ErrorCode code, String detail) {
     return fromError(code.createError(detail));
+  }
+
+  /** Describes a request that Javalin has refused, as for an unknown path or a large body. */
+  public static Problem fromHttpException(HttpResponseException exception) {
+    ErrorCode code =
+        switch (exception.getStatus()) {
+          case 401 -> ErrorCode.UNAUTHENTICATED;
+          case 404 -> ErrorCode.NOT_FOUND;
+          case 405 -> ErrorCode.METHOD_NOT_ALLOWED;
+          case 413 -> ErrorCode.REQUEST_TOO_LARGE;
+          case 415 -> ErrorCode.UNSUPPORTED_MEDIA_TYPE;
+          default -> ErrorCode.INVALID_REQUEST;
+        };
+    return fromCode(code, String.valueOf(exception.getMessage()));
   }
 
   public static Problem fromError(ControlError error) {

@@ -6,7 +6,6 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.eclipse.jetty.server.HttpConnectionFactory;
-import org.eclipse.jetty.server.NetworkConnectionLimit;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
 import org.eclipse.jetty.server.ServerConnector;
 import org.eclipse.jetty.server.SslConnectionFactory;
@@ -44,9 +43,7 @@ final class HttpsServers {
         connector.setPort(address.getPort());
         connector.setAcceptQueueSize(1024);
         connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
-        var connectionLimit = new NetworkConnectionLimit(MAX_CONNECTION_COUNT, connector);
-        connectionLimit.setEndPointIdleTimeout(SHORT_IDLE_TIMEOUT.toMillis());
-        server.addBean(connectionLimit);
+        server.addBean(new ConnectionLimit(connector, MAX_CONNECTION_COUNT, SHORT_IDLE_TIMEOUT));
         return connector;
       });
       configureRoutes.accept(config);

@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import io.grpc.BindableService;
 import io.grpc.Channel;
 import io.grpc.Context;
+import io.grpc.Metadata;
+import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -94,6 +96,12 @@ public final class ReplicatedStore {
     throw new IOException(
         "No peer of %s stored a copy of %s: %s".formatted(channels.keySet(), file.name(), failure),
         failure);
+  }
+
+  /** Returns whether a peer's full disk caused {@code failure}, of a copy to that peer. */
+  public static boolean isPeerDiskFull(Throwable failure) {
+    Metadata trailers = Status.trailersFromThrowable(failure);
+    return trailers != null && trailers.containsKey(StorageService.DISK_FULL_TRAILER);
   }
 
   /**

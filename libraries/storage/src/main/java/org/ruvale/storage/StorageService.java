@@ -2,6 +2,7 @@ package org.ruvale.storage;
 
 import com.google.common.hash.HashCode;
 import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.stub.StreamObserver;
 import java.io.FileNotFoundException;
@@ -17,6 +18,10 @@ import org.ruvale.wire.StorageServiceGrpc;
 
 /** Serves the peers of a {@link ReplicatedStore}. */
 final class StorageService extends StorageServiceGrpc.StorageServiceImplBase {
+  /** Tells a full disk from the limits that gRPC itself reports as {@code RESOURCE_EXHAUSTED}. */
+  static final Metadata.Key<String> DISK_FULL_TRAILER =
+      Metadata.Key.of("ruvale-disk-full", Metadata.ASCII_STRING_MARSHALLER);
+
   private static final int READ_BYTES = 2_000_000;
 
   private final ReplicatedStore store;
@@ -71,7 +76,11 @@ final class StorageService extends StorageServiceGrpc.StorageServiceImplBase {
             case IllegalArgumentException _ -> Status.INVALID_ARGUMENT;
             default -> Status.UNAVAILABLE;
           };
-      observer.onError(status.withDescription(e.getMessage()).asRuntimeException());
+      var trailers = new Metadata();
+      if (e instanceof DiskFullException) {
+        trailers.put(DISK_FULL_TRAILER, "true");
+      }
+      observer.onError(status.withDescription(e.getMessage()).asRuntimeException(trailers));
     }
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Maps;
 import io.grpc.Channel;
 import io.grpc.ManagedChannel;
+import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.Status;
 import io.grpc.inprocess.InProcessChannelBuilder;
@@ -52,10 +53,13 @@ class ReplicatedStoreTest {
     startNode("b", Long.MAX_VALUE);
     StoredFile file = source.getLocalStore().write("file", FORMAT, PAYLOAD);
 
-    assertThatThrownBy(() -> source.replicate(file))
-        .satisfies(failure ->
-            assertThat(Status.fromThrowable(failure).getCode())
-                .isEqualTo(Status.Code.RESOURCE_EXHAUSTED));
+    assertThatThrownBy(() -> source.replicate(file)).matches(ReplicatedStore::isPeerDiskFull);
+  }
+
+  @Test
+  void transportLimitIsNotAFullDisk() {
+    var failure = new IOException(Status.RESOURCE_EXHAUSTED.asRuntimeException(new Metadata()));
+    assertThat(ReplicatedStore.isPeerDiskFull(failure)).isFalse();
   }
 
   @Test

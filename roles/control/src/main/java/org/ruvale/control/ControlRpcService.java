@@ -221,7 +221,7 @@ final class ControlRpcService extends ControlServiceGrpc.ControlServiceImplBase 
     if (request.getSerializedSize() > MAX_REQUEST_BYTES
         || idBytes < MIN_REQUEST_ID_BYTES
         || idBytes > MAX_REQUEST_ID_BYTES) {
-      throw Status.RESOURCE_EXHAUSTED
+      throw Status.INVALID_ARGUMENT
           .withDescription(
               "the request has %d bytes (limit %d) and its request_id %d (expected %d to %d)"
                   .formatted(

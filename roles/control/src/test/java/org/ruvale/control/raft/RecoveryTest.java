@@ -393,6 +393,27 @@ class RecoveryTest {
     assertThat(group.readKeysAfter("later", follower)).containsExactly("first", "later", "second");
   }
 
+  /** See journal/bugs/control/election-races-with-a-vote.md. */
+  @Test
+  void membersWhoseTermFileIsOlderThanTheirLogReuseNoTerm() throws Exception {
+    startWithFirstKey();
+    long term = (long) group.getMember("a").getStatusDetails().get("term");
+    group.stopMembers(ALL);
+    for (String name : List.of("a", "b")) {
+      for (Path directory : findFiles(name, "current")) {
+        Files.writeString(directory.resolve("raft-meta"), "term=0\nvotedFor=\n");
+      }
+    }
+
+    group.startMembers(ALL);
+
+    for (String name : List.of("a", "b")) {
+      assertThat(group.readKeysAfter("later", name)).containsExactly("first", "later");
+      assertThat((long) group.getMember(name).getStatusDetails().get("term")).isGreaterThan(term);
+    }
+    assertThat(listQuarantiningMembers()).isEmpty();
+  }
+
   @Test
   void logsThatWereQuarantinedForAnEmptyTermFileReturn() throws Exception {
     startWithFirstKey();

@@ -46,7 +46,7 @@ final class GatewayProblems {
               .withField("retry_after", e.getRetryDelay().toSeconds());
       case InvalidQueryException e ->
           Problem.fromCode(ErrorCode.INVALID_QUERY, detail).withField("position", e.getPosition());
-      case HttpResponseException e -> Problem.fromCode(getCode(e.getStatus()), detail);
+      case HttpResponseException e -> Problem.fromHttpException(e);
       default -> {
         LOG.error("A request failed", exception);
         yield Problem.fromCode(
@@ -75,16 +75,5 @@ final class GatewayProblems {
     return Problem.fromError(error)
         .withField("query_id", queryId.text())
         .withField("debited", debited);
-  }
-
-  private static ErrorCode getCode(int httpStatus) {
-    return switch (httpStatus) {
-      case 401 -> ErrorCode.UNAUTHENTICATED;
-      case 404 -> ErrorCode.NOT_FOUND;
-      case 405 -> ErrorCode.METHOD_NOT_ALLOWED;
-      case 413 -> ErrorCode.REQUEST_TOO_LARGE;
-      case 415 -> ErrorCode.UNSUPPORTED_MEDIA_TYPE;
-      default -> ErrorCode.INVALID_REQUEST;
-    };
   }
 }

@@ -11,6 +11,7 @@ import com.google.common.collect.Maps;
 import io.javalin.config.JavalinConfig;
 import io.javalin.http.Context;
 import io.javalin.http.HandlerType;
+import io.javalin.http.HttpResponseException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.security.MessageDigest;
@@ -32,6 +33,7 @@ import org.ruvale.config.NetworkConfig;
 import org.ruvale.controlclient.ControlClient;
 import org.ruvale.controlclient.SitePolicies;
 import org.ruvale.error.RefusedException;
+import org.ruvale.node.ConnectionLimit;
 import org.ruvale.node.QueryParameters;
 import org.ruvale.node.RequestBodies;
 import org.ruvale.site.PeerHistoryCheck;
@@ -91,6 +93,7 @@ public record SiteApi(
           .build();
 
   public void configureRoutes(JavalinConfig config) {
+    config.http.prefer405over404 = true;
     config.routes.before(this::authenticateRequest);
     config.routes.post("/v1/batches", this::postBatch);
     config.routes.get("/v1/batches/{id}", this::getBatch);
@@ -98,6 +101,8 @@ public record SiteApi(
     config.routes.put("/v1/policy", this::putPolicy);
     config.routes.post("/v1/keys/rotate", this::postRotation);
     config.routes.exception(Exception.class, SiteApi::sendProblem);
+    // Javalin has a handler of its own for this type, which takes precedence over the one above.
+    config.routes.exception(HttpResponseException.class, SiteApi::sendProblem);
   }
 
   private void authenticateRequest(Context request) {
@@ -126,6 +131,7 @@ public record SiteApi(
     String dryRun = requireNonNullElse(parameters.getValue("dry_run"), "false");
     checkRequest(dryRun.matches("true|false"), "dry_run must be true or false");
     String idempotencyKey = parseIdempotencyKey(request);
+    ConnectionLimit.exemptConnection(request);
     InputStream body = request.bodyInputStream();
     String lostBatchId = parameters.getValue("replace_lost_batch");
     if (lostBatchId != null) {

@@ -1,5 +1,6 @@
 package org.ruvale.site.http;
 
+import io.javalin.http.HttpResponseException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -32,6 +33,7 @@ final class SiteProblems {
               .withField("batch_id", e.getBatchId())
               .withField("later_batch_ids", e.getLaterBatchIds())
               .withField("read_differently", e.isReadDifferently());
+      case HttpResponseException e -> Problem.fromHttpException(e);
       case DiskFullException _ -> Problem.fromCode(ErrorCode.DISK_FULL, detail);
       case ControlException e when e.hasCode(ErrorCode.INVALID_REQUEST) ->
           Problem.fromCode(ErrorCode.INVALID_REQUEST, detail);

@@ -5,7 +5,6 @@ import static org.ruvale.error.ErrorCode.IDEMPOTENCY_KEY_REUSED;
 import static org.ruvale.error.ErrorCode.UNAVAILABLE;
 
 import com.google.protobuf.ByteString;
-import io.grpc.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -555,7 +554,7 @@ public final class BatchCommitter {
     try {
       store.replicate(file);
     } catch (IOException e) {
-      boolean isFull = Status.fromThrowable(e).getCode() == Status.Code.RESOURCE_EXHAUSTED;
+      boolean isFull = ReplicatedStore.isPeerDiskFull(e);
       throw new RefusedException(
           isFull ? DISK_FULL : UNAVAILABLE,
           "The batch was not committed, as it needs a second replica. " + e.getMessage());
