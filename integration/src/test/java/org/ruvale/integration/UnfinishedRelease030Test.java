@@ -40,18 +40,6 @@ import tools.jackson.databind.json.JsonMapper;
 @Tag("cluster")
 class UnfinishedRelease030Test {
   private static final Path ARCHIVE = Path.of("src/test/resources/unfinished-clusters/0.3.0.zip");
-  private static final String COUNT_QUERY =
-      """
-      variables:
-        i50: {aggregate: exists, where: "has_code(diagnoses, 'I50')"}
-        e11: {aggregate: exists, where: "has_code(diagnoses, 'E11')"}
-        z00: {aggregate: exists, where: "has_code(diagnoses, 'Z00')"}
-        j12: {aggregate: exists, where: "has_code(diagnoses, 'J12')"}
-        k35: {aggregate: exists, where: "has_code(diagnoses, 'K35')"}
-      cohort: %s
-      measure: {type: count}
-      epsilon: 1e14
-      """;
 
   /**
    * What release 0.3.0 answered.
@@ -144,11 +132,25 @@ class UnfinishedRelease030Test {
       throws Exception {
     Map<String, Integer> actualCounts = new LinkedHashMap<>();
     for (String cohort : countsByCohort.keySet()) {
-      JsonNode result = runQuery("study", COUNT_QUERY.formatted(cohort), epoch).parseBody();
+      JsonNode result = runQuery("study", createCountQuery(cohort), epoch).parseBody();
       assertThat(result.has("incomplete")).isEqualTo(epoch == expected.latestEpoch());
       actualCounts.put(cohort, result.at("/cells/0/count").asInt());
     }
     assertThat(actualCounts).isEqualTo(countsByCohort);
+  }
+
+  private static String createCountQuery(String cohort) {
+    return """
+      variables:
+        i50: {aggregate: exists, where: "has_code(diagnoses, 'I50')"}
+        e11: {aggregate: exists, where: "has_code(diagnoses, 'E11')"}
+        z00: {aggregate: exists, where: "has_code(diagnoses, 'Z00')"}
+        j12: {aggregate: exists, where: "has_code(diagnoses, 'J12')"}
+        k35: {aggregate: exists, where: "has_code(diagnoses, 'K35')"}
+      cohort: %s
+      measure: {type: count}
+      epsilon: 1e14
+      """.formatted(cohort);
   }
 
   private static JsonNode fetchSpentEpsilon(String project) throws Exception {
