@@ -17,6 +17,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Start-up time of commands and nodes](decisions/start-up-time.md)
 - [The console's plots, editor and state](decisions/console-libraries.md)
 - [Comparison with a general engine](decisions/peers.md)
+- [Measurements of releases 0.2.0 and 0.3.0](decisions/release-measurements.md)
 - [Earlier measurements](decisions/earlier-measurements.md)
 - [Review of the cryptographic and privacy code](decisions/privacy-review.md)
 

@@ -202,7 +202,7 @@ gateway. The load took 606 s.
 
 ## Slow links, with the scheduling of 0ff5a2d
 
-The [same setup](../../docs/reference/slow-links.md#setup) on other machines, one run each. All 1,360 answers were within the oracle's bounds.
+The [same setup](release-measurements.md#setup) on other machines, one run each. All 1,360 answers were within the oracle's bounds.
 
 | offered queries/s | queries | refused | answers' p50 / p99 | answers/s | MB a query |
 |---|---|---|---|---|---|

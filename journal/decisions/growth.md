@@ -3,7 +3,7 @@
 ## Problem
 
 Nothing had run above 42M records. Every worker indexed the whole layout and fetched all rows, every linker decrypted
-every mix, and one machine generated the population and held the oracle. docs/reference/scaling.md has the current figures.
+every mix, and one machine generated the population and held the oracle. journal/decisions/release-measurements.md has the current figures.
 
 ## Decisions
 
@@ -122,7 +122,7 @@ Within 42 s of that epoch the other linkers had copied 19 shards, of 128 copies;
 
 ## 420M records
 
-One run of commit 7de0d4fc, beside one at 42M; docs/reference/scaling.md has the figures. Ingest needed no retry, but queries collapsed.
+One run of commit 7de0d4fc, beside one at 42M; journal/decisions/release-measurements.md has the figures. Ingest needed no retry, but queries collapsed.
 
 - That build called a triple congested if its pings queued while it sent far less than the others' peak. With 20 triples on full links
   some triple often looked so: 18 did. Each verdict failed all running attempts, and moved shards to triples that had not cached them, whose

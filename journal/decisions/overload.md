@@ -82,7 +82,7 @@ capacity equals the load, so every burst stays queued. No gain was shown here: 2
 
 ## One full link, and one rule for slow triples
 
-On [15 machines](../../docs/reference/slow-links.md#setup), with a log line for each lane. Two hosts first withheld three quarters of a worker's CPU time
+On [15 machines](release-measurements.md#setup), with a log line for each lane. Two hosts first withheld three quarters of a worker's CPU time
 (p50 22 s, 7 of 60 refused), and were replaced. Builds got the same queries, once each, and did not alternate. Only the last build's answers were checked.
 
 **Idle links: the rounds.** A lane waits for over 90% of its time. A ring of plain sockets with messages of 45 KB on average showed that the transport adds little.

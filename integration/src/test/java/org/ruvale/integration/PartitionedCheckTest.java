@@ -17,7 +17,9 @@ import org.ruvale.cluster.PortAllocator;
 import org.ruvale.config.NodeDescriptor;
 import tools.jackson.databind.JsonNode;
 
-/** The procedure of docs/reference/scaling.md, with a directory in place of each machine. */
+/**
+ * The procedure of docs/guides/distributed-benchmark.md, with a directory in place of each machine.
+ */
 @Tag("cluster")
 @Tag("long")
 class PartitionedCheckTest {

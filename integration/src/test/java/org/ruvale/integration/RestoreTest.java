@@ -34,7 +34,7 @@ import org.ruvale.controlclient.StandbySites;
 import org.ruvale.site.SiteDirectory;
 import tools.jackson.databind.JsonNode;
 
-/** The restore steps of docs/design/failures.md and docs/design/control.md, on real processes. */
+/** The restore steps of docs/guides/restore.md, on real processes. */
 @Tag("cluster")
 class RestoreTest {
   private static final String SITE = "north";

@@ -141,16 +141,17 @@ class UnfinishedRelease030Test {
 
   private static String createCountQuery(String cohort) {
     return """
-      variables:
-        i50: {aggregate: exists, where: "has_code(diagnoses, 'I50')"}
-        e11: {aggregate: exists, where: "has_code(diagnoses, 'E11')"}
-        z00: {aggregate: exists, where: "has_code(diagnoses, 'Z00')"}
-        j12: {aggregate: exists, where: "has_code(diagnoses, 'J12')"}
-        k35: {aggregate: exists, where: "has_code(diagnoses, 'K35')"}
-      cohort: %s
-      measure: {type: count}
-      epsilon: 1e14
-      """.formatted(cohort);
+    variables:
+      i50: {aggregate: exists, where: "has_code(diagnoses, 'I50')"}
+      e11: {aggregate: exists, where: "has_code(diagnoses, 'E11')"}
+      z00: {aggregate: exists, where: "has_code(diagnoses, 'Z00')"}
+      j12: {aggregate: exists, where: "has_code(diagnoses, 'J12')"}
+      k35: {aggregate: exists, where: "has_code(diagnoses, 'K35')"}
+    cohort: %s
+    measure: {type: count}
+    epsilon: 1e14
+    """
+        .formatted(cohort);
   }
 
   private static JsonNode fetchSpentEpsilon(String project) throws Exception {

@@ -224,7 +224,7 @@ public final class ControlState implements AutoCloseable {
         known.getIndex() <= lastIndex,
         ErrorCode.CONTROL_HISTORY_LOST,
         "Control's log lacks entry %d, which this node has seen: control was reset or restored"
-            + " from a backup. See docs/design/control.md.",
+            + " from a backup. See docs/guides/restore.md.",
         known.getIndex());
   }
 
