@@ -47,6 +47,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Query planning](decisions/query-planning.md)
 - [An explicit encoding of plans](decisions/plan-encoding.md)
 - [Which statistics to release, and how to split epsilon](decisions/epsilon-allocation.md)
+- [Discrete Gaussian noise](decisions/gaussian-noise.md)
 - [Estimators that describe the cohort](decisions/estimators.md)
 - [Newton fits](decisions/newton-fits.md)
 - [Differences between the counts of a study](decisions/count-differences.md)

@@ -8,6 +8,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.DoubleUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,7 +52,7 @@ class PrivacyAuditTest {
       })
   void auditPassesAtThePlannedNoiseAndFailsAtHalfOfIt(String measure) {
     for (int unitLimit : List.of(1, 2)) {
-      Plan plan = compilePlan(measure, unitLimit);
+      Plan plan = compilePlan("measure: " + measure, unitLimit);
       long[] personTotals = findMostInfluentialPerson(plan, unitLimit);
 
       assertThat(estimateEpsilon(plan, personTotals, 1)).isBetween(0.75 * EPSILON, 1.25 * EPSILON);
@@ -58,7 +60,59 @@ class PrivacyAuditTest {
     }
   }
 
-  private static Plan compilePlan(String measure, int unitLimit) {
+  /**
+   * With Gaussian noise, the privacy loss is normal, with a mean of rho and a variance of twice
+   * that. Its bound at a probability of 1e-9 is 6 standard deviations above the mean.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void auditOfGaussianNoisePassesAtThePlannedNoiseAndFailsAtHalfOfIt(int unitLimit) {
+    Plan plan =
+        compilePlan(
+            IntStream.range(0, 32)
+                .mapToObj("count%d: {type: count}"::formatted)
+                .collect(Collectors.joining(", ", "measures: {", "}")),
+            unitLimit);
+    long[] personTotals = findMostInfluentialPerson(plan, unitLimit);
+    DoubleUnaryOperator boundLoss = rho -> rho + 6 * Math.sqrt(2 * rho);
+
+    assertThat(boundLoss.applyAsDouble(estimateRho(plan, personTotals, 1)))
+        .isBetween(0.75 * EPSILON, 1.25 * EPSILON);
+    assertThat(boundLoss.applyAsDouble(estimateRho(plan, personTotals, 0.5)))
+        .isGreaterThan(1.5 * EPSILON);
+  }
+
+  /** Adds up, over the statistics, the person's squared change over twice the measured variance. */
+  private static double estimateRho(Plan plan, long[] personTotals, double noiseFactor) {
+    // The truncated share of several units has a tenth of epsilon, and keeps Laplace noise.
+    List<Statistic> changed =
+        listChangedStatistics(plan, personTotals, noiseFactor).stream()
+            .filter(x -> x.noise().isGaussian())
+            .toList();
+    assertThat(changed).hasSize(32);
+    long[] output = releaseNeighbours(plan, changed, personTotals);
+    double rho = 0;
+    for (int index = 0; index < changed.size(); index++) {
+      double change = (double) sumTerms(changed.get(index), personTotals);
+      double variance = 0;
+      for (int group = 0; group < 2 * SAMPLE_COUNT; group++) {
+        long value = output[group * (1 + changed.size()) + 1 + index];
+        variance += Math.pow(value - (group % 2) * change, 2) / (2 * SAMPLE_COUNT);
+      }
+      rho += change * change / (2 * variance);
+    }
+    return rho;
+  }
+
+  private static List<Statistic> listChangedStatistics(
+      Plan plan, long[] personTotals, double noiseFactor) {
+    return listStatistics(plan).stream()
+        .filter(x -> sumTerms(x, personTotals) != 0)
+        .map(x -> new Statistic(x.terms(), x.noise().multiplyScale(noiseFactor)))
+        .toList();
+  }
+
+  private static Plan compilePlan(String measureField, int unitLimit) {
     return SampleQuery.compilePlan(
         """
         episodes: {stay: {max_gap: 1}}
@@ -69,10 +123,11 @@ class PrivacyAuditTest {
           cost: {aggregate: index, value: cost}
           male: {aggregate: index, value: sex = 'male'}
           died: {aggregate: index, value: record_type = 'death'}
-        measure: %s
+        %s
         epsilon: %s
         """
-            .formatted(unitLimit == 1 ? "first" : "all, limit: " + unitLimit, measure, EPSILON));
+            .formatted(
+                unitLimit == 1 ? "first" : "all, limit: " + unitLimit, measureField, EPSILON));
   }
 
   /** Returns the totals of a person whose records are equal, and at the ends of their ranges. */
@@ -99,7 +154,7 @@ class PrivacyAuditTest {
         .max(
             Comparator.comparingDouble(totals ->
                 listStatistics(plan).stream()
-                    .mapToDouble(x -> Math.abs(sumTerms(x, totals)) / x.noiseScale())
+                    .mapToDouble(x -> Math.abs(sumTerms(x, totals)) / x.noise().scale())
                     .sum()))
         .orElseThrow();
   }
@@ -109,11 +164,7 @@ class PrivacyAuditTest {
    * person. That event attains the loss of Laplace noise, and the statistics' noise is independent.
    */
   private static double estimateEpsilon(Plan plan, long[] personTotals, double noiseFactor) {
-    List<Statistic> changed =
-        listStatistics(plan).stream()
-            .filter(x -> sumTerms(x, personTotals) != 0)
-            .map(x -> new Statistic(x.terms(), noiseFactor * x.noiseScale()))
-            .toList();
+    List<Statistic> changed = listChangedStatistics(plan, personTotals, noiseFactor);
     long[] output = releaseNeighbours(plan, changed, personTotals);
     double epsilon = 0;
     for (int index = 0; index < changed.size(); index++) {

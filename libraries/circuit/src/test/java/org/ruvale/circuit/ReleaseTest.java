@@ -1,6 +1,8 @@
 package org.ruvale.circuit;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.ruvale.query.expression.Expressions.FALSE;
 import static org.ruvale.query.expression.Expressions.TRUE;
 
@@ -17,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.mpc.check.SumChecksum;
 import org.ruvale.mpc.party.InMemoryNetwork;
+import org.ruvale.query.plan.Noise;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Release;
 import org.ruvale.query.plan.Release.Statistic;
@@ -26,7 +29,7 @@ import org.ruvale.query.plan.Tabulation;
 
 class ReleaseTest {
   private static final int GROUP_COUNT = 4_096;
-  private static final double NO_NOISE = 1e-12;
+  private static final Noise NO_NOISE = Noise.laplace(1e-12);
   private static final List<Term> FIRST_TOTAL = List.of(new Term(0, 1));
   private static final List<Term> SECOND_TOTAL = List.of(new Term(1, 1));
   private static final byte[] KEY_BYTES = {1, 2, 3};
@@ -130,13 +133,38 @@ class ReleaseTest {
   }
 
   @Test
+  void eachStatisticGetsItsOwnDistributionAndARerunRepeatsIt() {
+    List<Noise> noises = List.of(Noise.gaussian(3), Noise.laplace(50), Noise.gaussian(20));
+    List<Release> releases =
+        noises.stream()
+            .map(noise -> new Release(List.of(new Statistic(List.of(), noise)), List.of()))
+            .toList();
+
+    long[] output = release(releases, _ -> 0, KEY_BYTES, 0);
+
+    assertThat(release(releases, _ -> 0, KEY_BYTES, 0)).isEqualTo(output);
+    for (int index = 0; index < noises.size(); index++) {
+      double squares = 0;
+      double magnitudes = 0;
+      for (int word = 2 * index + 1; word < output.length; word += 2 * noises.size()) {
+        squares += (double) output[word] * output[word] / GROUP_COUNT;
+        magnitudes += (double) Math.abs(output[word]) / GROUP_COUNT;
+      }
+      Noise noise = noises.get(index);
+      assertThat(squares).isCloseTo(noise.computeVariance(), withinPercentage(12));
+      assertThat(magnitudes / Math.sqrt(squares))
+          .isCloseTo(Math.sqrt(noise.isGaussian() ? 2 / Math.PI : 0.5), within(0.025));
+    }
+  }
+
+  @Test
   void plansWithDifferentDigestsShareNoNoise() {
     List<Long> outputs = new ArrayList<>();
     for (String age : List.of("18", "19")) {
       Plan plan =
           SampleQuery.compilePlan(SampleQuery.MANY_GROUPS.text + "cohort: age >= " + age + "\n");
       List<Release> unthresholded =
-          List.of(new Release(List.of(new Statistic(List.of(), 1_000)), List.of()));
+          List.of(new Release(List.of(new Statistic(List.of(), Noise.laplace(1_000))), List.of()));
       Plan noiseOnly =
           new Plan(
               plan.digest(),
@@ -168,7 +196,7 @@ class ReleaseTest {
       double scale, int threshold, IntToLongFunction countByGroup, byte[] keyBytes, int epoch) {
     Release release =
         new Release(
-            List.of(new Statistic(FIRST_TOTAL, scale)),
+            List.of(new Statistic(FIRST_TOTAL, Noise.laplace(scale))),
             List.of(new Threshold(FIRST_TOTAL, 10, List.of(0), List.of(), threshold)));
     return release(List.of(release), index -> countByGroup.applyAsLong(index / 2), keyBytes, epoch);
   }

@@ -126,7 +126,35 @@ class CoverageTest {
   @ParameterizedTest
   @MethodSource("listMeasures")
   void intervalsCoverThePopulationValue(String measure) {
-    CompiledQuery query = compileVariant(measure, EPSILON);
+    assertCoverage(measure, compileVariant(measure, EPSILON));
+  }
+
+  /** The study's other measures make Gaussian noise the smaller one. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "rate",
+        "standardized rate",
+        "mean",
+        "mean of a long tail",
+        "mean of a score",
+        "quantiles",
+        "incidence",
+        "survival by month",
+        "linear regression",
+        "logistic regression",
+        "Poisson regression",
+        "Cox regression, rare patterns"
+      })
+  void intervalsCoverThePopulationValueWithGaussianNoise(String measure) {
+    CompiledQuery query =
+        compileMeasure(TestQueries.formatStudy(TestQueries.MEASURES.get(measure), 32), 5 * EPSILON);
+
+    assertThat(query.mechanism().allocations()).allMatch(x -> x.noise().isGaussian());
+    assertCoverage(measure, query);
+  }
+
+  private static void assertCoverage(String measure, CompiledQuery query) {
     var population = new TestPopulation(query.plan());
 
     List<List<Outcome>> outcomes =

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.hipparchus.distribution.continuous.GammaDistribution;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.expression.Interval;
 import org.ruvale.query.plan.ModelFit;
+import org.ruvale.query.plan.Noise;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Release;
 import org.ruvale.query.schema.DataDictionary;
@@ -55,6 +57,11 @@ class DisclosureControlTest {
         Stream.of(
             BOOLEAN_REGRESSION,
             STUDY,
+            TestQueries.formatStudy(TestQueries.MEASURES.get("incidence"), 32),
+            TestQueries.formatStudy(
+                TestQueries.MEASURES.get("linear regression, rare patterns"), 2),
+            TestQueries.formatStudy(
+                TestQueries.MEASURES.get("linear regression, rare patterns"), 1),
             "{a: {type: rate, event: male}, b: {type: rate, event: died}, c: {type: rate, event: event}, d: {type: rate, event: age > 50}}",
             "{type: mean, value: event, min: 0, max: 1}",
             "{type: mean, value: bmi - 30, min: -7.25, max: 10}",
@@ -64,7 +71,7 @@ class DisclosureControlTest {
             "{type: linear_regression, outcome: male, covariates: {outcome: male, intercept: male}}"));
   }
 
-  /** The Laplace mechanism's privacy loss is the sum of |change| / scale over all statistics. */
+  /** A change of d noise scales costs an epsilon of d with Laplace noise, else a rho of d^2 / 2. */
   @ParameterizedTest
   @MethodSource("listMeasures")
   void onePersonCostsAtMostEpsilon(String measure) {
@@ -72,27 +79,56 @@ class DisclosureControlTest {
     for (int unitLimit : List.of(1, 3)) {
       for (double epsilon : List.of(0.5, 1000.0)) {
         String query = formatQuery(measure, epsilon, unitLimit) + "group_by: {young: age < 40}";
-        Plan plan = COMPILER.compile(query).plan();
+        CompiledQuery compiled = COMPILER.compile(query);
+        Plan plan = compiled.plan();
         double maxLoss = 0;
         for (int run = 0; run < 1000; run++) {
           long[] totals = computeTotals(plan, createPerson(random, 5 * unitLimit));
           // NewtonFitTest checks that the steps cost at most their share.
           double loss = plan.tabulation().fits().stream().mapToDouble(ModelFit::epsilon).sum();
+          double rho = 0;
           for (int group = 0; group < plan.tabulation().getGroupCount(); group++) {
             loss += computeFlagLoss(plan, totals, group);
             for (Release release : plan.releases()) {
               for (Release.Statistic statistic : release.statistics()) {
-                loss +=
+                double change =
                     Math.abs(sumTerms(plan, release, statistic.terms(), totals, group))
-                        / statistic.noiseScale();
+                        / statistic.noise().scale();
+                loss += statistic.noise().isGaussian() ? 0 : change;
+                rho += statistic.noise().isGaussian() ? change * change / 2 : 0;
               }
             }
           }
-          maxLoss = Math.max(maxLoss, loss);
+          maxLoss = Math.max(maxLoss, loss + convertRho(rho, getUsableDelta(compiled) / 2));
         }
         assertThat(maxLoss).as(query).isBetween(0.8 * epsilon, epsilon);
       }
     }
+  }
+
+  /** Returns the delta that is left by the capacities and the samplers. */
+  private static double getUsableDelta(CompiledQuery query) {
+    return 0.999 * (DELTA - query.capacityBudget().delta());
+  }
+
+  /** Returns the least epsilon over the Renyi orders (Balle et al. 2020, Theorem 21). */
+  private static double convertRho(double rho, double delta) {
+    if (rho == 0) {
+      return 0;
+    }
+    double order = 2;
+    double epsilon = Double.POSITIVE_INFINITY;
+    // Each pass refines the order around the best one of the pass before.
+    for (double range = 8; range > 1e-7; range /= 8) {
+      double centre = order - 1;
+      for (int step = -16; step <= 16; step++) {
+        double alpha = 1 + centre * Math.exp(range * step / 16);
+        double bound = alpha * rho + Math.log1p(-1 / alpha) - Math.log(delta * alpha) / (alpha - 1);
+        order = bound < epsilon ? alpha : order;
+        epsilon = Math.min(epsilon, bound);
+      }
+    }
+    return epsilon;
   }
 
   /** Cube noise costs twice the largest change of a tested sum, divided by its scale. */
@@ -161,13 +197,17 @@ class DisclosureControlTest {
             "{type: mean, value: age - 49, min: 0, max: 5}",
             "{type: mean, value: age - 45, min: 0, max: 10}",
             "{a: {type: count}, b: {type: count}, c: {type: rate, event: male}}\nattrition: {male: male}",
+            TestQueries.formatStudy(TestQueries.MEASURES.get("rate"), 32),
             BOOLEAN_REGRESSION)) {
       for (int unitLimit : List.of(1, 4)) {
         // The units of one person fall into different groups, and so affect different thresholds.
         String text =
             formatQuery(measure, epsilon, unitLimit)
                 + "group_by: {bmi: {value: bmi, bins: [20, 21, 22, 23]}}";
-        Plan plan = COMPILER.compile(text).plan();
+        CompiledQuery query = COMPILER.compile(text);
+        Plan plan = query.plan();
+        boolean convertsRho =
+            query.mechanism().allocations().stream().anyMatch(x -> x.noise().isGaussian());
         List<Map<String, Long>> records =
             LongStream.range(0, unitLimit)
                 .mapToObj(x -> createTypicalRecord(200 + 10 * x))
@@ -176,7 +216,7 @@ class DisclosureControlTest {
         assertThat(sumThresholdDeltas(plan, computeTotals(plan, records)))
             .as("%s, limit %s", measure, unitLimit)
             .isPositive()
-            .isLessThanOrEqualTo(0.999 * DELTA);
+            .isLessThanOrEqualTo(getUsableDelta(query) / (convertsRho ? 2 : 1));
       }
     }
   }
@@ -292,14 +332,20 @@ class DisclosureControlTest {
 
   /** Returns P(the threshold's noise >= margin), by exact convolution. */
   private static double computeTail(Release release, Release.Threshold threshold, long margin) {
-    double[] scales =
+    List<Noise> addends =
         Stream.concat(threshold.statisticIndexes().stream(), threshold.subtractedIndexes().stream())
-            .mapToDouble(index -> release.statistics().get(index).noiseScale())
-            .toArray();
-    int centre = (int) (margin + 40 * Arrays.stream(scales).max().orElseThrow()) + 2;
+            .map(index -> release.statistics().get(index).noise())
+            .toList();
+    int centre =
+        (int) (margin + 40 * addends.stream().mapToDouble(Noise::scale).max().orElseThrow()) + 2;
     double[] mass = new double[2 * centre + 1];
     mass[centre] = 1;
-    for (double scale : scales) {
+    for (Noise noise : addends) {
+      double scale = noise.scale();
+      if (noise.isGaussian()) {
+        mass = convolveGaussian(mass, scale);
+        continue;
+      }
       // A discrete Laplace sample is the difference of two geometric ones.
       double ratio = Math.exp(-1 / scale);
       for (int i = 1; i < mass.length; i++) {
@@ -310,6 +356,23 @@ class DisclosureControlTest {
       }
     }
     return Arrays.stream(mass, (int) (centre + margin), mass.length).sum();
+  }
+
+  private static double[] convolveGaussian(double[] mass, double sigma) {
+    int limit = (int) (12 * sigma) + 1;
+    double[] weights =
+        IntStream.rangeClosed(-limit, limit)
+            .mapToDouble(x -> Math.exp(-Math.pow(x / sigma, 2) / 2))
+            .toArray();
+    double total = Arrays.stream(weights).sum();
+    double[] result = new double[mass.length];
+    for (int from = 0; from < mass.length; from++) {
+      int end = mass[from] == 0 ? 0 : Math.min(mass.length, from + limit + 1);
+      for (int to = Math.max(0, from - limit); to < end; to++) {
+        result[to] += mass[from] * weights[to - from + limit] / total;
+      }
+    }
+    return result;
   }
 
   private static Map<String, Long> createTypicalRecord(long bmi) {

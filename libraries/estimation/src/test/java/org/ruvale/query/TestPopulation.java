@@ -94,7 +94,8 @@ final class TestPopulation {
     long[] output =
         PlaintextRelease.releaseCohort(
             query.plan(), sumTotals(weightOfPerson), listUnits(weightOfPerson), random);
-    return PlanSimulator.buildResult(query, output).at("/cells/0");
+    return PlanSimulator.buildResult(query, output)
+        .at(query.study().usesNames() ? "/measures/first/0" : "/cells/0");
   }
 
   /** Draws with replacement; a large cohort's weights are normal approximations. */

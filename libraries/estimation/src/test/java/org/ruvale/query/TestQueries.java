@@ -4,6 +4,8 @@ import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.ruvale.query.schema.DataDictionary;
 
 /** A compiler, and one query for each measure over the index record's own columns. */
@@ -105,6 +107,13 @@ final class TestQueries {
   static String formatWinsorized(String name, int min, int max) {
     return "{value: 'CASE WHEN %1$s IS NOT NULL THEN LEAST(GREATEST(%1$s, %2$d), %3$d) END', min: %2$d, max: %3$d}"
         .formatted(name, min, max);
+  }
+
+  /** Returns the measures of a study: {@code first}, and then counts. */
+  static String formatStudy(String first, int measureCount) {
+    return IntStream.range(1, measureCount)
+        .mapToObj(", count%d: {type: count}"::formatted)
+        .collect(Collectors.joining("", "{first: " + first, "}"));
   }
 
   static QueryCompiler createCompiler(DataDictionary dictionary, int minCellSize) {

@@ -1,5 +1,6 @@
 package org.ruvale.circuit.release;
 
+import com.google.common.primitives.Longs;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,11 +8,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
 import org.ruvale.mpc.circuit.Rows;
 import org.ruvale.mpc.circuit.SharedCircuit;
 import org.ruvale.mpc.noise.CubeNoise;
+import org.ruvale.mpc.noise.DiscreteGaussian;
 import org.ruvale.mpc.noise.DiscreteLaplace;
 import org.ruvale.mpc.party.BitMatrix;
 import org.ruvale.mpc.party.PairKeys;
@@ -19,6 +22,7 @@ import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.mpc.sum.RingConversion;
+import org.ruvale.query.plan.Noise;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Release;
 
@@ -33,11 +37,17 @@ import org.ruvale.query.plan.Release;
 public final class ReleaseProgram {
   private final Plan plan;
   private final List<Release> releases;
+  private final List<Noise> statisticNoises;
   private final int groupCount;
 
   public ReleaseProgram(Plan plan) {
     this.plan = plan;
     this.releases = plan.releases();
+    this.statisticNoises =
+        releases.stream()
+            .flatMap(release -> release.statistics().stream())
+            .map(Release.Statistic::noise)
+            .toList();
     this.groupCount = plan.tabulation().getGroupCount();
   }
 
@@ -48,21 +58,42 @@ public final class ReleaseProgram {
    * @param totals additive shares modulo 2^64, in (group, total) order
    */
   public SharedPlane evaluate(Party party, long[] totals, PairKeys noiseKeys) {
-    double[] scales =
-        releases.stream()
-            .flatMap(release -> release.statistics().stream())
-            .mapToDouble(Release.Statistic::noiseScale)
-            .toArray();
-    long[][] noise = DiscreteLaplace.sample(party, noiseKeys, scales, groupCount);
-    Lanes lanes =
-        new Lanes(
-            party.getIndex() == 0 ? 1 : 0,
-            totals,
-            noise,
-            LongBuffer.wrap(sampleSecretNoise(party, noiseKeys)));
+    return evaluate(party, totals, sampleNoise(party, noiseKeys));
+  }
+
+  /** The same with {@code noise} from {@link #sampleNoise}. */
+  public SharedPlane evaluate(Party party, long[] totals, long[] noise) {
+    Lanes lanes = new Lanes(party.getIndex() == 0 ? 1 : 0, totals, noise);
     List<SharedPlane> planes = RingConversion.convertToPlanes(party, lanes.values);
     SharedPlane passes = evaluateThresholds(party, planes.getLast(), lanes.firstMargins);
     return maskOutput(party, planes, passes, lanes.releaseByWord);
+  }
+
+  /**
+   * Returns additive shares of all noise: that of the statistics in (statistic, group) order, and
+   * then that of the flags. It depends on no data, so it may be sampled before the totals.
+   */
+  public long[] sampleNoise(Party party, PairKeys noiseKeys) {
+    long[][] samples = new long[statisticNoises.size()][];
+    for (Noise.Distribution distribution : Noise.Distribution.values()) {
+      int[] indexes =
+          IntStream.range(0, samples.length)
+              .filter(index -> statisticNoises.get(index).distribution() == distribution)
+              .toArray();
+      double[] scales =
+          IntStream.of(indexes).mapToDouble(index -> statisticNoises.get(index).scale()).toArray();
+      long[][] sampled =
+          switch (distribution) {
+            case LAPLACE -> DiscreteLaplace.sample(party, noiseKeys, scales, groupCount);
+            case GAUSSIAN ->
+                DiscreteGaussian.sample(
+                    party, noiseKeys.deriveKeys("gaussian"), scales, groupCount);
+          };
+      for (int position = 0; position < indexes.length; position++) {
+        samples[indexes[position]] = sampled[position];
+      }
+    }
+    return Longs.concat(Longs.concat(samples), sampleSecretNoise(party, noiseKeys));
   }
 
   /** Returns additive shares of a sample for each group and each flag with secret noise. */
@@ -85,7 +116,8 @@ public final class ReleaseProgram {
 
     final int[] releaseByWord = new int[plan.getReleasesLength()];
 
-    Lanes(long shareOfOne, long[] totals, long[][] noise, LongBuffer secretNoise) {
+    Lanes(long shareOfOne, long[] totals, long[] noise) {
+      LongBuffer secretNoise = LongBuffer.wrap(noise).position(statisticNoises.size() * groupCount);
       int thresholdCount = releases.stream().mapToInt(release -> release.thresholds().size()).sum();
       int totalCount = plan.tabulation().getTotalCount();
       values = new long[releaseByWord.length + 2 * thresholdCount * groupCount];
@@ -104,7 +136,7 @@ public final class ReleaseProgram {
           for (Release.Statistic statistic : release.statistics()) {
             values[word++] =
                 release.sumTerms(statistic.terms(), totals, totalCount, group)
-                    + noise[noiseIndex++][group];
+                    + noise[noiseIndex++ * groupCount + group];
           }
           firstMargins[position++] = margin;
           boolean hasSecretNoise = release.secretNoiseScale() != null;

@@ -14,15 +14,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
-import org.ruvale.query.disclosure.Mechanism.Allocation;
 import org.ruvale.query.disclosure.Mechanism.Part;
+import org.ruvale.query.disclosure.NoiseAllocation.Demand;
 import org.ruvale.query.disclosure.Section.Row;
 import org.ruvale.query.disclosure.Section.StatisticVector;
 import org.ruvale.query.disclosure.Section.ThresholdedCount;
 import org.ruvale.query.disclosure.StudyStatistics.Component;
+import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.TruthTables;
 import org.ruvale.query.measure.Study;
 import org.ruvale.query.plan.ModelFit;
+import org.ruvale.query.plan.Noise;
 import org.ruvale.query.plan.Release;
 import org.ruvale.query.plan.Release.Statistic;
 import org.ruvale.query.plan.Release.Term;
@@ -34,15 +36,14 @@ import org.ruvale.query.plan.Tabulation.Tally;
 /**
  * Turns a study's sections into (epsilon, delta)-differentially private releases.
  *
- * <p>The noisy statistics are epsilon-private: the vectors' shares add up to epsilon, and each
- * vector's noise scale is its sensitivity for one person divided by its share. A threshold also
- * tests that its sum without noise exceeds what {@code minCellSize - 1} persons can add. One person
- * changes that test only for a sum of at most what {@code minCellSize} persons can add. The noisy
- * threshold is so high that such a sum passes with probability at most delta / k, where k is the
- * number of thresholds that one person affects.
+ * <p>{@link NoiseAllocation} makes the noisy statistics private, and leaves a part of delta. A
+ * threshold also tests that its sum without noise exceeds what {@code minCellSize - 1} persons can
+ * add. One person changes that test only for a sum of at most what {@code minCellSize} persons can
+ * add. The noisy threshold is so high that such a sum passes with probability at most that part
+ * over k, where k is the number of thresholds that one person affects.
  */
 public final class DisclosureControl {
-  /** The part of delta that covers the sampler's distance of 2^-120 from the ideal distribution. */
+  /** The part of delta that covers the samplers' distance of 2^-114 from the ideal distribution. */
   private static final double SAMPLER_DELTA_SHARE = 1e-3;
 
   /** The part of epsilon for noisy person counts, where those lower the thresholds. */
@@ -56,7 +57,7 @@ public final class DisclosureControl {
 
   private static final double MAX_NOISE_SCALE = 1e15;
 
-  /** The sampler never exceeds this multiple of its scale. */
+  /** No sampler exceeds this multiple of its scale. */
   private static final double MAX_NOISE_RATIO = 180;
 
   /**
@@ -74,10 +75,10 @@ public final class DisclosureControl {
   private final boolean noisesPersonCounts;
   private final long affectedThresholdCount;
   private final StatisticVector personCounts =
-      new StatisticVector("thresholded person counts", 1, 0);
-  private final Map<StatisticVector, Allocation> allocations = new LinkedHashMap<>();
+      new StatisticVector("thresholded person counts", 1, 1);
+  private final NoiseAllocation allocation;
   private final Map<Tally, Integer> firstTotalIndexes = new LinkedHashMap<>();
-  private final Map<ImmutableSortedMultiset<Double>, long[]> marginsByScales = new HashMap<>();
+  private final Map<ImmutableSortedMultiset<Noise>, long[]> marginsByAddends = new HashMap<>();
   private final List<Release> releases = new ArrayList<>();
   private final List<ModelFit> fits = new ArrayList<>();
   private int totalCount;
@@ -100,6 +101,11 @@ public final class DisclosureControl {
     this.affectedThresholdCount =
         components.stream().mapToLong(this::countAffectedThresholds).sum()
             + flagCount * Math.min(parameters.groupCount, parameters.unitLimit);
+    List<Demand> demands = listDemands();
+    this.allocation =
+        new NoiseAllocation(
+            demands, parameters.epsilon, parameters.delta * (1 - SAMPLER_DELTA_SHARE));
+    demands.forEach(this::checkMagnitudes);
   }
 
   /**
@@ -111,7 +117,8 @@ public final class DisclosureControl {
     var truthTables = new TruthTables(study.facts());
     List<Component> components = StudyStatistics.listComponents(study, truthTables);
     var separation =
-        new SeparationFlags(components, study.getRetainedCondition(), truthTables, parameters);
+        new SeparationFlags(
+            components, study.getRetainedCondition(), truthTables, parameters.groupCount);
     Mechanism onUnits =
         new DisclosureControl(parameters, components, separation, false).buildMechanism();
     if (parameters.unitLimit == 1) {
@@ -158,27 +165,41 @@ public final class DisclosureControl {
   }
 
   private double getThresholdDelta() {
-    return parameters.delta * (1 - SAMPLER_DELTA_SHARE) / affectedThresholdCount;
+    return allocation.getThresholdDelta() / affectedThresholdCount;
+  }
+
+  private List<Demand> listDemands() {
+    var demands = new ArrayList<Demand>();
+    for (Component component : components) {
+      // All units of a person can add to one statistic, so the L2 norm can equal the L1 norm.
+      demands.add(
+          new Demand(
+              component.prefix(),
+              component.section().rows().stream().map(Row::vector).distinct().toList(),
+              getShare(component) * component.sectionShare(),
+              parameters.unitLimit,
+              parameters.unitLimit));
+    }
+    if (noisesPersonCounts) {
+      // A person adds at most 1 to each of these counts.
+      double count = (double) affectedThresholdCount;
+      demands.add(
+          new Demand(
+              "",
+              List.of(personCounts),
+              PERSON_COUNT_SHARE * (1 - separationShare),
+              count,
+              Math.sqrt(count)));
+    }
+    return demands;
   }
 
   private Mechanism buildMechanism() {
-    for (Component component : components) {
-      double share = getShare(component) * component.sectionShare();
-      List<StatisticVector> vectors =
-          component.section().rows().stream().map(Row::vector).distinct().toList();
-      double totalWeight = vectors.stream().mapToDouble(vector -> vector.weight).sum();
-      for (StatisticVector vector : vectors) {
-        double vectorShare = share * vector.weight / totalWeight;
-        allocateEpsilon(component.prefix(), vector, parameters.unitLimit, vectorShare);
-      }
-    }
-    if (noisesPersonCounts) {
-      allocateEpsilon(
-          "", personCounts, affectedThresholdCount, PERSON_COUNT_SHARE * (1 - separationShare));
-    }
     List<Part> parts = components.stream().map(this::addReleases).toList();
+    List<CountCombination> combinations =
+        separation.listCombinations(estimateNoiseVariances(), parameters);
     if (separationShare > 0) {
-      addSeparationFlags();
+      addSeparationFlags(combinations);
     }
     return new Mechanism(
         parameters,
@@ -186,21 +207,42 @@ public final class DisclosureControl {
         List.copyOf(releases),
         List.copyOf(fits),
         parts,
-        List.copyOf(allocations.values()),
+        allocation.listAllocations(),
         new Mechanism.Separation(
-            separation.listFlaggedSets(),
-            separation.getCombinations(),
-            parameters.epsilon * separationShare),
+            separation.listFlaggedSets(), combinations, parameters.epsilon * separationShare),
         // A larger population is refused for free, so a finer limit would reveal its exact size.
         Long.highestOneBit((long) Math.max(0, maxPersonCount)));
   }
 
-  private void addSeparationFlags() {
+  /**
+   * Returns a lower bound of the noise variance of each set's count, in persons. A consistent group
+   * size can halve a row's variance, and the measures that share a set average their counts.
+   */
+  private Map<Expression, Double> estimateNoiseVariances() {
+    var variances = new HashMap<Expression, Double>();
+    for (Component component : components) {
+      Row first = component.section().rows().getFirst();
+      double personWeight = (double) first.vector().sensitivity * parameters.unitLimit;
+      double rowVariance = getNoise(first).computeVariance() / (2 * personWeight * personWeight);
+      int groupRowCount = component.section().findGroupRows().cardinality();
+      for (CountedSet set : component.countedSets()) {
+        int rowCount = set.rows().cardinality();
+        variances.merge(
+            set.members(),
+            rowVariance * Math.max(1, Math.min(rowCount, groupRowCount - rowCount)),
+            (left, right) -> 1 / (1 / left + 1 / right));
+      }
+    }
+    return variances;
+  }
+
+  private void addSeparationFlags(List<CountCombination> combinations) {
     double sensitivity = (double) SeparationFlags.UNIT_WEIGHT * parameters.unitLimit;
     double scale =
         Release.SCALE_ROUNDING_FACTOR * 2 * sensitivity / (parameters.epsilon * separationShare);
     releases.addAll(
-        separation.buildReleases(parameters, scale, getThresholdDelta(), this::toTerms));
+        separation.buildReleases(
+            combinations, parameters, scale, getThresholdDelta(), this::toTerms));
     limitPopulation(sensitivity, 0x1p61);
   }
 
@@ -241,18 +283,15 @@ public final class DisclosureControl {
     limitPopulation((double) ModelFit.UNIT_SENSITIVITY * parameters.unitLimit, 0x1p61);
   }
 
-  private void allocateEpsilon(
-      String prefix, StatisticVector vector, long contributionCount, double share) {
-    double epsilon = parameters.epsilon * share;
-    double sensitivity = (double) vector.sensitivity * contributionCount;
-    double scale = Release.SCALE_ROUNDING_FACTOR * sensitivity / epsilon;
-    checkArgument(
-        scale <= MAX_NOISE_SCALE,
-        "the noise of '%s' does not fit in 64 bits; narrow min and max, or raise epsilon",
-        prefix + vector.name);
-    allocations.put(
-        vector, new Allocation(prefix + vector.name, epsilon, vector.sensitivity, scale));
-    limitPopulation(sensitivity, MAX_NOISE_RATIO * scale);
+  private void checkMagnitudes(Demand demand) {
+    for (StatisticVector vector : demand.vectors()) {
+      double scale = allocation.getNoise(vector).scale();
+      checkArgument(
+          scale <= MAX_NOISE_SCALE,
+          "the noise of '%s' does not fit in 64 bits; narrow min and max, or raise epsilon",
+          demand.prefix() + vector.name);
+      limitPopulation(vector.sensitivity * demand.l1Factor(), MAX_NOISE_RATIO * scale);
+    }
   }
 
   private Part addReleases(Component component) {
@@ -262,7 +301,7 @@ public final class DisclosureControl {
     List<List<SizedThreshold>> flags =
         section.flags().stream().map(x -> buildThresholds(x, rows)).toList();
     List<Statistic> statistics =
-        rows.stream().map(row -> new Statistic(toTerms(row.value()), getScale(row))).toList();
+        rows.stream().map(row -> new Statistic(toTerms(row.value()), getNoise(row))).toList();
     releases.add(new Release(statistics, listThresholds(thresholds), component.pooled()));
     if (component.design() != null) {
       addFit(
@@ -305,24 +344,23 @@ public final class DisclosureControl {
   /** One person adds at most {@code countPerPerson} to {@code count}. */
   private SizedThreshold buildThreshold(
       ThresholdedCount count, List<Row> rows, int countPerPerson) {
-    ImmutableSortedMultiset<Double> scales =
-        ImmutableSortedMultiset.copyOf(
+    ImmutableSortedMultiset<Noise> addends =
+        NoiseTail.sortAddends(
             Stream.concat(count.added().stream(), count.subtracted().stream())
-                .map(index -> getScale(rows.get(index)))
+                .map(index -> getNoise(rows.get(index)))
                 .toList());
     double thresholdDelta = getThresholdDelta();
     long[] margins =
-        marginsByScales.computeIfAbsent(
-            scales,
+        marginsByAddends.computeIfAbsent(
+            addends,
             _ ->
                 new long[] {
-                  LaplaceTail.findMargin(scales, thresholdDelta),
-                  LaplaceTail.findMargin(scales, 0.05)
+                  NoiseTail.findMargin(addends, thresholdDelta), NoiseTail.findMargin(addends, 0.05)
                 });
     long perPerson = Math.multiplyExact(count.multiple(), countPerPerson);
     long minimum = Math.multiplyExact(perPerson, parameters.minCellSize);
     long threshold = Math.addExact(minimum, margins[0]);
-    double maxNoise = MAX_NOISE_RATIO * scales.stream().mapToDouble(Double::doubleValue).sum();
+    double maxNoise = MAX_NOISE_RATIO * addends.stream().mapToDouble(Noise::scale).sum();
     limitPopulation((double) perPerson, maxNoise + threshold);
     return new SizedThreshold(
         new Threshold(
@@ -353,8 +391,8 @@ public final class DisclosureControl {
         Math.min(maxPersonCount, (0.99 * 0x1p63 - constantMagnitude) / magnitudePerPerson);
   }
 
-  private double getScale(Row row) {
-    return requireNonNull(allocations.get(row.vector())).noiseScale();
+  private Noise getNoise(Row row) {
+    return allocation.getNoise(row.vector());
   }
 
   /** Returns the index of the first total of {@code tally}, which is added if it is new. */

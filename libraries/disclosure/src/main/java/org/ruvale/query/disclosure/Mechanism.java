@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.plan.ModelFit;
+import org.ruvale.query.plan.Noise;
 import org.ruvale.query.plan.Release;
 import org.ruvale.query.plan.Tabulation.Tally;
 
@@ -55,7 +56,10 @@ public record Mechanism(
   /**
    * A vector of statistics and its part of epsilon.
    *
+   * @param epsilon with Gaussian noise, its part of the epsilon that was converted to rho
+   * @param rho 0 with Laplace noise
    * @param unitSensitivity the L1 bound of one unit's contribution
    */
-  public record Allocation(String name, double epsilon, long unitSensitivity, double noiseScale) {}
+  public record Allocation(
+      String name, double epsilon, double rho, long unitSensitivity, Noise noise) {}
 }

@@ -1,8 +1,10 @@
 package org.ruvale.query.disclosure;
 
 import com.google.common.collect.ImmutableSortedMultiset;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import org.ruvale.query.plan.Noise;
 
 /**
  * The noisy half of a threshold, for sums that the estimators choose from released statistics. Too
@@ -11,7 +13,7 @@ import java.util.Map;
  */
 public final class NoisyThresholds {
   private final DisclosureControl.Parameters parameters;
-  private final Map<ImmutableSortedMultiset<Double>, Long> margins = new HashMap<>();
+  private final Map<ImmutableSortedMultiset<Noise>, Long> margins = new HashMap<>();
 
   public NoisyThresholds(DisclosureControl.Parameters parameters) {
     this.parameters = parameters;
@@ -20,12 +22,13 @@ public final class NoisyThresholds {
   /**
    * Returns the threshold of a sum, in units.
    *
-   * @param scales the noise scale of each addend
+   * @param addends the noise of each addend
    * @param unitWeight the most that one unit adds to the sum
    */
-  public double getThreshold(ImmutableSortedMultiset<Double> scales, double unitWeight) {
+  public double getThreshold(Collection<Noise> addends, double unitWeight) {
     long margin =
-        margins.computeIfAbsent(scales, x -> LaplaceTail.findMargin(x, parameters.delta()));
+        margins.computeIfAbsent(
+            NoiseTail.sortAddends(addends), x -> NoiseTail.findMargin(x, parameters.delta()));
     return (double) parameters.minCellSize() * parameters.unitLimit() + margin / unitWeight;
   }
 

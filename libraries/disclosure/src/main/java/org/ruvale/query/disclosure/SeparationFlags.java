@@ -8,7 +8,6 @@ import static org.ruvale.query.plan.QueryLimits.MAX_COMPARED_PAIRS;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,16 +34,13 @@ final class SeparationFlags {
 
   private final Expression retained;
   private final SetMultimap<Expression, Expression> earlierSets = LinkedHashMultimap.create();
-  private final List<CountCombination> combinations = new ArrayList<>();
+  private final TruthTables truthTables;
 
   /** {@code retained} is true for the units that remain after attrition. */
   SeparationFlags(
-      List<Component> components,
-      Expression retained,
-      TruthTables truthTables,
-      DisclosureControl.Parameters parameters) {
+      List<Component> components, Expression retained, TruthTables truthTables, int groupCount) {
     this.retained = retained;
-    int groupCount = parameters.groupCount();
+    this.truthTables = truthTables;
     List<List<CountedSet>> setsByMeasure = components.stream().map(Component::countedSets).toList();
     if (setsByMeasure.stream().filter(sets -> !sets.isEmpty()).count() < 2) {
       return;
@@ -75,39 +71,18 @@ final class SeparationFlags {
         "the measures show %s pairs of counts in all groups, more than %s; use fewer groups, measures or survival bins",
         earlierSets.size() * groupCount,
         MAX_COMPARED_PAIRS);
+  }
+
+  /** Returns the sums of counts that need a threshold, given the noise variance of each count. */
+  List<CountCombination> listCombinations(
+      Map<Expression, Double> noiseVariances, DisclosureControl.Parameters parameters) {
     double minCellSize = parameters.minCellSize();
-    combinations.addAll(
-        new CountCombinations(
-                earlierSets,
-                estimateNoiseVariances(components, parameters.epsilon()),
-                minCellSize * minCellSize,
-                truthTables)
-            .listCombinations(groupCount));
-  }
-
-  /**
-   * Returns a lower bound of the noise variance of each set's count, in persons. A consistent group
-   * size can halve the Laplace variance, and the measures that share a set average their counts.
-   */
-  private static Map<Expression, Double> estimateNoiseVariances(
-      List<Component> components, double epsilon) {
-    var variances = new HashMap<Expression, Double>();
-    for (Component component : components) {
-      double scale = 1 / (epsilon * component.share());
-      int groupRowCount = component.section().findGroupRows().cardinality();
-      for (CountedSet set : component.countedSets()) {
-        int rowCount = set.rows().cardinality();
-        variances.merge(
-            set.members(),
-            scale * scale * Math.max(1, Math.min(rowCount, groupRowCount - rowCount)),
-            (left, right) -> left * right / (left + right));
-      }
-    }
-    return variances;
-  }
-
-  List<CountCombination> getCombinations() {
-    return List.copyOf(combinations);
+    return earlierSets.isEmpty()
+        ? List.of()
+        : List.copyOf(
+            new CountCombinations(
+                    earlierSets, noiseVariances, minCellSize * minCellSize, truthTables)
+                .listCombinations(parameters.groupCount()));
   }
 
   /** Returns the sets that have a flag, in the order of {@link #buildReleases}. */
@@ -117,6 +92,7 @@ final class SeparationFlags {
 
   /** Returns the flags, of which each costs {@code thresholdDelta} in each group. */
   List<Release> buildReleases(
+      List<CountCombination> combinations,
       DisclosureControl.Parameters parameters,
       double noiseScale,
       double thresholdDelta,

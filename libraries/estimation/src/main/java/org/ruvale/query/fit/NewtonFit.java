@@ -49,8 +49,8 @@ final class NewtonFit {
   /** A Poisson model's latest sum of squared residuals. */
   private NoisySum squaredResiduals = NoisySum.ZERO;
 
-  /** {@code counts} are the statistics of the fit's release, with noise of {@code noiseScale}. */
-  NewtonFit(ModelFit fit, long[] counts, double noiseScale) {
+  /** {@code counts} are the statistics of the fit's release, each with {@code noiseDeviation}. */
+  NewtonFit(ModelFit fit, long[] counts, double noiseDeviation) {
     this.fit = fit;
     design = fit.design();
     unitEpsilon = fit.epsilon() / fit.unitLimit();
@@ -62,8 +62,7 @@ final class NewtonFit {
     double signal = unitEpsilon * rarerCount;
     baseline =
         design.isCox()
-            ? BaselineHazard.readLifeTable(
-                design.widths(), counts, Math.sqrt(2) * noiseScale, signal)
+            ? BaselineHazard.readLifeTable(design.widths(), counts, noiseDeviation, signal)
             : BaselineHazard.createConstant(design.widths());
     columns = Column.listColumns(design, baseline.periodStarts().size());
     information = new Information(columns);

@@ -15,6 +15,7 @@ import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Input;
 import org.ruvale.query.plan.FitPass;
 import org.ruvale.query.plan.ModelFit;
+import org.ruvale.query.plan.Noise;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Tabulation;
 
@@ -81,9 +82,9 @@ public final class PlanFits {
     Expression included = fit.design().included();
     Expression filter = fit.usesTable() ? included : restrictToGroup(included, groups, group);
     int tableOffset = group * plan.tabulation().getTotalCount() + fit.tableIndex();
-    double noiseScale =
-        plan.releases().get(fit.releaseIndex()).statistics().getFirst().noiseScale();
-    return new NewtonFit(fit, Arrays.copyOfRange(start, 1, start.length), noiseScale)
+    Noise noise = plan.releases().get(fit.releaseIndex()).statistics().getFirst().noise();
+    double deviation = noise.isGaussian() ? noise.scale() : Math.sqrt(2) * noise.scale();
+    return new NewtonFit(fit, Arrays.copyOfRange(start, 1, start.length), deviation)
         .fitModel(
             (step, builder) -> {
               FitPass pass = builder.buildPass(List.of(group, fit.releaseIndex(), step), filter);

@@ -1,8 +1,8 @@
 package org.ruvale.query.result;
 
-import com.google.common.collect.ImmutableSortedMultiset;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +15,7 @@ import org.ruvale.query.disclosure.Mechanism;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.Study;
+import org.ruvale.query.plan.Noise;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -45,7 +46,7 @@ final class CountSeparation {
 
   private record Count(String measureName, CountedSet set, Released released) {}
 
-  private record NoisyRow(String measureName, int row, double scale) {}
+  private record NoisyRow(String measureName, int row, Noise noise) {}
 
   private final List<Expression> flaggedSets;
   private final List<CountCombination> combinations;
@@ -149,24 +150,23 @@ final class CountSeparation {
               ? count.set.rows()
               : count.set.getComplementRows(count.released.part().groupRows());
       sum += sign * count.released.countUnits(rows);
-      double scale = getCommonScale(count.released);
+      Noise noise = getCommonNoise(count.released);
       rows.stream()
           .forEach(row ->
-              coefficients.merge(new NoisyRow(count.measureName, row, scale), sign, Integer::sum));
+              coefficients.merge(new NoisyRow(count.measureName, row, noise), sign, Integer::sum));
     }
     coefficients.values().removeIf(coefficient -> coefficient == 0);
     if (coefficients.isEmpty()) {
       // All rows cancel, so the combination is 0 for every unit.
       return true;
     }
-    ImmutableSortedMultiset<Double> scales =
-        ImmutableSortedMultiset.copyOf(
-            coefficients.entrySet().stream()
-                .map(entry -> entry.getKey().scale * Math.abs(entry.getValue()))
-                .toList());
+    List<Noise> noises =
+        coefficients.entrySet().stream()
+            .map(entry -> entry.getKey().noise.multiplyScale(Math.abs(entry.getValue())))
+            .toList();
     int maxAddend = combination.getMaxAddend();
     return Math.abs(sum) / maxAddend
-        >= addends.getFirst().released.thresholds().getThreshold(scales, RESOLUTION * maxAddend);
+        >= addends.getFirst().released.thresholds().getThreshold(noises, RESOLUTION * maxAddend);
   }
 
   /** The flag of the later set tests the pair. */
@@ -186,17 +186,16 @@ final class CountSeparation {
   }
 
   private static double measureDifference(Count count, Released other, BitSet otherRows) {
-    ImmutableSortedMultiset<Double> scales =
-        ImmutableSortedMultiset.<Double>naturalOrder()
-            .addCopies(getCommonScale(count.released), count.set.rows().cardinality())
-            .addCopies(getCommonScale(other), otherRows.cardinality())
-            .build();
+    var noises =
+        new ArrayList<>(
+            Collections.nCopies(count.set.rows().cardinality(), getCommonNoise(count.released)));
+    noises.addAll(Collections.nCopies(otherRows.cardinality(), getCommonNoise(other)));
     return Math.abs(count.released.countUnits(count.set.rows()) - other.countUnits(otherRows))
-        / other.thresholds().getThreshold(scales, RESOLUTION);
+        / other.thresholds().getThreshold(noises, RESOLUTION);
   }
 
-  private static double getCommonScale(Released released) {
-    return RESOLUTION * released.getNoiseScale(0) / released.part().unitWeight();
+  private static Noise getCommonNoise(Released released) {
+    return released.getNoise(0).multiplyScale(RESOLUTION / released.part().unitWeight());
   }
 
   /** Returns the fields that determine the size of {@code set}. */

@@ -75,7 +75,7 @@ final class CumulativeHazard {
         released.getCountVariance(1)
             * (gradientSquares + laterTermCount * riskGradient * riskGradient);
     double sampling = Math.max(0, samplingVariance) * released.getDesignEffect();
-    double factor = StrictMath.exp(computeHalfWidth(sampling, noise) / estimate);
+    double factor = StrictMath.exp(computeHalfWidth(released, sampling, noise) / estimate);
     return new double[] {Math.max(0, min) / factor, max * factor};
   }
 

@@ -13,7 +13,7 @@ final class Estimates {
   static final double NORMAL_QUANTILE = 1.959963984540054;
 
   /** The 97.5% quantile of the Laplace distribution in standard deviations: ln(20) / sqrt(2). */
-  static final double LAPLACE_QUANTILE = 2.1183;
+  private static final double LAPLACE_QUANTILE = 2.1183;
 
   static final String UNSTABLE_FIT =
       "the cohort is too small for this epsilon, or the covariates are collinear: the noise hides"
@@ -36,11 +36,17 @@ final class Estimates {
 
   private Estimates() {}
 
-  /** Returns the half-width of a 95% interval for a normal error plus Laplace noise. */
-  static double computeHalfWidth(double samplingVariance, double noiseVariance) {
+  /** Returns the 97.5% quantile of the noise of {@code released}, in standard deviations. */
+  static double getNoiseQuantile(Released released) {
+    return released.getNoise(0).isGaussian() ? NORMAL_QUANTILE : LAPLACE_QUANTILE;
+  }
+
+  /** Returns the half-width of a 95% interval for a normal error plus noise of {@code released}. */
+  static double computeHalfWidth(Released released, double samplingVariance, double noiseVariance) {
+    double noiseQuantile = getNoiseQuantile(released);
     return Math.sqrt(
         NORMAL_QUANTILE * NORMAL_QUANTILE * samplingVariance
-            + LAPLACE_QUANTILE * LAPLACE_QUANTILE * noiseVariance);
+            + noiseQuantile * noiseQuantile * noiseVariance);
   }
 
   /**

@@ -5,7 +5,6 @@ import static java.math.BigDecimal.ZERO;
 import static org.hipparchus.linear.MatrixUtils.createRealMatrix;
 import static org.ruvale.query.result.Estimates.formatExact;
 
-import com.google.common.collect.ImmutableSortedMultiset;
 import com.google.common.primitives.Booleans;
 import com.google.common.primitives.Ints;
 import java.math.BigDecimal;
@@ -181,8 +180,8 @@ final class LinearEstimator {
     double noise = released.getNoiseVariance(row);
     boolean isReleasable;
     if (term.isMultilevel()) {
-      var scales = ImmutableSortedMultiset.of(released.getNoiseScale(row));
-      isReleasable = count >= released.thresholds().getThreshold(scales, 1);
+      isReleasable =
+          count >= released.thresholds().getThreshold(List.of(released.getNoise(row)), 1);
     } else {
       long radius = term.value().getRadius();
       int direction = isReference ? -1 : 1;

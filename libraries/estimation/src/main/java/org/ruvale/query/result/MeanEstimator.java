@@ -75,7 +75,8 @@ final class MeanEstimator {
         new TDistribution(Math.max(1, effectiveCount - 1)).inverseCumulativeProbability(0.975)
             / NORMAL_QUANTILE;
     double halfWidth =
-        computeHalfWidth(studentFactor * studentFactor * variance / effectiveCount, noise);
+        computeHalfWidth(
+            released, studentFactor * studentFactor * variance / effectiveCount, noise);
     double min = value.offset() * value.getStepSize();
     double span = range * value.getStepSize();
     cell.put("count", Math.round(n));

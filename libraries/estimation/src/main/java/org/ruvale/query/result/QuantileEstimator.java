@@ -45,7 +45,8 @@ record QuantileEstimator(Measure.Quantiles measure) {
       double noise =
           released.getCountVariance(1)
               * (bin * (1 - p) * (1 - p) + (measure.ranges().size() - bin + 1) * p * p);
-      double rankError = computeHalfWidth(rank * (1 - p) * released.getDesignEffect(), noise);
+      double rankError =
+          computeHalfWidth(released, rank * (1 - p) * released.getDesignEffect(), noise);
       probabilities.add(formatExact(probability));
       quantiles.add(estimateQuantile(findSegment(segments, rank), rank, released));
       BinRange lowest =

@@ -1,15 +1,16 @@
 package org.ruvale.query.result;
 
-import com.google.common.collect.ImmutableSortedMultiset;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.ruvale.query.disclosure.LaplaceTail;
 import org.ruvale.query.disclosure.Mechanism;
 import org.ruvale.query.disclosure.NoisyThresholds;
+import org.ruvale.query.plan.Noise;
 import org.ruvale.query.plan.Release;
 
 /**
@@ -43,12 +44,12 @@ record Released(
     return thresholds.getUnitLimit();
   }
 
-  double getNoiseScale(int index) {
-    return release.statistics().get(index).noiseScale();
+  Noise getNoise(int index) {
+    return release.statistics().get(index).noise();
   }
 
   double getNoiseVariance(int index) {
-    return LaplaceTail.getVariance(getNoiseScale(index));
+    return getNoise(index).computeVariance();
   }
 
   long sumValues(int from, int to) {
@@ -75,9 +76,8 @@ record Released(
 
   /** Returns the threshold, in units, of a sum of statistics of the first vector. */
   double getThreshold(int termCount) {
-    var scales = ImmutableSortedMultiset.<Double>naturalOrder();
-    scales.addCopies(getNoiseScale(0), Math.max(1, termCount));
-    return thresholds.getThreshold(scales.build(), (double) part.unitWeight());
+    return thresholds.getThreshold(
+        Collections.nCopies(Math.max(1, termCount), getNoise(0)), (double) part.unitWeight());
   }
 
   /** Whether a noisy sum of statistics of the first vector, in units, is of enough persons. */
@@ -94,13 +94,13 @@ record Released(
    * @param countIndexes the statistics that add up to the units
    */
   boolean provesDistance(int sumIndex, int direction, long radius, int... countIndexes) {
-    var scales = ImmutableSortedMultiset.<Double>naturalOrder().add(getNoiseScale(sumIndex));
+    var addends = new ArrayList<>(List.of(getNoise(sumIndex)));
     double distance = direction * (double) values[sumIndex];
     for (int index : countIndexes) {
-      scales.add(radius * getNoiseScale(index));
+      addends.add(getNoise(index).multiplyScale((double) radius));
       distance += radius * (double) values[index];
     }
-    return distance / (2 * radius) >= thresholds.getThreshold(scales.build(), 2.0 * radius);
+    return distance / (2 * radius) >= thresholds.getThreshold(addends, 2.0 * radius);
   }
 
   /**
@@ -116,16 +116,17 @@ record Released(
 
   /** {@code coefficients} maps the index of each statistic to its factor. */
   NoisyCount combineStatistics(Map<Integer, Double> coefficients) {
-    var scales = ImmutableSortedMultiset.<Double>naturalOrder();
+    var addends = new ArrayList<Noise>();
     double value = 0;
     double variance = 0;
     for (var entry : new TreeMap<>(coefficients).entrySet()) {
       double factor = entry.getValue();
       value += factor * values[entry.getKey()];
       variance += factor * factor * getNoiseVariance(entry.getKey());
-      scales.add(RESOLUTION * Math.abs(factor) * getNoiseScale(entry.getKey()) + MIN_NOISE_SCALE);
+      Noise noise = getNoise(entry.getKey());
+      addends.add(noise.withScale(RESOLUTION * Math.abs(factor) * noise.scale() + MIN_NOISE_SCALE));
     }
-    double threshold = thresholds.getThreshold(scales.build(), RESOLUTION);
+    double threshold = thresholds.getThreshold(addends, RESOLUTION);
     return new NoisyCount(value, variance, threshold);
   }
 
@@ -166,8 +167,11 @@ record Released(
 
   /** The arguments are in persons. */
   private double getSelectionFactor(double count, double threshold, double noiseVariance) {
-    double noiseScale = Math.max(MIN_NOISE_SCALE, Math.sqrt(noiseVariance / 2));
-    return new ThresholdSelection(threshold, noiseScale, thresholds.getMinCellSize())
+    double scale = Math.sqrt(getNoise(0).isGaussian() ? noiseVariance : noiseVariance / 2);
+    return new ThresholdSelection(
+            threshold,
+            getNoise(0).withScale(Math.max(MIN_NOISE_SCALE, scale)),
+            thresholds.getMinCellSize())
         .computeFactor(count);
   }
 

@@ -8,6 +8,7 @@ import static org.ruvale.query.result.Estimates.formatNumber;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
@@ -15,7 +16,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.ruvale.query.CompiledQuery;
-import org.ruvale.query.disclosure.LaplaceTail;
 import org.ruvale.query.disclosure.MeasureStatistics;
 import org.ruvale.query.disclosure.Mechanism;
 import org.ruvale.query.fit.PlanFits;
@@ -148,9 +148,13 @@ public final class ResultBuilder {
             .collect(Collectors.joining("; ")));
     ArrayNode noise = summary.putArray("noise");
     for (Mechanism.Allocation allocation : query.mechanism().allocations()) {
-      double deviation = Math.sqrt(LaplaceTail.getVariance(allocation.noiseScale()));
+      double deviation = Math.sqrt(allocation.noise().computeVariance());
       ObjectNode entry = noise.addObject().put("statistic", allocation.name());
+      entry.put("distribution", allocation.noise().distribution().name().toLowerCase(Locale.ROOT));
       entry.set("epsilon", formatNumber(allocation.epsilon()));
+      if (allocation.noise().isGaussian()) {
+        entry.set("rho", formatNumber(allocation.rho()));
+      }
       entry.set("standard_deviation", formatNumber(deviation / allocation.unitSensitivity()));
     }
     for (ModelFit fit : query.mechanism().fits()) {

@@ -1,11 +1,11 @@
 package org.ruvale.query.result;
 
 import static org.ruvale.query.measure.FollowUp.DAYS_PER_YEAR;
-import static org.ruvale.query.result.Estimates.LAPLACE_QUANTILE;
 import static org.ruvale.query.result.Estimates.NORMAL_QUANTILE;
 import static org.ruvale.query.result.Estimates.computeHalfWidth;
 import static org.ruvale.query.result.Estimates.formatNumber;
 import static org.ruvale.query.result.Estimates.formatNumbers;
+import static org.ruvale.query.result.Estimates.getNoiseQuantile;
 
 import com.google.common.primitives.Doubles;
 import java.util.Arrays;
@@ -45,7 +45,8 @@ final class SummaryEstimators {
     double n = (double) Math.max(1, events + nonEvents);
     double rate = Math.clamp(events / n, 0, 1);
     double sampling = NORMAL_QUANTILE * NORMAL_QUANTILE * released.getDesignEffect() / n;
-    double noise = LAPLACE_QUANTILE * LAPLACE_QUANTILE * released.getNoiseVariance(0) / (n * n);
+    double quantile = getNoiseQuantile(released);
+    double noise = quantile * quantile * released.getNoiseVariance(0) / (n * n);
     // The bound solves (rate - p)^2 = sampling * p (1 - p) + noise * (p^2 + (1 - p)^2).
     double a = 1 + sampling - 2 * noise;
     double b = rate + sampling / 2 - noise;
@@ -97,7 +98,7 @@ final class SummaryEstimators {
         Math.min(released.getSelectionFactor(0), released.getSelectionFactor(nonEventSupport));
     double halfWidth =
         computeHalfWidth(
-            sampling * released.getDesignEffect(), noise * released.getCountVariance(1));
+            released, sampling * released.getDesignEffect(), noise * released.getCountVariance(1));
     double factor = StrictMath.exp(halfWidth / (rate * (1 - rate)));
     double inverseOdds = (1 - rate) / rate;
     double lower = 1 / (1 + inverseOdds * factor / lowerFactor);
@@ -165,7 +166,8 @@ final class SummaryEstimators {
     double maxYears = (days.offset() + days.range()) * days.getStepSize() / DAYS_PER_YEAR;
     double dispersion = boundDispersion(rate * maxYears, events, count - events);
     double factor =
-        StrictMath.exp(computeHalfWidth(dispersion * released.getDesignEffect() / events, noise));
+        StrictMath.exp(
+            computeHalfWidth(released, dispersion * released.getDesignEffect() / events, noise));
     cell.set("rate", formatNumber(rate));
     double lowestRate = released.getLowestPlausibleCount(1) / years;
     cell.set("confidence_interval", formatNumbers(lowestRate / factor, rate * factor));

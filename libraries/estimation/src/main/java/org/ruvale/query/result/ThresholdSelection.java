@@ -5,16 +5,18 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import java.util.Map;
 import java.util.function.DoubleUnaryOperator;
+import org.hipparchus.special.Erf;
 import org.hipparchus.special.Gamma;
+import org.ruvale.query.plan.Noise;
 
 /**
  * Conditional inference for a count that is released only if it passes a threshold. Near the
  * threshold, the released counts are those that sampling or noise has raised, so the usual lower
- * bound is too high. The count is modelled as Poisson, plus Laplace noise.
+ * bound is too high. The count is modelled as Poisson, plus noise.
  *
- * @param noiseScale of the Laplace distribution that has the variance of the count's noise
+ * @param noise read as a continuous distribution, which has the variance of the count's noise
  */
-record ThresholdSelection(double threshold, double noiseScale, int minCount) {
+record ThresholdSelection(double threshold, Noise noise, int minCount) {
   private static final double TAIL_PROBABILITY = 0.025;
 
   /** A count this many standard deviations above the threshold is not selected by it. */
@@ -31,7 +33,7 @@ record ThresholdSelection(double threshold, double noiseScale, int minCount) {
 
   /** Returns the lower 95% bound of the expected count given its release, over the usual bound. */
   double computeFactor(double count) {
-    if (count - threshold > MAX_DEVIATIONS * Math.sqrt(count + 2 * noiseScale * noiseScale)) {
+    if (count - threshold > MAX_DEVIATIONS * Math.sqrt(count + noise.computeVariance())) {
       return 1;
     }
     return FACTORS.getUnchecked(Map.entry(this, Math.round(count)));
@@ -70,10 +72,15 @@ record ThresholdSelection(double threshold, double noiseScale, int minCount) {
     double tail = 0;
     for (long count = first; count <= last; count += stride) {
       double mass = StrictMath.exp(count * logMean - mean - Gamma.logGamma(count + 1.0));
-      double distance = (value - 0.5 - count) / noiseScale;
-      double noiseTail = StrictMath.exp(-Math.abs(distance)) / 2;
-      tail += stride * mass * (distance > 0 ? noiseTail : 1 - noiseTail);
+      tail += stride * mass * computeNoiseTail((value - 0.5 - count) / noise.scale());
     }
     return tail;
+  }
+
+  private double computeNoiseTail(double scaledDistance) {
+    double magnitude = Math.abs(scaledDistance);
+    double tail =
+        (noise.isGaussian() ? Erf.erfc(magnitude / Math.sqrt(2)) : StrictMath.exp(-magnitude)) / 2;
+    return scaledDistance > 0 ? tail : 1 - tail;
   }
 }

@@ -30,7 +30,7 @@ final class TruncatedShare {
     int limit = truncation.limit();
     double unitWeight = (double) Study.Truncation.WIDE_RATIO * limit;
     double unitCount = Math.max(1, released.values()[1] / unitWeight);
-    double unitError = computeHalfWidth(0, released.getNoiseVariance(1)) / unitWeight;
+    double unitError = computeHalfWidth(released, 0, released.getNoiseVariance(1)) / unitWeight;
     // The section's own threshold also counts the units that the cohort's conditions exclude.
     boolean hasEnoughUnits =
         released.passed() && released.combineStatistics(Map.of(1, 1 / unitWeight)).provesMinimum();
@@ -91,7 +91,8 @@ final class TruncatedShare {
               : Double.POSITIVE_INFINITY);
     }
     double capped = narrow + frequentCount * narrowCap;
-    double cappedError = computeHalfWidth(Math.max(0, capped) * narrowCap, 3 * narrowNoise);
+    double cappedError =
+        computeHalfWidth(released, Math.max(0, capped) * narrowCap, 3 * narrowNoise);
     if (frequentCount < detectionLimit) {
       // Too few persons to measure may have many records.
       double allowance = ExcessBound.TAIL_FACTOR * detectionLimit * narrowCap;
@@ -103,7 +104,9 @@ final class TruncatedShare {
     double total = Math.max(floor, narrow + wide);
     double error =
         computeHalfWidth(
-            Math.max(0, narrow) * narrowCap + wide * wide / frequentCount, narrowNoise + wideNoise);
+            released,
+            Math.max(0, narrow) * narrowCap + wide * wide / frequentCount,
+            narrowNoise + wideNoise);
     double lower = Math.max(0, Math.max(floor - cappedError, total - error));
     if (wide - error > frequentCount * wideCap / 4) {
       // With such a mean, many of these persons may be past the wide cap too.

@@ -13,6 +13,7 @@ import org.ruvale.query.fit.FitBackend;
 import org.ruvale.query.fit.PlanFits;
 import org.ruvale.query.fit.WeightedRows;
 import org.ruvale.query.plan.FitPass;
+import org.ruvale.query.plan.Noise;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Release;
 
@@ -128,7 +129,7 @@ public final class PlaintextRelease {
           Release.Statistic statistic = release.statistics().get(index);
           noisy[index] =
               release.sumTerms(statistic.terms(), totals, totalCount, group)
-                  + sampleNoise(statistic.noiseScale(), random);
+                  + sampleNoise(statistic.noise(), random);
         }
         tested = noisy.length > 0 ? noisy : tested;
         boolean passed = true;
@@ -168,8 +169,20 @@ public final class PlaintextRelease {
     return samples;
   }
 
+  /** A discrete Gaussian sample is a Laplace one, accepted with the ratio of their weights. */
+  private static long sampleNoise(Noise noise, RandomGenerator random) {
+    double scale = noise.scale();
+    while (true) {
+      long sample = sampleLaplace(noise.isGaussian() ? scale + 1 : scale, random);
+      double distance = (double) Math.abs(sample) / scale - scale / (scale + 1);
+      if (!noise.isGaussian() || random.nextExponential() >= distance * distance / 2) {
+        return sample;
+      }
+    }
+  }
+
   /** A discrete Laplace sample is the difference of two geometric ones. */
-  private static long sampleNoise(double scale, RandomGenerator random) {
+  private static long sampleLaplace(double scale, RandomGenerator random) {
     long gain = (long) (scale * random.nextExponential());
     long loss = (long) (scale * random.nextExponential());
     return gain - loss;

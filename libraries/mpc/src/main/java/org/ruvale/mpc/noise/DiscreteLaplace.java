@@ -1,6 +1,8 @@
 package org.ruvale.mpc.noise;
 
 import static com.google.common.base.Preconditions.checkArgument;
+import static org.ruvale.mpc.noise.Probabilities.CONTEXT;
+import static org.ruvale.mpc.noise.Probabilities.PRECISION_BITS;
 
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
@@ -8,7 +10,6 @@ import com.google.common.cache.LoadingCache;
 import com.google.common.collect.Lists;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.math.MathContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,12 +38,9 @@ public final class DiscreteLaplace {
   /** The largest scale; its samples have 57 bits. */
   public static final double MAX_SCALE = 1.5e15;
 
-  static final int PRECISION_BITS = 128;
-
   /** An exponent at which a coin's probability is below 2^-128. */
   private static final BigDecimal MAX_EXPONENT = BigDecimal.valueOf(89);
 
-  private static final MathContext CONTEXT = new MathContext(80);
   private static final int MAX_LANES_PER_PASS = 1 << 18;
   private static final List<SharedCircuit> COMPARATORS =
       IntStream.range(0, Party.COUNT).mapToObj(DiscreteLaplace::compileComparator).toList();
@@ -107,28 +105,13 @@ public final class DiscreteLaplace {
     checkArgument(scale > 0 && scale <= MAX_SCALE, "scale %s is outside (0, %s]", scale, MAX_SCALE);
     List<BigInteger> thresholds = new ArrayList<>();
     BigDecimal exponent = BigDecimal.ONE.divide(new BigDecimal(scale), CONTEXT);
-    BigDecimal power = computeExponential(exponent.min(MAX_EXPONENT));
+    BigDecimal power = Probabilities.computeExponential(exponent.min(MAX_EXPONENT));
     while (exponent.compareTo(MAX_EXPONENT) < 0) {
-      thresholds.add(
-          BigDecimal.TWO
-              .pow(PRECISION_BITS)
-              .divide(BigDecimal.ONE.add(power), CONTEXT)
-              .toBigInteger());
+      thresholds.add(Probabilities.toThreshold(BigDecimal.ONE, BigDecimal.ONE.add(power)));
       exponent = exponent.add(exponent);
       power = power.multiply(power, CONTEXT);
     }
     return thresholds;
-  }
-
-  /** Sums the Taylor series of a positive exponent until a term no longer changes the sum. */
-  private static BigDecimal computeExponential(BigDecimal exponent) {
-    BigDecimal sum = BigDecimal.ONE;
-    BigDecimal term = BigDecimal.ONE;
-    for (int index = 1; term.compareTo(sum.movePointLeft(CONTEXT.getPrecision())) > 0; index++) {
-      term = term.multiply(exponent).divide(BigDecimal.valueOf(index), CONTEXT);
-      sum = sum.add(term, CONTEXT);
-    }
-    return sum;
   }
 
   /** Returns additive shares of the outcomes, in (coin, cell) order. */

@@ -155,7 +155,7 @@ public final class PlanDigest {
         release.statistics(),
         statistic -> {
           putTerms(statistic.terms());
-          putDoubles(statistic.noiseScale());
+          putNoise(statistic.noise());
         });
     putList(
         release.thresholds(),
@@ -167,6 +167,15 @@ public final class PlanDigest {
         });
     putBoolean(release.pooled());
     putOptional(release.secretNoiseScale(), this::putDoubles);
+  }
+
+  private void putNoise(Noise noise) {
+    putIntegers(
+        switch (noise.distribution()) {
+          case LAPLACE -> 0;
+          case GAUSSIAN -> 1;
+        });
+    putDoubles(noise.scale());
   }
 
   private void putFitPass(FitPass pass) {

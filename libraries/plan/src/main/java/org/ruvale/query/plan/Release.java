@@ -39,11 +39,8 @@ public record Release(
   /** The total at {@code totalIndex} of the group's totals, times {@code coefficient}. */
   public record Term(int totalIndex, long coefficient) {}
 
-  /**
-   * The sum of {@code terms} modulo 2^64, plus independent discrete Laplace noise with P(x)
-   * proportional to {@code exp(-|x| / noiseScale)}.
-   */
-  public record Statistic(List<Term> terms, double noiseScale) {}
+  /** The sum of {@code terms} modulo 2^64, plus an independent sample of {@code noise}. */
+  public record Statistic(List<Term> terms, Noise noise) {}
 
   /**
    * Passes if {@code exactValue >= exactThreshold} and the sum of the noisy statistics at {@code

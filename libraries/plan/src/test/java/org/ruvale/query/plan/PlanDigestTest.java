@@ -49,7 +49,7 @@ class PlanDigestTest {
                 PlanDigest.hashPlan(TEXT, createSample(Plan.class)).toString(),
                 PlanDigest.hashFitPass(createSample(FitPass.class)).toString()))
         .containsExactly(
-            "4a26d73220b4de9cca37f9390b6367af7dc2252452a6d8404bfdded4de762367",
+            "67fdc80b161e6e661a62c362369cd37639f699224dd89881ee2ea92531adda76",
             "6f531da61a9e438dadd3295e54c485167203195b53bb530c0d6e54043bcc84ae");
   }
 

@@ -79,15 +79,8 @@ public final class ExpectedResult {
   }
 
   List<String> findMismatches(JsonNode result) {
-    NoiseBound noise =
-        NoiseBound.createBound(
-            query.path("epsilon").asDouble(1)
-                * (query.at("/index/select").asString("").equals("all") ? 0.9 : 1)
-                * (tables.size() > 1 ? 0.9 : 1)
-                / (tables.size() + (query.has("attrition") ? 1 : 0)),
-            result.path("delta").asDouble(1e-9),
-            query.path("index").path("limit").asInt(1));
-    CellCheck document = new CellCheck(result, "result", noise, List.of(), new ArrayList<>());
+    CellCheck document =
+        new CellCheck(result, "result", createNoiseBound(result), List.of(), new ArrayList<>());
     document.getField("epoch").expectRange((double) epoch, (double) epoch);
     if (!readTexts(result.path("sites")).equals(sites)) {
       document.reportMismatch("expected the sites " + sites + ", but has " + result.path("sites"));
@@ -108,6 +101,29 @@ public final class ExpectedResult {
       }
     });
     return document.mismatches();
+  }
+
+  /** Returns the bound for the counts of each measure and of the attrition table. */
+  private NoiseBound createNoiseBound(JsonNode result) {
+    int unitLimit = query.path("index").path("limit").asInt(1);
+    double delta = result.path("delta").asDouble(1e-9);
+    double queryEpsilon = query.path("epsilon").asDouble(1);
+    double epsilon =
+        queryEpsilon
+            * (query.at("/index/select").asString("").equals("all") ? 0.9 : 1)
+            * (tables.size() > 1 ? 0.9 : 1);
+    double share = 1.0 / (tables.size() + (query.has("attrition") ? 1 : 0));
+    NoiseBound gaussian =
+        NoiseBound.createGaussianBound(
+            share * NoiseBound.convertToRho(0.95 * epsilon, delta), delta, unitLimit);
+    // From a scale of 1 on, a discrete Laplace deviation is at least 1.35 scales. A model's steps
+    // keep their epsilon out of the conversion.
+    double laplaceScale = unitLimit / (share * queryEpsilon);
+    boolean isGaussian =
+        laplaceScale >= 1
+            && gaussian.scale() < 1.35 * laplaceScale
+            && query.findValuesAsString("type").stream().noneMatch(x -> x.endsWith("_regression"));
+    return isGaussian ? gaussian : NoiseBound.createLaplaceBound(share * epsilon, delta, unitLimit);
   }
 
   private void checkTable(

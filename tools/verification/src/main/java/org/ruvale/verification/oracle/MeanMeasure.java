@@ -109,7 +109,7 @@ record MeanMeasure(Term value, String unclampedValue, double min, double max) im
 
   /** Returns whether {@code variance} can be under 8 standard deviations of its noise. */
   private boolean canNoiseHideVariance(NoiseBound noise, long count, double variance) {
-    double deviation = noise.scale() * Math.sqrt(2.0 * MAX_COUNTED_VALUES);
+    double deviation = noise.getDeviation() * Math.sqrt(MAX_COUNTED_VALUES);
     double limit = (8 * deviation + noise.getTolerance(MAX_COUNTED_VALUES)) / (count / 2.0);
     return variance
         <= limit * (max - min) * (max - min) + 1e-13 * value.magnitude() * value.magnitude();
