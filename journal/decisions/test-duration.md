@@ -45,3 +45,34 @@ would need a committed file of durations, for 23 s.
 
 The processors were 4 to 23% idle while five classes ran. A sixth fork, or unit tests beside the clusters, could gain
 little, and would risk timeouts.
+
+## Concurrent jobs instead of Maven's reactor
+
+With 44 integration classes the run took 23 to 27 minutes, it was the only one, and it stopped at the first failed module. Maven tests a
+module only after the tests of its dependencies, so the Monte Carlo tests of the query library, and Error Prone, were on the critical path.
+
+| option | why not, or why |
+|---|---|
+| `--fail-at-end` | It still skips every module that depends on a failed one, and that includes `integration`. |
+| `-Dmaven.test.failure.ignore`, and reading the reports | It keeps the reactor's order. |
+| one Maven process for each module | Without `install`, each must run the compile phases of its dependencies, concurrently in the same `target` directories. |
+| Compile once, write each module's class path, and run JUnit's console launcher (chosen) | One queue can then have all modules' classes, in any order. The test JVM's options are now in both `scripts/test-job` and the root pom. |
+
+A module's job excludes exactly the classes that the script found a tag in, by name. Excluding them by tag would silently drop
+a class whose tag the script's search misses. A job counts as passed only if it records that itself.
+
+Measured on 32 cores at a load average of 50 to 140, so the wall times are upper bounds:
+
+| job | wall, s | core-s |
+|---|---|---|
+| `scripts/test --fast --cores 20`, before the slowest of its classes were tagged | 341 | 3,100 |
+| `TimeToEventCoverageTest`, `CoverageTest`, `StudyDifferencesTest` | 337, 323, 394 | 540, 520, 330 |
+| `ConfoundingTest`, `RandomDesignTest` | 204, 104 | 160, 120 |
+| `ResearcherClientsTest`, `ConsoleTest`, `DistributionTest` | 289, 396, 337 | 1,290, 1,590, 1,490 |
+
+So these five statistical classes together cost about as much as one large cluster class, and now run at low priority beside the clusters.
+The clusters' processor time is the limit of the full run, and this change does not lower it. The full run was not timed with this change.
+
+The order no longer depends on class names: classes tagged `long` start first, and the others by the size of their source.
+
+**What failed.** With `--quiet`, Maven printed "warnings found and -Werror specified" without the warnings.
