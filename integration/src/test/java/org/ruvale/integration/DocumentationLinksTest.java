@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.SimpleFileVisitor;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -21,6 +22,7 @@ class DocumentationLinksTest {
   private static final Pattern CODE_BLOCK = Pattern.compile("(?ms)^ *```.*?^ *```");
   private static final Pattern RELATIVE_LINK = Pattern.compile("]\\(([^):\\s]+)\\)");
   private static final Pattern HEADING = Pattern.compile("(?m)^#+ (.*)$");
+  private static final Pattern TEST_NAME = Pattern.compile("`([A-Z]\\w*Test(?:\\.\\w+)?)`");
   private static final Pattern PAGE_PATH = Pattern.compile("\\b((?:docs|journal)/[\\w/-]+\\.md)");
 
   @Test
@@ -70,6 +72,29 @@ class DocumentationLinksTest {
     }
     assertThat(expectedLinks)
         .isSubsetOf(findAll(RELATIVE_LINK, readProse(journal.resolve("README.md"))));
+  }
+
+  @Test
+  void testsThatTheManualNamesExist() throws IOException {
+    var sourcesByClass = new HashMap<String, String>();
+    for (Path file : listFiles(ROOT, ".*Test\\.java")) {
+      // Two modules can have a class of one name.
+      sourcesByClass.merge(
+          file.getFileName().toString().replace(".java", ""),
+          Files.readString(file),
+          String::concat);
+    }
+    var missingTests = new ArrayList<String>();
+    for (Path page : listFiles(ROOT.resolve("docs"), ".*\\.md")) {
+      for (String name : findAll(TEST_NAME, readProse(page))) {
+        String[] parts = name.split("\\.", 2);
+        String source = sourcesByClass.get(parts[0]);
+        if (source == null || (parts.length == 2 && !source.contains(" " + parts[1] + "("))) {
+          missingTests.add(ROOT.relativize(page) + ": " + name);
+        }
+      }
+    }
+    assertThat(missingTests).isEmpty();
   }
 
   /** Lists the files below {@code directory}, except for hidden directories and build output. */
