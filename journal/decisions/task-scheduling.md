@@ -1,0 +1,49 @@
+# Tasks with two homes
+
+## Problem
+
+At 420M records half of the queries were refused. Each query waited for the slowest of its static shards, one slow triple aborted every
+running attempt, and on uneven links the cluster delivered 39% of their sum. Halving, exclusion and replays
+([overload](overload.md)) each repaired one symptom.
+
+## Design, and the options that lost
+
+| question | chosen | rejected, and why |
+|---|---|---|
+| What is a task? | One of 1,024 keys, to which workers map chunks | The chunk itself, with its cost. A gateway would learn the layout's shape, of which it now sees the size in steps of 16M slots |
+| What does a triple get? | One lease with all of its tasks, at once | Pulling tasks within a window. The debit waits for every task's inputs, and a lone query would get its rounds several times |
+| What wins? | A whole lease, or all leases that divide it | Single tasks. A batch has one total for all of its chunks, so separate sums would cost a tally for each |
+| Stealing | The hedge: idle homes take a late lease early, and busy ones never | Moving unstarted leases. A worker admits 12 at once, so nearly none is unstarted |
+| Where do sums wait? | On the workers, until the gateway ends its call | Sealed, at the gateway. That survives a worker, but a fit's units cannot travel, and the gateway would hold data |
+| When are winners named? | With the leases, and again when they change | After the leases have finished. That adds a round trip to the gateway to every query |
+| Memory deadlocks | Wound-wait, by the query's start | `ShardOrder`, which took a round for each shard. Debiting before all inputs are there would charge for a query whose site is down |
+| Who forwards rows? | Any worker on which the attempt is open, over gRPC | Lanes of the party links: the owner would have to know each lease, and each stream took a thread and a connection |
+| A lost triple's homes | They stay, and the other home takes all | Hashing again without it. That changes every worker's home set, and with it the row masks |
+
+Earliest-finish assignment in task order gives an idle triple a *prefix* of the tasks. The chunks lie in a range that the gateway does not know,
+so that prefix can hold all or none. `TaskDivision` therefore takes only the counts from that pass, and deals again.
+
+The first wound-wait only freed the memory. With 100 queries whose priorities were the reverse of their ages, it never finished: the two first in the queue
+yielded to each other. The oldest waiter now moves to the front.
+
+Repeated queries remain for one purpose, warming a restarted triple. A cold lease loses to its hedge and is revoked before it has cached anything,
+so real tasks alone would never warm it.
+
+## In virtual time
+
+`ClusterSimulation` runs the product's queue and schedules. It has 13 chunks for each triple with log-normal sizes (sigma 0.6), true costs that differ from the prices
+(sigma 0.5), 0.7 s of fetch and rounds, and a capacity of 1 query/s. It has no caches and no CPU. "Static" is an even division without hedges or exclusion.
+The figures are medians of seeds 11 to 15, static → tasks.
+
+| triples | throughput at ten times the capacity, speeds 0.41 to 1.5, against their sum | the same, equal speeds | p99 at 0.5 queries/s | with one triple lost and one at a quarter, two thirds of the time | other projects' p99 beside a sweep |
+|---|---|---|---|---|---|
+| 2 | 45% → 100% | 97% → 100% | 10.2 → 9.9 s | | 6.9 → 7.8 s |
+| 8 | 41% → 99% | 78% → 100% | 13.9 → 12.2 s | 55 → 18.3 s | 10.2 → 9.6 s |
+| 20 | 38% → 95% | 72% → 99% | 17.6 → 11.7 s | 54 → 14.6 s | 12.0 → 9.3 s |
+| 48 | 35% → 93% | 68% → 99% | 28.0 → 12.4 s | 54 → 15.0 s | 14.5 → 12.1 s |
+| 100 | 34% → 89% | 63% → 98% | 21.5 → 13.4 s | 58 → 17.9 s | 14.8 → 10.6 s |
+
+- The static division reproduces the recorded 39%.
+- The worst seed on uneven triples had 81%, at 20 triples. A p99 of 450 queries varies by a factor of three between seeds. The sweep's column has other arrivals than the two before it.
+- Hedges repeated under 1% of the work without faults. So the gain is from the assignment, and hedges matter for sudden faults.
+- The first version of the p99 test compared runs with different arrivals, and failed for that reason. All runs of a seed now get the same queries.
