@@ -137,6 +137,9 @@ public final class JvmOptions {
                   "-XX:MaxNewSize=256m",
                   "-XX:SurvivorRatio=3",
                   "-XX:G1HeapRegionSize=4m",
+                  // Half the compiler's time in a first load; see journal/decisions/site-load.md.
+                  "-XX:FreqInlineSize=100",
+                  "-XX:InlineSmallCode=1000",
                   // Else it is compiled into each of its five callers, for 0.5 s each.
                   "-XX:CompileCommand=dontinline,org.ruvale.site.share.ColumnShareSource::shareChunk",
                   "-XX:+UnlockExperimentalVMOptions",

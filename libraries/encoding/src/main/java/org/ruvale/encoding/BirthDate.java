@@ -1,8 +1,8 @@
 package org.ruvale.encoding;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.time.YearMonth;
 import java.util.List;
-import java.util.Set;
 
 /** The parts of a birth date, each 0 when unknown. They need not form a calendar date. */
 record BirthDate(int year, int month, int day) {
@@ -11,8 +11,8 @@ record BirthDate(int year, int month, int day) {
   /** Hardly any patient was born before this year. */
   static final int MIN_LIVING_YEAR = 1915;
 
-  private static final Set<Integer> PLACEHOLDERS =
-      Set.of(
+  private static final IntSet PLACEHOLDERS =
+      IntSet.of(
           1_01_01,
           1111_11_11,
           1753_01_01,
@@ -27,6 +27,12 @@ record BirthDate(int year, int month, int day) {
 
   /** Reads year-first dates, whole or partial, and year-last dates in either order of the rest. */
   static BirthDate parse(String text) {
+    if (isIsoDate(text)) {
+      return new BirthDate(
+          Integer.parseInt(text, 0, 4, 10),
+          Integer.parseInt(text, 5, 7, 10),
+          Integer.parseInt(text, 8, 10, 10));
+    }
     List<String> parts = TextNormalizer.splitWords(text);
     if (parts.isEmpty()) {
       return MISSING;
@@ -44,6 +50,17 @@ record BirthDate(int year, int month, int day) {
       return parseYearLast(parts);
     }
     return new BirthDate(parseYear(parts), parsePart(parts, 1, 2), parsePart(parts, 2, 2));
+  }
+
+  /** A site stores nearly all dates in this form. */
+  private static boolean isIsoDate(String text) {
+    boolean matches = text.length() == 10;
+    for (int index = 0; matches && index < text.length(); index++) {
+      char character = text.charAt(index);
+      matches =
+          (index == 4 || index == 7) ? character == '-' : (character >= '0' && character <= '9');
+    }
+    return matches;
   }
 
   /** Eight digits with the year first cannot have a century as their month. */
@@ -125,7 +142,16 @@ record BirthDate(int year, int month, int day) {
 
   /** Returns a number that is equal for dates with month and day swapped, or 0 without a year. */
   int getBlockingValue() {
-    return year == 0 ? 0 : getShortYear() * 10_000 + getUnorderedMonthDay();
+    return combineYearWithMonthDay(getUnorderedMonthDay());
+  }
+
+  int combineYearWithMonthDay(int monthDay) {
+    return year == 0 ? 0 : getShortYear() * 10_000 + monthDay;
+  }
+
+  /** Registries enter 1 January when they know only the year. */
+  boolean isFirstOfJanuary() {
+    return getMonthDay() == 101;
   }
 
   /** Returns a number for the year and one further part, or 0 if either is unknown. */

@@ -3,22 +3,19 @@ package org.ruvale.encoding;
 import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.time.LocalDate;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /**
  * How many of a site's persons have each birth date, whatever the order of their rows. A row is a
@@ -30,101 +27,109 @@ public final class BirthDateCounts {
   /** From this many persons on a date, different persons often share one name. */
   private static final int MIN_FREQUENT_DATE_PERSONS = 32;
 
-  /** The keys are permuted, so that sorting does not group the rows that share a name. */
-  private final Int2ObjectMap<LongArrayList> nameKeysByDate = new Int2ObjectOpenHashMap<>();
+  /** Of the last call: by date, a digest of its rows' name keys and the persons among them. */
+  private final Int2LongOpenHashMap digests = new Int2LongOpenHashMap();
+
+  private final Int2IntOpenHashMap personCounts = new Int2IntOpenHashMap();
+
+  private interface NameKeyVisitor {
+    void visitRow(int date, long nameKeys);
+  }
 
   /**
-   * What is counted of a row.
+   * Returns, as numbers yyyymmdd, the dates that the site enters for an unknown one. A date that
+   * most persons have is a real one.
    *
-   * @param date the birth date as the number yyyymmdd; 0 if it has no year or is a placeholder
-   * @param nameKeys a hash of each name, the lower one in the upper half; 0 if nothing identifies
-   *     the person
+   * @param sharedIdentities the identities whose persons differ only in their patient numbers
    */
-  public record Entry(int date, long nameKeys) {}
-
-  static Entry createEntry(Identity identity, NormalizedIdentity normalized) {
-    // The normalized date is missing beside a placeholder name, and incomplete on 1 January.
-    BirthDate date =
-        DataQualityFlag.PLACEHOLDER_BIRTH_DATE.isSet(normalized.flags())
-            ? BirthDate.MISSING
-            : BirthDate.parse(identity.birthDate());
-    int[] keys =
-        hashNames(identity, normalized)
-            .mapToInt(
-                hash -> Long.hashCode(murmurHash3(hash + murmurHash3((long) date.toNumber()))))
-            .sorted()
-            .toArray();
-    return new Entry(
-        date.year() == 0 ? 0 : date.toNumber(),
-        keys.length == 0
-            ? 0
-            : (long) keys[0] << Integer.SIZE | Integer.toUnsignedLong(keys[keys.length - 1]));
-  }
-
-  /**
-   * Without a usable name, the patient number tells persons apart, or for an invented name the row.
-   */
-  private static LongStream hashNames(Identity identity, NormalizedIdentity normalized) {
-    if (!normalized.given().isMissing() || !normalized.family().isMissing()) {
-      return Stream.of(normalized.given(), normalized.family())
-          .filter(name -> !name.isMissing())
-          .mapToLong(name -> name.sound());
-    }
-    if (!NormalizedIdentity.isPlaceholderIdentifier(identity.patientId())) {
-      return LongStream.of(identity.patientId().hashCode());
-    }
-    return DataQualityFlag.PLACEHOLDER_IDENTITY.isSet(normalized.flags())
-        ? LongStream.of(identity.recordId().hashCode())
-        : LongStream.empty();
-  }
-
-  /** Ignores a row without a name and a patient number, or without a year of birth. */
-  public void addEntry(Entry entry) {
-    if (entry.date() != 0 && entry.nameKeys() != 0) {
-      nameKeysByDate
-          .computeIfAbsent(entry.date(), (int _) -> new LongArrayList())
-          .add(HashCommon.mix(entry.nameKeys()));
-    }
-  }
-
-  /**
-   * Returns the dates that the site enters for an unknown one. A date that most persons have is a
-   * real one.
-   */
-  public Set<LocalDate> findDefaultDates() {
-    Map<BirthDate, Integer> counts =
-        List.copyOf(nameKeysByDate.keySet()).parallelStream()
-            .collect(
-                Collectors.toMap(
-                    date -> new BirthDate(date / 10_000, date / 100 % 100, date % 100),
-                    date -> countPersons(nameKeysByDate.get(date.intValue()))));
-    long personCount = counts.values().stream().mapToLong(count -> count).sum();
+  public IntSet findDefaultDates(IdentitySummary.Rows rows, LongSet sharedIdentities) {
+    updatePersonCounts(rows, sharedIdentities);
+    long personCount = 0;
     Map<Integer, Int2IntOpenHashMap> countsByYear = new HashMap<>();
-    counts.forEach((date, count) -> {
+    for (Int2IntMap.Entry entry : personCounts.int2IntEntrySet()) {
+      int number = entry.getIntKey();
+      var date = new BirthDate(number / 10_000, number / 100 % 100, number % 100);
+      personCount += entry.getIntValue();
       if (date.isComplete()) {
         countsByYear
             .computeIfAbsent(date.year(), _ -> new Int2IntOpenHashMap())
-            .addTo(date.getMonthDay(), count);
+            .addTo(date.getMonthDay(), entry.getIntValue());
+      }
+    }
+    long maxCount = personCount / 2;
+    return IntOpenHashSet.toSet(
+        TraitLearner.findFrequentDates(countsByYear).values().stream()
+            .filter(dates -> dates.size() < TraitLearner.MIN_DEFAULT_MONTH_DAY_YEARS)
+            .flatMap(List::stream)
+            .filter(date -> date.isValid() && getPersonCount(date) <= maxCount && !isBareYear(date))
+            .mapToInt(BirthDate::toNumber));
+  }
+
+  /** Counts again only the dates whose rows differ from those of the last call. */
+  private void updatePersonCounts(IdentitySummary.Rows rows, LongSet sharedIdentities) {
+    var newDigests = new Int2LongOpenHashMap(digests.size());
+    forEachNameKey(rows, sharedIdentities, newDigests::addTo);
+    Int2ObjectMap<LongArrayList> changedDates = new Int2ObjectOpenHashMap<>();
+    newDigests
+        .int2LongEntrySet()
+        .fastForEach(entry -> {
+          if (digests.get(entry.getIntKey()) != entry.getLongValue()) {
+            changedDates.put(entry.getIntKey(), new LongArrayList());
+          }
+        });
+    forEachNameKey(
+        rows,
+        sharedIdentities,
+        (date, nameKeys) -> {
+          LongArrayList keys = changedDates.get(date);
+          if (keys != null) {
+            keys.add(nameKeys);
+          }
+        });
+    personCounts.keySet().retainAll(newDigests.keySet());
+    changedDates.forEach((date, keys) -> personCounts.put(date, countPersons(keys)));
+    digests.clear();
+    digests.putAll(newDigests);
+  }
+
+  /**
+   * Passes a key for each name of a row, the lower one in the upper half. The pair is permuted, so
+   * that sorting does not group the rows that share a name. Without a usable name, the patient hash
+   * tells persons apart. Skips a row without that too, or without a year of birth.
+   */
+  private static void forEachNameKey(
+      IdentitySummary.Rows rows, LongSet sharedIdentities, NameKeyVisitor visitor) {
+    rows.forEachRow((nameAndDate, details) -> {
+      int given = IdentitySummary.getGivenCode(nameAndDate);
+      int family = IdentitySummary.getFamilyCode(nameAndDate);
+      if ((given | family) == SoundCodes.MISSING
+          || (!sharedIdentities.isEmpty()
+              && sharedIdentities.contains(IdentitySummary.getIdentityKey(nameAndDate, details)))) {
+        given = IdentitySummary.getPatientHash(details);
+        family = given;
+      }
+      int date = IdentitySummary.getDateNumber(nameAndDate);
+      if (date != 0 && (given | family) != 0) {
+        int first = murmurHash3(date) + (given == 0 ? family : given);
+        int second = murmurHash3(date) + (family == 0 ? given : family);
+        long pair =
+            (long) Math.min(first, second) << Integer.SIZE
+                | Integer.toUnsignedLong(Math.max(first, second));
+        visitor.visitRow(date, HashCommon.mix(pair));
       }
     });
-    Set<LocalDate> defaultDates = new HashSet<>();
-    TraitLearner.findFrequentDates(countsByYear).values().stream()
-        .filter(dates -> dates.size() < TraitLearner.MIN_DEFAULT_MONTH_DAY_YEARS)
-        .flatMap(List::stream)
-        .filter(date -> date.isValid() && 2L * counts.getOrDefault(date, 0) <= personCount)
-        .filter(date -> !isBareYear(date, counts))
-        .forEach(date ->
-            defaultDates.add(
-                LocalDate.of(date.year(), date.getMonthDay() / 100, date.getMonthDay() % 100)));
-    return defaultDates;
   }
 
   /** A site that enters 1 January for a known year does so in the adjacent years too. */
-  private static boolean isBareYear(BirthDate date, Map<BirthDate, Integer> counts) {
-    return date.getMonthDay() == 101
+  private boolean isBareYear(BirthDate date) {
+    return date.isFirstOfJanuary()
         && IntStream.of(date.year() - 1, date.year() + 1)
-            .map(year -> counts.getOrDefault(new BirthDate(year, 1, 1), 0))
-            .anyMatch(count -> 5L * count >= counts.getOrDefault(date, 0));
+            .map(year -> getPersonCount(new BirthDate(year, 1, 1)))
+            .anyMatch(count -> 5L * count >= getPersonCount(date));
+  }
+
+  private int getPersonCount(BirthDate date) {
+    return personCounts.get(date.toNumber());
   }
 
   private static int countPersons(LongArrayList nameKeys) {

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.apache.commons.codec.language.Soundex;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param root the formal name of which the first word is a nickname, or else that word
  * @param secondWord the second of several words; missing for a single word
  * @param secondRoot the root of that word without its particles
- * @param sound the Soundex code of the root
+ * @param soundCode the root's number in {@link SoundCodes}
  * @param initial the first letter of the root
  * @param ending the last two letters of the last word
  * @param head the first four letters of the root; a typo in a long name spares it or the tail
@@ -36,7 +35,7 @@ record Name(
     long secondWord,
     long secondRoot,
     long prefix,
-    long sound,
+    int soundCode,
     long initial,
     long ending,
     long head,
@@ -101,7 +100,7 @@ record Name(
         hashText(compound ? words.get(1) : ""),
         hashText(compound ? ROOTS.getOrDefault(bareSecond, bareSecond) : ""),
         hashText(first.substring(0, Math.min(3, first.length()))),
-        hashText(Soundex.US_ENGLISH.soundex(root)),
+        SoundCodes.computeCode(root),
         hashText(root.substring(0, 1)),
         hashText(last.substring(last.length() - 2)),
         hashText(root.substring(0, Math.min(AFFIX_LETTERS, root.length()))),
@@ -130,7 +129,7 @@ record Name(
         secondWord,
         otherSecondRoot,
         prefix,
-        other.sound,
+        other.soundCode,
         other.initial,
         other.ending,
         other.head,
@@ -138,6 +137,11 @@ record Name(
         letters,
         ordinal,
         kind);
+  }
+
+  /** Returns the fingerprint of the root's Soundex code. */
+  long sound() {
+    return SoundCodes.getFingerprint(soundCode);
   }
 
   boolean isMissing() {

@@ -1,5 +1,6 @@
 package org.ruvale.encoding;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,10 +33,12 @@ record NameWords(List<String> words, String bareSecondWord, int ordinal, Kind ki
               + " onbekend");
 
   /** Any of these words makes a name a temporary one, whatever else it contains. */
-  private static final Pattern TEMPORARY_WORD =
-      Pattern.compile(
-          "(baby)?(boy|girl)[a-c]?|.{2,}s(boy|girl)|baby(of)?|(fe)?male|infant|newborn|neonate"
-              + "|twin[a-c]?|triplet|bebe|neugeborene[rs]?|sa?e?ugling|zwilling|gemel[oa]|nacid[oa]");
+  private static final Set<String> TEMPORARY_WORDS =
+      WordLists.splitToSet(
+          "boy boya boyb boyc girl girla girlb girlc babyboy babyboya babyboyb babyboyc babygirl"
+              + " babygirla babygirlb babygirlc baby babyof male female infant newborn neonate twin"
+              + " twina twinb twinc triplet bebe neugeborene neugeborener neugeborenes sugling"
+              + " saugling seugling saeugling zwilling gemelo gemela nacido nacida");
 
   private static final Set<String> NEWBORN_CODES = Set.of("bg", "bb", "nb", "rn");
   private static final Set<String> AMBIGUOUS_WORDS =
@@ -76,7 +79,7 @@ record NameWords(List<String> words, String bareSecondWord, int ordinal, Kind ki
     }
     String joined = TextNormalizer.concatenateWords(rawWords);
     List<String> pieces = mayBeTemporary(text, joined) ? splitPieces(text) : rawWords;
-    if (pieces.stream().anyMatch(TEMPORARY_WORD.asMatchPredicate()) || isNewbornCode(pieces)) {
+    if (hasTemporaryWord(pieces) || isNewbornCode(pieces)) {
       return new NameWords(List.of(), "", findBirthOrder(pieces), Kind.PLACEHOLDER);
     }
     if (PLACEHOLDER_WORDS.contains(joined)
@@ -96,12 +99,32 @@ record NameWords(List<String> words, String bareSecondWord, int ordinal, Kind ki
     return new NameWords(bare.words, bare.bareSecondWord, name.ordinal, Kind.NAME);
   }
 
+  /** Also accepts a mother's name of at least two letters before "sboy" or "sgirl". */
+  private static boolean hasTemporaryWord(List<String> pieces) {
+    for (String piece : pieces) {
+      if (TEMPORARY_WORDS.contains(piece)
+          || (piece.endsWith("sboy") && piece.length() >= 6)
+          || (piece.endsWith("sgirl") && piece.length() >= 7)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Spares most names the regular expression for word boundaries. */
   private static boolean mayBeTemporary(String text, String joined) {
     return DIGITS.matchesAnyOf(text)
-        || joined.contains("b")
-        || joined.contains("girl")
-        || joined.contains("twin");
+        || (hasInnerCapital(text)
+            && (joined.contains("b") || joined.contains("girl") || joined.contains("twin")));
+  }
+
+  private static boolean hasInnerCapital(String text) {
+    for (int index = 1; index < text.length(); index++) {
+      if (Ascii.isUpperCase(text.charAt(index)) && Character.isLetter(text.charAt(index - 1))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static List<String> splitPieces(String text) {

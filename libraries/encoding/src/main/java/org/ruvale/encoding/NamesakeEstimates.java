@@ -1,6 +1,7 @@
 package org.ruvale.encoding;
 
-import static it.unimi.dsi.fastutil.HashCommon.murmurHash3;
+import static org.ruvale.encoding.IdentitySummary.GIVEN_MASK;
+import static org.ruvale.encoding.IdentitySummary.NAME_MASK;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -18,56 +19,52 @@ import it.unimi.dsi.fastutil.longs.LongCollection;
  * with another birth date.
  */
 final class NamesakeEstimates {
-  /** Holds every {@link BirthDate#getBlockingValue}, and few of the 8,918 Soundex codes collide. */
-  private static final int FIELD_BITS = 21;
-
-  private static final long DATE_MASK = (1L << FIELD_BITS) - 1;
-  private static final long FAMILY_MASK = DATE_MASK << FIELD_BITS;
-  private static final long GIVEN_MASK = FAMILY_MASK << FIELD_BITS;
-  private static final long NAME_MASK = GIVEN_MASK | FAMILY_MASK;
-
   private final Marginal identities;
   private final Marginal names;
   private final Marginal dates;
   private final Marginal givenNames;
   private final Marginal familyNamesAndDates;
   private long rowCount;
+  private long datedRowCount;
 
-  /** Takes the {@link #packFields} of the identities that will be estimated. */
+  /** Takes the {@link IdentitySummary#getIdentity identities} that will be estimated. */
   NamesakeEstimates(LongCollection candidates) {
-    identities = new Marginal(candidates, NAME_MASK | DATE_MASK);
+    identities = new Marginal(candidates, -1L);
     names = new Marginal(candidates, NAME_MASK);
-    dates = new Marginal(candidates, DATE_MASK);
+    dates = new Marginal(candidates, ~NAME_MASK);
     givenNames = new Marginal(candidates, GIVEN_MASK);
-    familyNamesAndDates = new Marginal(candidates, FAMILY_MASK | DATE_MASK);
+    familyNamesAndDates = new Marginal(candidates, ~GIVEN_MASK);
   }
 
-  /** Returns a separate hash of each field of {@link NormalizedIdentity#hashPerson}. */
-  static long packFields(NormalizedIdentity identity) {
-    return (murmurHash3(identity.given().sound()) & GIVEN_MASK)
-        | (murmurHash3(identity.family().sound()) & FAMILY_MASK)
-        | identity.birthDate().getBlockingValue();
-  }
-
-  void addRow(long fields, int patientIdHash) {
+  void addRow(long identity, int patientIdHash) {
     rowCount++;
-    identities.addRow(fields, patientIdHash);
-    names.addRow(fields, patientIdHash);
-    givenNames.addRow(fields, patientIdHash);
-    dates.addRow(fields);
-    familyNamesAndDates.addRow(fields);
+    datedRowCount += IdentitySummary.hasBirthYear(identity) ? 1 : 0;
+    identities.addRow(identity, patientIdHash);
+    names.addRow(identity, patientIdHash);
+    givenNames.addRow(identity, patientIdHash);
+    dates.addRow(identity);
+    familyNamesAndDates.addRow(identity);
   }
 
-  double estimatePatientCount(long fields) {
+  long getRowCount() {
+    return rowCount;
+  }
+
+  boolean hasMostlyBirthYears() {
+    return datedRowCount > rowCount / 2;
+  }
+
+  double estimatePatientCount(long identity) {
     return Math.max(
-        estimateCell(fields, names, dates), estimateCell(fields, givenNames, familyNamesAndDates));
+        estimateCell(identity, names, dates),
+        estimateCell(identity, givenNames, familyNamesAndDates));
   }
 
-  private double estimateCell(long fields, Marginal first, Marginal second) {
-    Counts both = identities.getCounts(fields);
-    Counts firstCounts = first.getCounts(fields);
+  private double estimateCell(long identity, Marginal first, Marginal second) {
+    Counts both = identities.getCounts(identity);
+    Counts firstCounts = first.getCounts(identity);
     double firstOnlyPatients = firstCounts.patientIdHashes.size() - both.patientIdHashes.size();
-    long secondOnlyRows = second.getCounts(fields).rowCount - both.rowCount;
+    long secondOnlyRows = second.getCounts(identity).rowCount - both.rowCount;
     long otherRows = rowCount - firstCounts.rowCount - secondOnlyRows;
     return otherRows == 0 ? 0 : firstOnlyPatients * secondOnlyRows / otherRows;
   }
@@ -77,29 +74,29 @@ final class NamesakeEstimates {
     long rowCount;
   }
 
-  /** Counts the rows that agree with a candidate in the fields of {@code mask}. */
+  /** Counts the rows that agree with a candidate in the bits of {@code mask}. */
   private static final class Marginal {
     private final long mask;
     private final Long2ObjectMap<Counts> countsByValue = new Long2ObjectOpenHashMap<>();
 
     Marginal(LongCollection candidates, long mask) {
       this.mask = mask;
-      candidates.forEach((long fields) -> countsByValue.put(fields & mask, new Counts()));
+      candidates.forEach((long identity) -> countsByValue.put(identity & mask, new Counts()));
     }
 
-    Counts getCounts(long fields) {
-      return countsByValue.get(fields & mask);
+    Counts getCounts(long identity) {
+      return countsByValue.get(identity & mask);
     }
 
-    void addRow(long fields) {
-      Counts counts = countsByValue.get(fields & mask);
+    void addRow(long identity) {
+      Counts counts = countsByValue.get(identity & mask);
       if (counts != null) {
         counts.rowCount++;
       }
     }
 
-    void addRow(long fields, int patientIdHash) {
-      Counts counts = countsByValue.get(fields & mask);
+    void addRow(long identity, int patientIdHash) {
+      Counts counts = countsByValue.get(identity & mask);
       if (counts != null) {
         counts.rowCount++;
         counts.patientIdHashes.add(patientIdHash);

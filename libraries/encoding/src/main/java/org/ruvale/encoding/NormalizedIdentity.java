@@ -8,6 +8,7 @@ import java.util.Set;
 /**
  * The demographic fields of an identity after normalization and the stop lists.
  *
+ * @param typedBirthDate the date before the stop lists
  * @param sex 0 when unknown, else 1 to 3
  * @param frequent whether the site has many rows with these names and this birth date
  * @param flags the mask of {@link DataQualityFlag}s
@@ -16,6 +17,7 @@ record NormalizedIdentity(
     Name given,
     Name family,
     BirthDate birthDate,
+    BirthDate typedBirthDate,
     int sex,
     Address address,
     boolean frequent,
@@ -57,10 +59,8 @@ record NormalizedIdentity(
         date.isPlaceholder()
             || counts.hasTrait(SiteTrait.DEFAULT_DATE, date.toNumber())
             || (date.isEarlyPattern() && !counts.hasTrait(SiteTrait.HISTORICAL_COHORT, 0));
-    // Registries enter 1 January when they know only the year.
     boolean bareYear =
-        date.getMonthDay() == 101
-            || counts.hasTrait(SiteTrait.DEFAULT_MONTH_DAY, date.getMonthDay());
+        date.isFirstOfJanuary() || counts.hasTrait(SiteTrait.DEFAULT_MONTH_DAY, date.getMonthDay());
     BirthDate usableDate =
         placeholderDate ? BirthDate.MISSING : bareYear ? date.dropMonthDay() : date;
     boolean placeholderName = given.isPlaceholder() || family.isPlaceholder();
@@ -95,13 +95,14 @@ record NormalizedIdentity(
     if (placeholderIdentity) {
       // The date and address beside an invented name are usually invented too.
       return new NormalizedIdentity(
-          Name.MISSING, Name.MISSING, BirthDate.MISSING, sex, Address.MISSING, false, flags);
+          Name.MISSING, Name.MISSING, BirthDate.MISSING, date, sex, Address.MISSING, false, flags);
     }
 
     return new NormalizedIdentity(
         given,
         family,
         usableDate,
+        date,
         sex,
         address,
         counts.hasTrait(SiteTrait.FREQUENT_PATIENT, person),
@@ -124,7 +125,11 @@ record NormalizedIdentity(
   }
 
   private static long hashPerson(Name given, Name family, BirthDate date) {
-    return murmurHash3(murmurHash3(given.sound() + date.getBlockingValue()) + family.sound());
+    return hashPerson(given.sound(), family.sound(), date.getBlockingValue());
+  }
+
+  static long hashPerson(long givenSound, long familySound, int blockingDate) {
+    return murmurHash3(murmurHash3(givenSound + blockingDate) + familySound);
   }
 
   /** Returns the birth order or generation in either name, or 0. */
@@ -133,7 +138,8 @@ record NormalizedIdentity(
   }
 
   NormalizedIdentity withGiven(Name name) {
-    return new NormalizedIdentity(name, family, birthDate, sex, address, frequent, flags);
+    return new NormalizedIdentity(
+        name, family, birthDate, typedBirthDate, sex, address, frequent, flags);
   }
 
   private static long hashFullName(Name given, Name family) {

@@ -1,21 +1,32 @@
 package org.ruvale.encoding;
 
+import static org.ruvale.encoding.IdentitySummary.getAddressHash;
+import static org.ruvale.encoding.IdentitySummary.getPatientHash;
+import static org.ruvale.encoding.IdentitySummary.getSex;
+import static org.ruvale.encoding.IdentitySummary.hasBirthYear;
+
+import com.google.common.base.Suppliers;
 import com.google.common.primitives.Ints;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
-import java.util.function.LongUnaryOperator;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.function.LongToIntFunction;
+import java.util.function.Supplier;
 
 /**
  * Finds the names and birth dates that a site enters for unidentified patients: those with many
  * patient numbers, unless their rows look like one person's, or the site's name frequencies explain
- * them. The result does not depend on the order of the rows. Not thread-safe.
+ * them. The result does not depend on the order of the rows.
  */
 public final class SharedIdentityCounts {
   /** More patient numbers than a site usually issues to one person. */
@@ -44,42 +55,16 @@ public final class SharedIdentityCounts {
   /** Namesakes and second registrations give fewer identities several patient numbers. */
   private static final double MIN_RENUMBERED_SHARE = 0.05;
 
-  private static final long SEX_MASK = 3;
-  private static final long BIRTH_YEAR_FLAG = 4;
-  private static final long ADDRESS_MASK = 0xFFFF_FFF8L;
-
-  private final LongArrayList identityKeys = new LongArrayList();
-  private final LongArrayList details = new LongArrayList();
-  private final LongArrayList fields = new LongArrayList();
-
   /**
-   * What is counted of a row.
-   *
-   * @param identityKey a hash of the names and birth date; 0 without a name or a patient number
-   * @param details a hash of the patient number in the upper half; a hash of the address, whether
-   *     there is a year of birth, and the sex in the lower
-   * @param fields see {@link NamesakeEstimates#packFields}
+   * {@link #MIN_PATIENT_IDS} random hashes set fewer than this many of 64 bits with probability
+   * 2e-13.
    */
-  public record Entry(long identityKey, long details, long fields) {}
+  private static final int MIN_SKETCH_BIT_COUNT = 12;
 
-  /** Thread-safe. */
-  public static Entry parseEntry(Identity identity) {
-    return createEntry(identity, NormalizedIdentity.parse(identity, NameCounts.EMPTY));
-  }
+  /** So that a bucket of ordinary patients rarely reaches {@link #MIN_SKETCH_BIT_COUNT}. */
+  private static final int ROWS_PER_BUCKET = 4;
 
-  static Entry createEntry(Identity identity, NormalizedIdentity normalized) {
-    if ((normalized.given().isMissing() && normalized.family().isMissing())
-        || NormalizedIdentity.isPlaceholderIdentifier(identity.patientId())) {
-      return new Entry(0, 0, 0);
-    }
-    return new Entry(
-        normalized.hashPerson(),
-        Fingerprints.hashText(identity.patientId().strip()) >>> Integer.SIZE << Integer.SIZE
-            | (normalized.address().getLocation() & ADDRESS_MASK)
-            | (normalized.birthDate().year() == 0 ? 0 : BIRTH_YEAR_FLAG)
-            | normalized.sex(),
-        NamesakeEstimates.packFields(normalized));
-  }
+  private SharedIdentityCounts() {}
 
   /** Returns {@code identity} without its names, and the date and address invented with them. */
   public static Identity removeSharedFields(Identity identity) {
@@ -96,80 +81,95 @@ public final class SharedIdentityCounts {
         identity.extraIdentifiers());
   }
 
-  public void addEntry(Entry entry) {
-    if (entry.identityKey() != 0) {
-      identityKeys.add(entry.identityKey());
-      details.add(entry.details());
-      fields.add(entry.fields());
-    }
-  }
-
   /**
-   * Returns their {@link Entry#identityKey}s. At a site that numbers each visit, only two sexes
-   * with no address, or with many, show that the numbers are not one patient's.
+   * Returns their {@link IdentitySummary#getIdentityKey keys}. At a site that numbers each visit,
+   * only two sexes with no address, or with many, show that the numbers are not one patient's.
+   *
+   * @param maxRowCount an upper bound of the number of {@code rows}
    */
-  public LongSet findSharedIdentities() {
-    int[] bucketCounts = new int[identityKeys.size() / 2 + 1];
-    identityKeys.forEach((long key) -> bucketCounts[Math.floorMod(key, bucketCounts.length)]++);
-    int stride = 1 + identityKeys.size() / SAMPLED_ROW_COUNT;
-    Long2ObjectMap<LongArrayList> groups = new Long2ObjectOpenHashMap<>();
-    for (int row = 0; row < identityKeys.size(); row++) {
-      long key = identityKeys.getLong(row);
-      if (key % stride == 0
-          || bucketCounts[Math.floorMod(key, bucketCounts.length)] >= MIN_PATIENT_IDS) {
-        groups.computeIfAbsent(key, (long _) -> new LongArrayList(1)).add(details.getLong(row));
-      }
+  public static LongSet findSharedIdentities(IdentitySummary.Rows rows, int maxRowCount) {
+    Long2ObjectMap<LongArrayList> groups = findCandidates(rows, maxRowCount);
+    groups.values().removeIf(group -> countPatientIds(group) < MIN_PATIENT_IDS);
+    if (groups.isEmpty()) {
+      return LongSet.of();
     }
-    boolean hasBirthYears =
-        details.longStream().filter(row -> (row & BIRTH_YEAR_FLAG) != 0).count()
-            > details.size() / 2;
+    var estimates = new NamesakeEstimates(groups.keySet());
+    forEachIdentity(
+        rows, (identity, details) -> estimates.addRow(identity, getPatientHash(details)));
+    boolean hasBirthYears = estimates.hasMostlyBirthYears();
+    Supplier<Boolean> numbersEachVisit =
+        Suppliers.memoize(() -> numbersEachVisit(rows, estimates.getRowCount()));
     LongSet sharedKeys = new LongOpenHashSet();
-    int sampledCount = 0;
-    int repeatedCount = 0;
-    int renumberedCount = 0;
-    for (Long2ObjectMap.Entry<LongArrayList> group : groups.long2ObjectEntrySet()) {
-      LongArrayList rows = group.getValue();
-      // Without a year of birth, an identity's rows are often those of namesakes.
-      boolean isSampled =
-          group.getLongKey() % stride == 0 && (rows.getLong(0) & BIRTH_YEAR_FLAG) != 0;
-      sampledCount += isSampled ? 1 : 0;
-      if (rows.size() > 1) {
-        int patientIdCount = countDistinct(rows, row -> row >>> Integer.SIZE);
-        if (isSampled) {
-          repeatedCount++;
-          renumberedCount += patientIdCount == rows.size() ? 1 : 0;
-        }
-        if (patientIdCount >= MIN_PATIENT_IDS && isShared(rows, patientIdCount, hasBirthYears)) {
-          sharedKeys.add(group.getLongKey());
-        }
+    for (Long2ObjectMap.Entry<LongArrayList> entry : groups.long2ObjectEntrySet()) {
+      long identity = entry.getLongKey();
+      LongArrayList group = entry.getValue();
+      int patientIdCount = countPatientIds(group);
+      if (patientIdCount >= MIN_EXCESS_RATIO * estimates.estimatePatientCount(identity)
+          && isShared(group, patientIdCount, hasBirthYear(identity), hasBirthYears)
+          && ((hasTwoSexes(group) && !hasFewAddresses(group)) || !numbersEachVisit.get())) {
+        sharedKeys.add(IdentitySummary.hashIdentity(identity));
       }
     }
-    boolean numbersEachVisit =
-        renumberedCount > 10 + 0.8 * repeatedCount
-            && renumberedCount >= MIN_RENUMBERED_SHARE * sampledCount;
-    if (numbersEachVisit) {
-      sharedKeys.removeIf(
-          (long key) -> !hasTwoSexes(groups.get(key)) || hasFewAddresses(groups.get(key)));
-    }
-    removeCommonIdentities(sharedKeys, groups);
     return sharedKeys;
   }
 
-  /** Removes from {@code keys} the identities whose patients are plausibly namesakes. */
-  private void removeCommonIdentities(LongSet keys, Long2ObjectMap<LongArrayList> groups) {
-    Long2LongMap fieldsByKey = new Long2LongOpenHashMap();
-    for (int row = 0; row < identityKeys.size() && fieldsByKey.size() < keys.size(); row++) {
-      if (keys.contains(identityKeys.getLong(row))) {
-        fieldsByKey.put(identityKeys.getLong(row), fields.getLong(row));
+  /** Groups the rows of at least those identities that have {@link #MIN_PATIENT_IDS}. */
+  private static Long2ObjectMap<LongArrayList> findCandidates(
+      IdentitySummary.Rows rows, int maxRowCount) {
+    // Each bucket has a bit for the hash of each of its patient numbers.
+    long[] sketches = new long[HashCommon.nextPowerOfTwo(1 + maxRowCount / ROWS_PER_BUCKET)];
+    int mask = sketches.length - 1;
+    forEachIdentity(
+        rows,
+        (identity, details) ->
+            sketches[(int) HashCommon.mix(identity) & mask] |= 1L << getPatientHash(details));
+    var fullBuckets = new BitSet();
+    for (int bucket = 0; bucket < sketches.length; bucket++) {
+      if (Long.bitCount(sketches[bucket]) >= MIN_SKETCH_BIT_COUNT) {
+        fullBuckets.set(bucket);
       }
     }
-    var estimates = new NamesakeEstimates(fieldsByKey.values());
-    for (int row = 0; row < fields.size() && !keys.isEmpty(); row++) {
-      estimates.addRow(fields.getLong(row), (int) (details.getLong(row) >>> Integer.SIZE));
-    }
-    keys.removeIf((long key) ->
-        countDistinct(groups.get(key), row -> row >>> Integer.SIZE)
-            < MIN_EXCESS_RATIO * estimates.estimatePatientCount(fieldsByKey.get(key)));
+    return groupRows(rows, identity -> fullBuckets.get((int) HashCommon.mix(identity) & mask));
+  }
+
+  private static boolean numbersEachVisit(IdentitySummary.Rows rows, long rowCount) {
+    long stride = 1 + rowCount / SAMPLED_ROW_COUNT;
+    // Without a year of birth, an identity's rows are often those of namesakes.
+    Collection<LongArrayList> sample =
+        groupRows(
+                rows,
+                identity ->
+                    hasBirthYear(identity) && HashCommon.murmurHash3(identity) % stride == 0)
+            .values();
+    List<LongArrayList> repeated = sample.stream().filter(group -> group.size() > 1).toList();
+    long renumberedCount =
+        repeated.stream().filter(group -> countPatientIds(group) == group.size()).count();
+    return renumberedCount > 10 + 0.8 * repeated.size()
+        && renumberedCount >= MIN_RENUMBERED_SHARE * sample.size();
+  }
+
+  /** Returns the {@link IdentitySummary#details} of the rows of each selected identity. */
+  private static Long2ObjectMap<LongArrayList> groupRows(
+      IdentitySummary.Rows rows, LongPredicate isSelected) {
+    Long2ObjectMap<LongArrayList> groups = new Long2ObjectOpenHashMap<>();
+    forEachIdentity(
+        rows,
+        (identity, details) -> {
+          if (isSelected.test(identity)) {
+            groups.computeIfAbsent(identity, (long _) -> new LongArrayList(1)).add(details);
+          }
+        });
+    return groups;
+  }
+
+  /** Passes the {@link IdentitySummary#getIdentity} and the details of each row that has one. */
+  private static void forEachIdentity(IdentitySummary.Rows rows, IdentitySummary.Visitor visitor) {
+    rows.forEachRow((nameAndDate, details) -> {
+      long identity = IdentitySummary.getIdentity(nameAndDate, details);
+      if (identity != 0) {
+        visitor.visitRow(identity, details);
+      }
+    });
   }
 
   private static boolean hasTwoSexes(LongArrayList rows) {
@@ -181,13 +181,13 @@ public final class SharedIdentityCounts {
   /** Returns whether most rows have an address, and those could be one person's. */
   private static boolean hasFewAddresses(LongArrayList rows) {
     return countAddressedRows(rows) >= MIN_CONSISTENT_SHARE * rows.size()
-        && (countDistinct(rows, row -> row & ADDRESS_MASK) < MIN_ADDRESS_COUNT
+        && (countDistinct(rows, IdentitySummary::getAddressHash) < MIN_ADDRESS_COUNT
             || countRowsAtMainAddresses(rows) >= MIN_MAIN_ADDRESS_SHARE * countAddressedRows(rows));
   }
 
   private static long countRowsAtMainAddresses(LongArrayList rows) {
     var rowCounts = new Long2IntOpenHashMap();
-    rows.forEach((long row) -> rowCounts.addTo(row & ADDRESS_MASK, 1));
+    rows.forEach((long row) -> rowCounts.addTo(getAddressHash(row), 1));
     rowCounts.remove(0L);
     return rowCounts
         .values()
@@ -198,13 +198,13 @@ public final class SharedIdentityCounts {
   }
 
   private static long countAddressedRows(LongArrayList rows) {
-    return rows.longStream().filter(row -> (row & ADDRESS_MASK) != 0).count();
+    return rows.longStream().filter(row -> getAddressHash(row) != 0).count();
   }
 
   /** Returns the row count of each known sex. */
   private static int[] countSexes(LongArrayList rows) {
     int[] sexCounts = new int[4];
-    rows.forEach((long row) -> sexCounts[(int) (row & SEX_MASK)]++);
+    rows.forEach((long row) -> sexCounts[getSex(row)]++);
     return Arrays.copyOfRange(sexCounts, 1, sexCounts.length);
   }
 
@@ -214,9 +214,8 @@ public final class SharedIdentityCounts {
    * most of its other rows have one.
    */
   private static boolean isShared(
-      LongArrayList rows, int patientIdCount, boolean siteHasBirthYears) {
-    int addressCount = countDistinct(rows, row -> row & ADDRESS_MASK);
-    boolean hasBirthYear = (rows.getLong(0) & BIRTH_YEAR_FLAG) != 0;
+      LongArrayList rows, int patientIdCount, boolean hasBirthYear, boolean siteHasBirthYears) {
+    int addressCount = countDistinct(rows, IdentitySummary::getAddressHash);
     if (addressCount >= (hasBirthYear ? 0.9 * patientIdCount : MIN_ADDRESS_COUNT)) {
       return !hasBirthYear && siteHasBirthYears;
     }
@@ -225,7 +224,13 @@ public final class SharedIdentityCounts {
         || addressCount >= Math.max(MIN_ADDRESS_COUNT, patientIdCount / 3);
   }
 
-  private static int countDistinct(LongArrayList rows, LongUnaryOperator getValue) {
-    return LongOpenHashSet.toSet(rows.longStream().map(getValue)).size();
+  private static int countPatientIds(LongArrayList rows) {
+    return countDistinct(rows, IdentitySummary::getPatientHash);
+  }
+
+  private static int countDistinct(LongArrayList rows, LongToIntFunction getValue) {
+    var values = new IntOpenHashSet();
+    rows.forEach((long row) -> values.add(getValue.applyAsInt(row)));
+    return values.size();
   }
 }

@@ -6,12 +6,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import com.google.common.base.Suppliers;
 import com.ibm.icu.text.Transliterator;
 import java.nio.charset.Charset;
 import java.text.Normalizer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -21,8 +23,12 @@ final class TextNormalizer {
   private static final int MAX_CHARACTERS = 200;
 
   private static final CharMatcher ACCENTS = CharMatcher.inRange('\u0300', '\u036f');
-  private static final ThreadLocal<Transliterator> TO_ASCII =
-      ThreadLocal.withInitial(() ->
+
+  /**
+   * Shared, since each row group has its own virtual thread, and an instance takes milliseconds.
+   */
+  private static final Supplier<Transliterator> TO_ASCII =
+      Suppliers.memoize(() ->
           Transliterator.getInstance(
               "Russian-Latin/BGN; Any-Latin; [\\u00b7] Remove; Latin-ASCII"));
 
@@ -51,7 +57,7 @@ final class TextNormalizer {
     int length = 0;
     for (int index = 0; index <= ascii.length(); index++) {
       char character = index < ascii.length() ? ascii.charAt(index) : ' ';
-      if (Ascii.isLowerCase(character) || (character >= '0' && character <= '9')) {
+      if (isWordCharacter(character)) {
         word[length++] = character;
       } else if (Ascii.isUpperCase(character)) {
         word[length++] = Ascii.toLowerCase(character);
@@ -67,7 +73,20 @@ final class TextNormalizer {
   }
 
   static String joinWords(String text) {
-    return concatenateWords(splitWords(text));
+    return isOneWord(text) ? text : concatenateWords(splitWords(text));
+  }
+
+  private static boolean isOneWord(String text) {
+    for (int index = 0; index < text.length(); index++) {
+      if (!isWordCharacter(text.charAt(index))) {
+        return false;
+      }
+    }
+    return text.length() <= MAX_CHARACTERS;
+  }
+
+  private static boolean isWordCharacter(char character) {
+    return Ascii.isLowerCase(character) || (character >= '0' && character <= '9');
   }
 
   static String concatenateWords(List<String> words) {
@@ -94,6 +113,10 @@ final class TextNormalizer {
         });
   }
 
+  private static synchronized String transliterateText(String text) {
+    return TO_ASCII.get().transliterate(text);
+  }
+
   private static String convertToAscii(String typed) {
     if (isAscii(typed)) {
       return typed;
@@ -104,7 +127,7 @@ final class TextNormalizer {
     if (isAscii(unaccented)) {
       return unaccented;
     }
-    String ascii = TO_ASCII.get().transliterate(text);
+    String ascii = transliterateText(text);
     // Each Han character becomes a word, but the characters of a name form one word together.
     return text.codePoints().allMatch(Character::isIdeographic) ? ascii.replace(" ", "") : ascii;
   }

@@ -50,7 +50,7 @@ final class TraitLearner {
   /** For each patient number and extra identifier, the birth years of its rows, modulo 64. */
   private final Long2LongOpenHashMap yearMasks = new Long2LongOpenHashMap();
 
-  private final SharedIdentityCounts sharedIdentities = new SharedIdentityCounts();
+  private final List<IdentitySummary> summaries = new ArrayList<>();
   private final LongSet traits = new LongOpenHashSet();
 
   /** Creates a learner for a sample of one in {@code stride} rows. */
@@ -78,7 +78,7 @@ final class TraitLearner {
             date,
             DataQualityFlag.PLACEHOLDER_BIRTH_DATE.isSet(normalized.flags()));
     rows.add(row);
-    sharedIdentities.addEntry(SharedIdentityCounts.createEntry(identity, normalized));
+    summaries.add(IdentitySummary.summarizeIdentity(identity, normalized));
     boolean hasNewGiven = addName(normalized.given(), date);
     boolean hasNewFamily = addName(normalized.family(), date);
     if (hasNewGiven
@@ -236,8 +236,7 @@ final class TraitLearner {
           }
         });
     // The batches of earlier releases, and an evaluation in memory, have no list of their own.
-    sharedIdentities
-        .findSharedIdentities()
+    SharedIdentityCounts.findSharedIdentities(IdentitySummary.toRows(summaries), summaries.size())
         .forEach((long person) -> addTrait(SiteTrait.SHARED_IDENTITY, person));
   }
 

@@ -3,9 +3,12 @@ package org.ruvale.encoding;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -14,6 +17,7 @@ class BirthDateCountsTest {
 
   private final Random random = new Random(1);
   private final BirthDateCounts counts = new BirthDateCounts();
+  private final List<IdentitySummary> rows = new ArrayList<>();
 
   /** 100 persons for each date is the density of a site with 3 million persons. */
   @Test
@@ -25,7 +29,7 @@ class BirthDateCountsTest {
         addRow(givenNames.get(random.nextInt(200)), familyNames.get(random.nextInt(200)), date);
       }
     }
-    assertThat(counts.findDefaultDates()).containsExactly(DEFAULT_DATE);
+    assertThat(findDefaultDates()).containsExactly(1955_05_05);
   }
 
   @Test
@@ -35,7 +39,26 @@ class BirthDateCountsTest {
       addRow("Margaret", createName(), DEFAULT_DATE);
       addRow(createName(), "Okafor", DEFAULT_DATE);
     }
-    assertThat(counts.findDefaultDates()).isEmpty();
+    assertThat(findDefaultDates()).isEmpty();
+  }
+
+  @Test
+  void resultDoesNotDependOnEarlierCalls() {
+    listDatesOfYear().forEach(date -> addRow(createName(), createName(), date));
+    int ordinaryRowCount = rows.size();
+    assertThat(findDefaultDates()).isEmpty();
+
+    for (int index = 0; index < 50; index++) {
+      addRow(createName(), createName(), DEFAULT_DATE);
+    }
+    assertThat(findDefaultDates()).containsExactly(1955_05_05);
+
+    rows.subList(0, ordinaryRowCount).clear();
+    assertThat(findDefaultDates()).as("a date that most persons have").isEmpty();
+  }
+
+  private Set<Integer> findDefaultDates() {
+    return counts.findDefaultDates(IdentitySummary.toRows(rows), LongSet.of());
   }
 
   private static List<LocalDate> listDatesOfYear() {
@@ -45,7 +68,7 @@ class BirthDateCountsTest {
   private void addRow(String givenName, String familyName, LocalDate date) {
     var identity =
         new Identity("r", "", givenName, familyName, date.toString(), "", "", "", "", List.of());
-    counts.addEntry(IdentityEntries.parseEntries(identity).birthDate());
+    rows.add(IdentitySummary.summarizeIdentity(identity));
   }
 
   private String createName() {

@@ -3,7 +3,9 @@ package org.ruvale.encoding;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,8 +21,7 @@ class SharedIdentityCountsTest {
   private static final List<String> FAMILY_NAMES = List.of("Smith", "Nguyen", "Brown", "Garcia");
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final SharedIdentityCounts counts = new SharedIdentityCounts();
-  private int rowCount;
+  private final List<IdentitySummary> rows = new ArrayList<>();
 
   /**
    * The commonest given and family names have 4% each, so 480 patients have both. With 15% of the
@@ -47,20 +48,20 @@ class SharedIdentityCountsTest {
           isMale,
           hasAddresses);
     }
-    assertThat(counts.findSharedIdentities()).isEmpty();
+    assertThat(findSharedIdentities()).isEmpty();
 
     long defaultKey = 0;
     for (int index = 0; index < 40; index++) {
       defaultKey = addPatient("Notfall", "Aufnahme", unknownDate, index % 2 == 0, hasAddresses);
     }
-    assertThat(counts.findSharedIdentities()).containsExactly(defaultKey);
+    assertThat(findSharedIdentities()).containsExactly(defaultKey);
 
     // A site can also use a common name as its default.
     long commonKey = 0;
     for (int index = 0; index < 5 * 480 * unknownDateShare; index++) {
       commonKey = addPatient("Michael", "Smith", unknownDate, true, false);
     }
-    assertThat(counts.findSharedIdentities()).containsExactlyInAnyOrder(defaultKey, commonKey);
+    assertThat(findSharedIdentities()).containsExactlyInAnyOrder(defaultKey, commonKey);
   }
 
   /** Gives the name of rank r a frequency of 0.04 / r, and the other patients a random name. */
@@ -78,20 +79,23 @@ class SharedIdentityCountsTest {
   /** Returns the patient's identity key. */
   private long addPatient(
       String givenName, String familyName, String birthDate, boolean isMale, boolean hasAddress) {
-    SharedIdentityCounts.Entry entry =
-        SharedIdentityCounts.parseEntry(
-            new Identity(
-                "r" + rowCount,
-                "p" + rowCount++,
-                givenName,
-                familyName,
-                birthDate,
-                isMale ? "male" : "female",
-                hasAddress ? random.nextInt(1, 200) + " Elm Road" : "",
-                "",
-                hasAddress ? "LS" + random.nextInt(1_000) : "",
-                List.of()));
-    counts.addEntry(entry);
-    return entry.identityKey();
+    var identity =
+        new Identity(
+            "r" + rows.size(),
+            "p" + rows.size(),
+            givenName,
+            familyName,
+            birthDate,
+            isMale ? "male" : "female",
+            hasAddress ? random.nextInt(1, 200) + " Elm Road" : "",
+            "",
+            hasAddress ? "LS" + random.nextInt(1_000) : "",
+            List.of());
+    rows.add(IdentitySummary.summarizeIdentity(identity));
+    return NormalizedIdentity.parse(identity, NameCounts.EMPTY).hashPerson();
+  }
+
+  private Set<Long> findSharedIdentities() {
+    return SharedIdentityCounts.findSharedIdentities(IdentitySummary.toRows(rows), rows.size());
   }
 }

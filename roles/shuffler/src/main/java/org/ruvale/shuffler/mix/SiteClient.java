@@ -3,6 +3,7 @@ package org.ruvale.shuffler.mix;
 import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.AtomicLongMap;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.grpc.Status;
@@ -42,11 +43,18 @@ public final class SiteClient implements EncodingSource {
   private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(50), Duration.ofMillis(200));
   private static final Duration EXCLUSION_PERIOD = Duration.ofSeconds(5);
 
+  /**
+   * A replica with this many pending rows counts as busy. Another one first counts names and
+   * compiles the encoder, for about 5 core-s, which only the pulls of a large batch repay.
+   */
+  private static final int BUSY_ROW_COUNT = 4096;
+
   private final Supplier<NetworkConfig> network;
   private final Supplier<NetworkState> state;
   private final HealthMonitor health;
   private final Ticker ticker;
   private final Map<String, Long> excludedUntilNanos = new ConcurrentHashMap<>();
+  private final AtomicLongMap<String> pendingRowCounts = AtomicLongMap.create();
 
   public SiteClient(
       Supplier<NetworkConfig> network,
@@ -95,7 +103,8 @@ public final class SiteClient implements EncodingSource {
   @Override
   public List<SiteCiphertextRun> pullRows(int siteIndex, SiteEncodingRequest request)
       throws SiteUnavailableException, InterruptedException {
-    return callSite(siteIndex, stub -> pullRuns(stub, request));
+    long rowCount = request.getEndRow() - request.getFirstRow();
+    return callSite(siteIndex, rowCount, stub -> pullRuns(stub, request));
   }
 
   @Override
@@ -106,7 +115,7 @@ public final class SiteClient implements EncodingSource {
     if (!isLive(site)) {
       throw new SiteUnavailableException(site, "it is down");
     }
-    return callSite(siteIndex, stub -> stub.countCollisions(request));
+    return callSite(siteIndex, 0, stub -> stub.countCollisions(request));
   }
 
   /** Asks a site for the digest of the live rows that an epoch with {@code watermark} must have. */
@@ -118,19 +127,21 @@ public final class SiteClient implements EncodingSource {
     }
     return callSite(
             network.get().sites().indexOf(watermark.getSite()),
+            0,
             stub -> stub.computeLiveRowDigest(request.build()))
         .getDigest();
   }
 
-  private <T> T callSite(int siteIndex, Function<SiteServiceBlockingStub, T> call)
+  /** Calls one replica after another; {@code rowCount} is the rows that the call encodes. */
+  private <T> T callSite(int siteIndex, long rowCount, Function<SiteServiceBlockingStub, T> call)
       throws SiteUnavailableException, InterruptedException {
     String site = network.get().sites().get(siteIndex);
     long deadlineNanos = ticker.read() + RETRY_PERIOD.toNanos();
     String failure = "no replica is live";
     int retryCount = 0;
     do {
-      // In a fixed order, so that only one replica counts names and compiles the encoder.
-      for (String replica : listLiveReplicas(site)) {
+      for (String replica : orderReplicasByLoad(site)) {
+        pendingRowCounts.addAndGet(replica, rowCount);
         try {
           return health.callWhileLive(
               Set.of(replica),
@@ -140,6 +151,8 @@ public final class SiteClient implements EncodingSource {
                           .withDeadlineAfter(PULL_TIMEOUT)));
         } catch (StatusRuntimeException e) {
           failure = replica + ": " + e.getMessage();
+        } finally {
+          pendingRowCounts.addAndGet(replica, -rowCount);
         }
       }
       BACKOFF.sleepBeforeRetry(retryCount++);
@@ -170,6 +183,17 @@ public final class SiteClient implements EncodingSource {
   private boolean wasRecentlyLive(String site) {
     return network.get().getNodes(Role.SITE, site).stream()
         .anyMatch(replica -> health.getDowntime(replica.name()).compareTo(RETRY_PERIOD) < 0);
+  }
+
+  /** Equally loaded replicas keep a fixed order, so small pulls all go to the first. */
+  private List<String> orderReplicasByLoad(String site) {
+    Map<String, Long> loads =
+        Maps.toMap(
+            listLiveReplicas(site), replica -> pendingRowCounts.get(replica) / BUSY_ROW_COUNT);
+    return loads.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private List<String> listLiveReplicas(String site) {

@@ -19,12 +19,20 @@ import org.ruvale.site.segment.RowGroup;
  * @param key the row's record key
  * @param sequence the batch that stores the original
  * @param changesAge false if the copy equals the original
+ * @param identities those of the original's row group, in which it is {@code storedRow}
  */
-record AgeCorrection(long key, long sequence, EncodedRow row, boolean changesAge) {
+record AgeCorrection(
+    long key,
+    long sequence,
+    EncodedRow row,
+    boolean changesAge,
+    IdentityRows identities,
+    int storedRow) {
   /** Copies {@code selectedRows}, and changes the ages of those in {@code outdatedRows}. */
   static List<AgeCorrection> createCorrections(
       BatchLog log,
       IndexedRowGroup group,
+      IdentityRows identities,
       BitSet selectedRows,
       BitSet outdatedRows,
       RecordSchema schema) {
@@ -36,7 +44,7 @@ record AgeCorrection(long key, long sequence, EncodedRow row, boolean changesAge
             .toList();
     String[] birthDates =
         rowGroup.readTexts(RowGroup.getIdentifierColumn(Identities.BIRTH_DATE), selectedRows::get);
-    long[] startDays = rowGroup.readValues(BirthDateRows.START_DATE);
+    long[] startDays = rowGroup.readValues(IdentityRows.START_DATE);
     long[] ages = rowGroup.readValues(ColumnEncoding.AGE.name());
     int[] offsets = new int[cells.size()];
     List<AgeCorrection> corrections = new ArrayList<>();
@@ -66,7 +74,9 @@ record AgeCorrection(long key, long sequence, EncodedRow row, boolean changesAge
                 group.keys()[row],
                 group.reference().batch().entry().getSequence(),
                 new EncodedRow(copy.toByteArray()),
-                outdatedRows.get(row)));
+                outdatedRows.get(row),
+                identities,
+                row));
       }
     }
     return corrections;

@@ -106,10 +106,11 @@ public final class BatchCommitter {
     this.follower = follower;
     this.peerCheck = peerCheck;
     unchangedUploads = new UnchangedUploads(site, control, environment.clock());
-    birthDates = new BirthDateIndex(log, index, threadCount);
+    var identities = new IdentityIndex(log, threadCount);
+    birthDates = new BirthDateIndex(log, index, identities);
     paddedIds = new PaddedPatientIds(log, index);
-    recordLimit = new PatientRecordLimit(log, index, threadCount);
-    indexer = new StoredRowIndexer(log, index, birthDates, recordLimit, paddedIds);
+    recordLimit = new PatientRecordLimit(log, index, identities);
+    indexer = new StoredRowIndexer(log, index, identities, paddedIds);
   }
 
   /** Prepares for the next upload. One thread calls this in a loop. */

@@ -65,7 +65,6 @@ final class BatchParser {
         schema,
         header.getFileColumn(Header.RECORD_ID),
         sortedRows,
-        BirthDateRows.readFileRows(sortedRows, schema, threadCount),
         quality.withNotes(FrequentIdentifiers.listNotes(sortedRows, schema)));
   }
 

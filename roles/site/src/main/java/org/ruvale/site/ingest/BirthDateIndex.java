@@ -1,19 +1,16 @@
 package org.ruvale.site.ingest;
 
-import static java.util.Objects.requireNonNull;
-
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import com.google.common.collect.Streams;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.function.IntPredicate;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.ruvale.encoding.BirthDateCounts;
+import org.ruvale.encoding.IdentitySummary;
 import org.ruvale.encoding.SharedIdentityCounts;
 import org.ruvale.site.log.BatchLog;
 import org.ruvale.site.log.LiveRows;
@@ -29,8 +26,8 @@ import org.ruvale.site.log.StoredBatch;
 final class BirthDateIndex {
   private final BatchLog log;
   private final RecordIndex index;
-  private final int threadCount;
-  private final Map<Long, BirthDateRows> rowsByFirstRow = new HashMap<>();
+  private final IdentityIndex identityIndex;
+  private final BirthDateCounts birthDateCounts = new BirthDateCounts();
 
   /** The rows that a later one of the first {@link #coveredRowCount} rows replaces. */
   private BitSet replacedRows = new BitSet();
@@ -38,16 +35,13 @@ final class BirthDateIndex {
   private long coveredRowCount;
 
   /** A stored row group, and which of its rows are live after the batch. */
-  private record StoredGroup(IndexedRowGroup indexed, BirthDateRows rows, IntPredicate isLive) {
-    IntStream streamLiveRows() {
-      return IntStream.range(0, rows.getRowCount()).filter(isLive);
-    }
-  }
+  private record StoredGroup(
+      IndexedRowGroup indexed, IdentityIndex.Entry identities, BitSet liveRows) {}
 
-  BirthDateIndex(BatchLog log, RecordIndex index, int threadCount) {
+  BirthDateIndex(BatchLog log, RecordIndex index, IdentityIndex identityIndex) {
     this.log = log;
     this.index = index;
-    this.threadCount = threadCount;
+    this.identityIndex = identityIndex;
   }
 
   /** Evaluates {@code batch} as the batch after the first {@code endRow} rows of the log. */
@@ -60,91 +54,75 @@ final class BirthDateIndex {
     List<StoredGroup> groups = hasOnlyWithdrawals ? List.of() : listStoredGroups(fileRows, endRow);
     Set<Long> previousKeys =
         endRow == 0 ? Set.of() : log.getBatchOfRow(endRow - 1).segment().getSharedIdentities();
-    var identities =
-        new SharedIdentityChange(
-            previousKeys, hasOnlyWithdrawals ? previousKeys : findSharedIdentities(groups, batch));
-
-    var counts = new BirthDateCounts();
-    for (StoredGroup group : groups) {
-      group
-          .streamLiveRows()
-          .forEach(row -> counts.addEntry(group.rows().getEntry(row, identities.keys())));
-    }
-    for (BirthDateRows rows : batch.birthDates()) {
-      IntStream.range(0, rows.getRowCount())
-          .forEach(row -> counts.addEntry(rows.getEntry(row, identities.keys())));
-    }
-    IntSet dates = new IntOpenHashSet();
-    counts
-        .findDefaultDates()
-        .forEach(date ->
-            dates.add(date.getYear() * 10_000 + date.getMonthValue() * 100 + date.getDayOfMonth()));
-
+    IdentitySummary.Rows liveRows =
+        visitor -> {
+          groups.forEach(group -> group.identities().rows().forEachRow(group.liveRows(), visitor));
+          fileRows.getIdentities().forEachRow(visitor);
+        };
+    LongSet keys =
+        hasOnlyWithdrawals
+            ? new LongOpenHashSet(previousKeys)
+            : SharedIdentityCounts.findSharedIdentities(
+                liveRows, Math.toIntExact(endRow + fileRows.getRowCount()));
+    IntSet dates = hasOnlyWithdrawals ? IntSet.of() : findDefaultDates(liveRows, keys);
+    var identities = new SharedIdentityChange(previousKeys, keys);
     List<AgeCorrection> corrections = new ArrayList<>();
     for (StoredGroup group : groups) {
-      StoredBatch storedBatch = group.indexed().reference().batch();
-      var outdatedRows = new BitSet();
-      var copiedRows = new BitSet();
-      for (int row = 0; row < group.rows().getRowCount(); row++) {
-        if (group.rows().hasOutdatedAge(row, dates) && group.isLive().test(row)) {
-          outdatedRows.set(row);
-        }
-        if (identities.changesRow(group.rows(), row, storedBatch) && group.isLive().test(row)) {
-          copiedRows.set(row);
-        }
-      }
-      copiedRows.or(outdatedRows);
-      if (!copiedRows.isEmpty()) {
-        corrections.addAll(
-            AgeCorrection.createCorrections(
-                log, group.indexed(), copiedRows, outdatedRows, batch.schema()));
-      }
+      corrections.addAll(listCorrections(group, dates, identities, batch.schema()));
     }
     return new DefaultBirthDates(batch, dates, identities, corrections);
   }
 
-  private static Set<Long> findSharedIdentities(List<StoredGroup> groups, ParsedBatch batch) {
-    var counts = new SharedIdentityCounts();
-    for (StoredGroup group : groups) {
-      group.streamLiveRows().forEach(row -> counts.addEntry(group.rows().getIdentityEntry(row)));
-    }
-    for (BirthDateRows rows : batch.birthDates()) {
-      IntStream.range(0, rows.getRowCount())
-          .forEach(row -> counts.addEntry(rows.getIdentityEntry(row)));
-    }
-    return counts.findSharedIdentities();
+  private synchronized IntSet findDefaultDates(IdentitySummary.Rows rows, LongSet sharedKeys) {
+    return birthDateCounts.findDefaultDates(rows, sharedKeys);
   }
 
-  /** Reads those of the given rows that are not in memory yet. */
-  synchronized void indexRows(long firstRow, long endRow) {
-    log
-        .listRowGroups(firstRow, endRow)
-        .filter(group -> !rowsByFirstRow.containsKey(group.getFirstRow()))
-        .toList()
-        .stream()
-        .gather(
-            Gatherers.mapConcurrent(
-                threadCount,
-                group ->
-                    Map.entry(
-                        group.getFirstRow(),
-                        BirthDateRows.readStoredRows(log.readRowGroup(group)))))
-        .forEachOrdered(entry -> rowsByFirstRow.put(entry.getKey(), entry.getValue()));
+  private List<AgeCorrection> listCorrections(
+      StoredGroup group, IntSet dates, SharedIdentityChange identities, RecordSchema schema) {
+    IdentityRows rows = group.identities().rows();
+    StoredBatch storedBatch = group.indexed().reference().batch();
+    boolean hasOtherKeys = !storedBatch.segment().getSharedIdentities().equals(identities.keys());
+    var outdatedRows = new BitSet();
+    var copiedRows = new BitSet();
+    for (int row = 0; row < rows.getRowCount(); row++) {
+      // The row has an age despite a default date, or lacks one without it.
+      if (rows.hasComputableAge(row)
+          && group.identities().rowsWithAge().get(row) == rows.hasDefaultDate(row, dates)) {
+        outdatedRows.set(row);
+      }
+      if (hasOtherKeys && identities.changesRow(rows, row, storedBatch)) {
+        copiedRows.set(row);
+      }
+    }
+    copiedRows.or(outdatedRows);
+    copiedRows.and(group.liveRows());
+    return copiedRows.isEmpty()
+        ? List.of()
+        : AgeCorrection.createCorrections(
+            log, group.indexed(), rows, copiedRows, outdatedRows, schema);
   }
 
   private synchronized List<StoredGroup> listStoredGroups(SortedRows fileRows, long endRow) {
-    indexRows(0, endRow);
     BitSet replaced = findReplacedRows(endRow);
-    return index
-        .findRowGroups(0, endRow, _ -> true)
-        .map(group -> {
-          int firstRow = Math.toIntExact(group.reference().getFirstRow());
-          return new StoredGroup(
-              group,
-              requireNonNull(rowsByFirstRow.get((long) firstRow)),
-              row -> !replaced.get(firstRow + row) && !fileRows.containsKey(group.keys()[row]));
-        })
+    return Streams.zip(
+            index.findRowGroups(0, endRow, _ -> true),
+            identityIndex.listEntries(endRow).stream(),
+            (group, identities) ->
+                new StoredGroup(group, identities, findLiveRows(group, replaced, fileRows)))
         .toList();
+  }
+
+  private static BitSet findLiveRows(IndexedRowGroup group, BitSet replaced, SortedRows fileRows) {
+    int firstRow = Math.toIntExact(group.reference().getFirstRow());
+    long[] keys = group.keys();
+    BitSet liveRows = replaced.get(firstRow, firstRow + keys.length);
+    liveRows.flip(0, keys.length);
+    for (int row = 0; row < keys.length; row++) {
+      if (fileRows.containsKey(keys[row])) {
+        liveRows.clear(row);
+      }
+    }
+    return liveRows;
   }
 
   /** Returns a set that is never changed afterwards. */

@@ -2,6 +2,7 @@ package org.ruvale.site.ingest;
 
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -290,8 +291,9 @@ final class ChangeSet {
     Segment.writeFooter(
         output,
         new SegmentFooter(
-            Stream.concat(
+            Streams.concat(
                     columns.stream().map(StoredColumn::name),
+                    Stream.of(RowGroup.IDENTITY_SUMMARY),
                     Stream.of(RowGroup.AGE_CORRECTION).filter(_ -> hasCorrections()))
                 .toList(),
             batch.schema().dictionary().columns(),
@@ -316,10 +318,16 @@ final class ChangeSet {
   private byte[] encodeRowGroup(IntList indexes, List<StoredColumn> columns) {
     List<CellBuffer> buffers = columns.stream().map(_ -> new CellBuffer()).toList();
     int ageIndex = columns.size() - 1;
+    var summaries = new CellBuffer();
     var correctionFlags = new CellBuffer();
     indexes.forEach((int index) -> {
       EncodedRow row = getRow(index);
       correctionFlags.addValue(index < 0 ? 1 : RowGroup.NULL);
+      if (index < 0) {
+        getCorrection(index).identities().writeRow(getCorrection(index).storedRow(), summaries);
+      } else {
+        rows.getIdentities().writeRow(index, summaries);
+      }
       int offset = row.getContentOffset();
       if (storedIds.containsKey(index)) {
         buffers.getFirst().addText(storedIds.get(index));
@@ -338,7 +346,10 @@ final class ChangeSet {
     });
     return RowGroup.encodeRowGroup(
         indexes.size(),
-        Stream.concat(buffers.stream(), Stream.of(correctionFlags).filter(_ -> hasCorrections()))
+        Streams.concat(
+                buffers.stream(),
+                Stream.of(summaries),
+                Stream.of(correctionFlags).filter(_ -> hasCorrections()))
             .toList());
   }
 

@@ -6,7 +6,6 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import org.ruvale.site.log.StoredBatch;
-import org.ruvale.site.segment.RowGroup;
 
 /**
  * The effect of the site's default birth dates on a batch: its rows that get no age, and the stored
@@ -14,7 +13,7 @@ import org.ruvale.site.segment.RowGroup;
  */
 final class DefaultBirthDates {
   private final BitSet rowIndexes = new BitSet();
-  private final List<BirthDateRows> fileRows;
+  private final IdentityRows fileRows;
   private final SharedIdentityChange identities;
   private final List<AgeCorrection> corrections;
   private final List<String> notes = new ArrayList<>();
@@ -24,15 +23,12 @@ final class DefaultBirthDates {
       IntSet dates,
       SharedIdentityChange identities,
       List<AgeCorrection> corrections) {
-    fileRows = batch.birthDates();
+    fileRows = batch.rows().getIdentities();
     this.identities = identities;
     this.corrections =
         corrections.stream().sorted(Comparator.comparingLong(AgeCorrection::key)).toList();
-    int index = 0;
-    for (BirthDateRows rows : batch.birthDates()) {
-      for (int row = 0; row < rows.getRowCount(); row++) {
-        rowIndexes.set(index++, rows.hasDefaultDate(row, dates));
-      }
+    for (int row = 0; row < fileRows.getRowCount(); row++) {
+      rowIndexes.set(row, fileRows.hasDefaultDate(row, dates));
     }
     rowIndexes.stream()
         .mapToLong(row -> batch.rows().getRow(row).getLine())
@@ -57,8 +53,7 @@ final class DefaultBirthDates {
 
   /** Returns whether a row must be encoded again, although {@code storedBatch} has it. */
   boolean hasChangedIdentity(int index, StoredBatch storedBatch) {
-    return identities.changesRow(
-        fileRows.get(index / RowGroup.MAX_ROW_COUNT), index % RowGroup.MAX_ROW_COUNT, storedBatch);
+    return identities.changesRow(fileRows, index, storedBatch);
   }
 
   List<Long> listSharedIdentities() {

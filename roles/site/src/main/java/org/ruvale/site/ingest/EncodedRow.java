@@ -6,7 +6,6 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.ruvale.encoding.Identity;
-import org.ruvale.site.ingest.RecordSchema.StoredColumn;
 import org.ruvale.site.linkage.Identities;
 import org.ruvale.site.segment.CellBuffer;
 
@@ -17,15 +16,6 @@ import org.ruvale.site.segment.CellBuffer;
 record EncodedRow(byte[] bytes) {
   long getLine() {
     return readValue(0);
-  }
-
-  /** Returns the value of the numeric column {@code name}, one of the row's {@code columns}. */
-  long getValue(List<StoredColumn> columns, String name) {
-    int offset = getRecordIdOffset();
-    for (int index = 0; !columns.get(index).name().equals(name); index++) {
-      offset = CellBuffer.skipCell(bytes, offset, columns.get(index).isText());
-    }
-    return readValue(offset);
   }
 
   String getRecordId() {

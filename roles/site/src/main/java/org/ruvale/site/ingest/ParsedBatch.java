@@ -1,6 +1,5 @@
 package org.ruvale.site.ingest;
 
-import java.util.List;
 import org.ruvale.site.segment.QualitySummary;
 
 /**
@@ -9,8 +8,4 @@ import org.ruvale.site.segment.QualitySummary;
  * @param recordIdColumn the file's name for {@code record_id}
  */
 record ParsedBatch(
-    RecordSchema schema,
-    String recordIdColumn,
-    SortedRows rows,
-    List<BirthDateRows> birthDates,
-    QualitySummary quality) {}
+    RecordSchema schema, String recordIdColumn, SortedRows rows, QualitySummary quality) {}

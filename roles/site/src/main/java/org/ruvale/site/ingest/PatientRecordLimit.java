@@ -4,18 +4,16 @@ import static org.ruvale.linkage.EncodingLayout.MAX_SITE_PATIENT_RECORDS;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import java.util.stream.Gatherers;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ruvale.encoding.DataQualityFlag;
 import org.ruvale.encoding.Encoder;
 import org.ruvale.encoding.Identity;
+import org.ruvale.encoding.IdentitySummary;
 import org.ruvale.site.input.InvalidBatchException;
 import org.ruvale.site.linkage.Identities;
 import org.ruvale.site.log.BatchLog;
@@ -31,6 +29,9 @@ import org.ruvale.site.log.RowGroupReference;
 final class PatientRecordLimit {
   private static final int BUCKET_COUNT = 1 << 16;
 
+  /** Has the rows that lack the cells of a key, and so are not limited. */
+  private static final int ANONYMOUS_BUCKET = 0;
+
   /** Below this share of one name and birth date, a {@code patient_id} is a default value. */
   private static final double MIN_IDENTITY_SHARE = 0.1;
 
@@ -45,17 +46,12 @@ final class PatientRecordLimit {
 
   private final BatchLog log;
   private final RecordIndex index;
-  private final int threadCount;
-
-  /** Includes replaced rows, and covers the first {@link #countedRowCount} rows of the log. */
-  private final int[] storedBucketCounts = new int[BUCKET_COUNT];
-
-  private long countedRowCount;
+  private final IdentityIndex identityIndex;
 
   /** The cells that rows of one patient have in common. */
   private record PatientKey(String description, List<String> cells) {
-    int getBucket() {
-      return HashCommon.mix(cells.hashCode()) & (BUCKET_COUNT - 1);
+    boolean isPatientId() {
+      return cells.size() == 1;
     }
   }
 
@@ -66,10 +62,10 @@ final class PatientRecordLimit {
     long firstLine = Long.MAX_VALUE;
   }
 
-  PatientRecordLimit(BatchLog log, RecordIndex index, int threadCount) {
+  PatientRecordLimit(BatchLog log, RecordIndex index, IdentityIndex identityIndex) {
     this.log = log;
     this.index = index;
-    this.threadCount = threadCount;
+    this.identityIndex = identityIndex;
   }
 
   /**
@@ -80,13 +76,16 @@ final class PatientRecordLimit {
     if (endRow + rows.getRowCount() <= MAX_SITE_PATIENT_RECORDS) {
       return;
     }
-    int[] bucketCounts = countStoredRows(endRow);
-    streamIdentities(rows)
-        .flatMap(PatientRecordLimit::streamKeys)
-        .forEach(key -> bucketCounts[key.getBucket()]++);
-    if (IntStream.of(bucketCounts).allMatch(count -> count <= MAX_SITE_PATIENT_RECORDS)) {
-      return;
-    }
+    // The counts include replaced rows.
+    int[] bucketCounts = new int[BUCKET_COUNT];
+    IdentitySummary.Visitor countRow =
+        (nameAndDate, details) -> {
+          bucketCounts[getNameBucket(nameAndDate)]++;
+          bucketCounts[getPatientIdBucket(details)]++;
+        };
+    identityIndex.listEntries(endRow).forEach(entry -> entry.rows().forEachRow(countRow));
+    rows.getIdentities().forEachRow(countRow);
+    bucketCounts[ANONYMOUS_BUCKET] = 0;
     Map<PatientKey, PatientCount> patients =
         countBatchRows(rows, bucket -> bucketCounts[bucket] > MAX_SITE_PATIENT_RECORDS);
     if (!patients.isEmpty()) {
@@ -95,36 +94,37 @@ final class PatientRecordLimit {
     }
   }
 
-  /** Counts the rows before {@code endRow} that are not counted yet. */
-  synchronized void indexRows(long endRow) {
-    log.listRowGroups(countedRowCount, Math.max(countedRowCount, endRow))
-        .gather(Gatherers.mapConcurrent(threadCount, group -> Map.entry(group, listBuckets(group))))
-        .forEachOrdered(group -> {
-          IntStream.of(group.getValue()).forEach(bucket -> storedBucketCounts[bucket]++);
-          countedRowCount = group.getKey().getEndRow();
-        });
+  private static int getNameBucket(long nameAndDate) {
+    long hash = IdentitySummary.hashNameAndDate(nameAndDate);
+    return hash == 0 ? ANONYMOUS_BUCKET : getBucket((int) hash);
   }
 
-  private synchronized int[] countStoredRows(long endRow) {
-    indexRows(endRow);
-    return storedBucketCounts.clone();
+  private static int getPatientIdBucket(long details) {
+    return IdentitySummary.hasPatientId(details)
+        ? getBucket(IdentitySummary.getPatientHash(details))
+        : ANONYMOUS_BUCKET;
   }
 
-  private int[] listBuckets(RowGroupReference rowGroup) {
-    return readIdentities(rowGroup).stream()
-        .flatMap(PatientRecordLimit::streamKeys)
-        .mapToInt(PatientKey::getBucket)
-        .toArray();
+  private static int getBucket(int hash) {
+    return 1 + Math.floorMod(hash, BUCKET_COUNT - 1);
   }
 
   private static Map<PatientKey, PatientCount> countBatchRows(
       SortedRows rows, IntPredicate isBucketSelected) {
     Map<PatientKey, PatientCount> patients = new LinkedHashMap<>();
     for (int rowIndex = 0; rowIndex < rows.getRowCount(); rowIndex++) {
+      boolean isPatientIdSelected =
+          isBucketSelected.test(getPatientIdBucket(rows.getIdentities().getDetails(rowIndex)));
+      boolean isNameSelected =
+          isBucketSelected.test(getNameBucket(rows.getIdentities().getNameAndDate(rowIndex)));
+      if (!isPatientIdSelected && !isNameSelected) {
+        continue;
+      }
       EncodedRow row = rows.getRow(rowIndex);
       Identity identity = row.getIdentity();
       streamKeys(identity)
-          .filter(key -> isBucketSelected.test(key.getBucket()) && !isAnonymous(key, identity))
+          .filter(key -> key.isPatientId() ? isPatientIdSelected : isNameSelected)
+          .filter(key -> !isAnonymous(key, identity))
           .map(key -> patients.computeIfAbsent(key, _ -> new PatientCount()))
           .forEach(patient -> {
             patient.identityHashes.add(listNameAndBirthDate(identity).hashCode());
@@ -188,7 +188,7 @@ final class PatientRecordLimit {
 
   /** Returns whether the cells of {@code key} are too unspecific to link their rows. */
   private static boolean isAnonymous(PatientKey key, Identity identity) {
-    if (key.cells().size() == 1) {
+    if (key.isPatientId()) {
       return Encoder.isPlaceholderIdentifier(identity.patientId());
     }
     int flags = Encoder.inspect(identity);
@@ -197,10 +197,6 @@ final class PatientRecordLimit {
 
   private static List<String> listNameAndBirthDate(Identity identity) {
     return List.of(identity.givenName(), identity.familyName(), identity.birthDate());
-  }
-
-  private static Stream<Identity> streamIdentities(SortedRows rows) {
-    return IntStream.range(0, rows.getRowCount()).mapToObj(row -> rows.getRow(row).getIdentity());
   }
 
   private List<Identity> readIdentities(RowGroupReference reference) {

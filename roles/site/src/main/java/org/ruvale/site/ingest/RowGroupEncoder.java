@@ -15,7 +15,7 @@ import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.encoding.DataQualityFlag;
-import org.ruvale.encoding.Encoder;
+import org.ruvale.encoding.IdentitySummary;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.schema.DataDictionary.Column;
 import org.ruvale.query.schema.DataDictionary.Kind;
@@ -58,11 +58,23 @@ final class RowGroupEncoder {
   private final CellBuffer cells = new CellBuffer();
   private final LongArrayList keys = new LongArrayList();
   private final IntArrayList rowEnds = new IntArrayList();
+  private final LongArrayList identityWords = new LongArrayList();
   private final int[] emptyCellCounts;
   private final int[] flagCounts = new int[Integer.SIZE];
 
-  /** The rows one after another, with the record key and the end offset of each. */
-  record Result(byte[] rows, LongList keys, IntList rowEnds, BatchStatistics statistics) {}
+  /**
+   * The rows one after another, with the record key, the end offset and the words of the {@link
+   * IdentityRows} of each.
+   */
+  record Result(
+      byte[] rows,
+      LongList keys,
+      IntList rowEnds,
+      LongList identityWords,
+      BatchStatistics statistics) {}
+
+  /** A row's identifiers, with its birth date if that is valid and no placeholder. */
+  private record ParsedIdentity(IdentitySummary summary, @Nullable LocalDate birthDate) {}
 
   RowGroupEncoder(
       RecordSchema schema,
@@ -104,7 +116,7 @@ final class RowGroupEncoder {
           Ascii.toLowerCase(flag.name()),
           flagCounts[Integer.numberOfTrailingZeros(flag.getMask())]);
     }
-    return new Result(cells.toByteArray(), keys, rowEnds, statistics);
+    return new Result(cells.toByteArray(), keys, rowEnds, identityWords, statistics);
   }
 
   /** Returns whether the row has the header's shape, so that its cells can be interpreted. */
@@ -153,11 +165,16 @@ final class RowGroupEncoder {
     Arrays.fill(values, RowGroup.NULL);
     if (isWithdrawal) {
       statistics.withdrawalCount++;
+      identityWords.size(identityWords.size() + IdentityRows.WORDS_PER_ROW);
     } else {
       countEmptyCells(row);
-      LocalDate birthDate = parseIdentity(row, recordId, identity);
+      ParsedIdentity parsed = parseIdentity(row, recordId, identity);
+      LocalDate birthDate = parsed.birthDate();
       parseClinicalCells(row, codes, values);
       deriveValues(row, birthDate, values);
+      identityWords.add(
+          IdentityRows.packFirstWord(parsed.summary(), birthDate, values[startDateIndex]));
+      identityWords.add(parsed.summary().details());
       if (birthDate != null) {
         checkCentury(row, birthDate, values[startDateIndex]);
       }
@@ -183,8 +200,8 @@ final class RowGroupEncoder {
     }
   }
 
-  /** Fills {@code identity}, and returns the birth date if it is valid and no placeholder. */
-  private @Nullable LocalDate parseIdentity(Row row, String recordId, String[] identity) {
+  /** Fills {@code identity}. */
+  private ParsedIdentity parseIdentity(Row row, String recordId, String[] identity) {
     for (int index = 0; index < identity.length; index++) {
       String column = identifiers.get(index);
       identity[index] =
@@ -199,12 +216,15 @@ final class RowGroupEncoder {
       statistics.birthDates.addUnreadable(
           createError(row, Identities.BIRTH_DATE, birthDate.failure()));
     }
-    int flags = Encoder.inspect(Identities.createIdentity(recordId, Arrays.asList(identity)));
+    IdentitySummary summary =
+        IdentitySummary.summarizeIdentity(
+            Identities.createIdentity(recordId, Arrays.asList(identity)));
+    int flags = summary.flags();
     boolean isPlaceholder = DataQualityFlag.PLACEHOLDER_BIRTH_DATE.isSet(flags);
     for (; flags != 0; flags &= flags - 1) {
       flagCounts[Integer.numberOfTrailingZeros(flags)]++;
     }
-    return isPlaceholder ? null : birthDate.date();
+    return new ParsedIdentity(summary, isPlaceholder ? null : birthDate.date());
   }
 
   private void parseClinicalCells(Row row, String[] codes, long[] values) {

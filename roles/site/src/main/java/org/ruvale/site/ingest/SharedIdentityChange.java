@@ -12,12 +12,12 @@ import org.ruvale.site.log.StoredBatch;
  */
 record SharedIdentityChange(Set<Long> previousKeys, Set<Long> keys) {
   /** Returns whether {@code keys} and the batch that stores a row disagree on its identity. */
-  boolean changesRow(BirthDateRows rows, int row, StoredBatch storedBatch) {
+  boolean changesRow(IdentityRows rows, int row, StoredBatch storedBatch) {
     Set<Long> storedKeys = storedBatch.segment().getSharedIdentities();
     if (storedKeys.isEmpty() && keys.isEmpty()) {
       return false;
     }
-    long key = rows.getIdentityEntry(row).identityKey();
+    long key = rows.getIdentityKey(row);
     return storedKeys.contains(key) != keys.contains(key);
   }
 

@@ -16,7 +16,7 @@ import org.ruvale.storage.TemporaryFile;
 
 /**
  * The last row of each record of a file, ordered by record key, so that a row's index says nothing
- * about its position in the file. The rows stay in a temporary file, and memory holds 16 bytes for
+ * about its position in the file. The rows stay in a temporary file, and memory holds 32 bytes for
  * each. One thread appends and sorts; then any may read.
  */
 final class SortedRows implements Closeable {
@@ -27,7 +27,7 @@ final class SortedRows implements Closeable {
   private final LongArrayList keys = new LongArrayList();
 
   /** Each row's offset in the file, followed by {@link #SIZE_BITS} bits of its size. */
-  private final LongArrayList locations = new LongArrayList();
+  private LongArrayList locations = new LongArrayList();
 
   /**
    * The index of the first key with each prefix, which makes a failed search take constant time.
@@ -37,6 +37,10 @@ final class SortedRows implements Closeable {
   @SuppressWarnings("MustBeClosedChecker") // Closed in close.
   private final Arena arena = Arena.ofShared();
 
+  /** The words of the {@link IdentityRows}, in the order of the file, until the rows are sorted. */
+  private LongArrayList identityWords = new LongArrayList();
+
+  private IdentityRows identities = new IdentityRows(new long[0]);
   private MemorySegment contents = MemorySegment.NULL;
   private long fileSize;
   private long replacedCount;
@@ -48,6 +52,7 @@ final class SortedRows implements Closeable {
   void appendRowGroup(RowGroupEncoder.Result rowGroup) throws IOException {
     file.write(rowGroup.rows());
     keys.addAll(rowGroup.keys());
+    identityWords.addAll(rowGroup.identityWords());
     for (int row = 0, start = 0; row < rowGroup.rowEnds().size(); row++) {
       int end = rowGroup.rowEnds().getInt(row);
       locations.add((fileSize + start) << SIZE_BITS | (end - start));
@@ -60,9 +65,15 @@ final class SortedRows implements Closeable {
     try (FileChannel channel = FileChannel.open(file.getPath())) {
       contents = channel.map(FileChannel.MapMode.READ_ONLY, 0, fileSize, arena);
     }
-    // Equal keys are ordered by location, which is the order of the file.
-    LongArrays.radixSort(keys.elements(), locations.elements(), 0, keys.size());
-    removeReplacedRows();
+    long[] fileIndexes = new long[keys.size()];
+    Arrays.setAll(fileIndexes, index -> index);
+    // Equal keys stay in the order of the file.
+    LongArrays.radixSort(keys.elements(), fileIndexes, 0, keys.size());
+    removeReplacedRows(fileIndexes);
+    locations = LongArrayList.wrap(selectRows(locations, 1, fileIndexes));
+    identities =
+        new IdentityRows(selectRows(identityWords, IdentityRows.WORDS_PER_ROW, fileIndexes));
+    identityWords = new LongArrayList();
     for (int index = 0; index < keys.size(); index++) {
       prefixStarts[getPrefix(keys.getLong(index)) + 1]++;
     }
@@ -71,29 +82,41 @@ final class SortedRows implements Closeable {
     }
   }
 
-  private void removeReplacedRows() {
+  /** Returns the words of the kept rows, in the order of their keys. */
+  private long[] selectRows(LongArrayList words, int wordsPerRow, long[] fileIndexes) {
+    long[] selected = new long[keys.size() * wordsPerRow];
+    for (int index = 0; index < keys.size(); index++) {
+      for (int word = 0; word < wordsPerRow; word++) {
+        selected[index * wordsPerRow + word] =
+            words.getLong((int) fileIndexes[index] * wordsPerRow + word);
+      }
+    }
+    return selected;
+  }
+
+  private void removeReplacedRows(long[] fileIndexes) {
     int keptCount = 0;
     for (int start = 0, end; start < keys.size(); start = end) {
       long key = keys.getLong(start);
       end = getKeyEnd(start);
       if (end == start + 1) {
         keys.set(keptCount, key);
-        locations.set(keptCount++, locations.getLong(start));
+        fileIndexes[keptCount++] = fileIndexes[start];
         continue;
       }
-      var lastLocations = new TreeMap<String, Long>();
+      var lastIndexes = new TreeMap<String, Long>();
       for (int index = start; index < end; index++) {
-        lastLocations.put(
-            NumericText.removeZeroFraction(getRow(index).getRecordId()), locations.getLong(index));
+        lastIndexes.put(
+            NumericText.removeZeroFraction(getRow((int) fileIndexes[index]).getRecordId()),
+            fileIndexes[index]);
       }
-      for (long location : lastLocations.values()) {
+      for (long fileIndex : lastIndexes.values()) {
         keys.set(keptCount, key);
-        locations.set(keptCount++, location);
+        fileIndexes[keptCount++] = fileIndex;
       }
     }
     replacedCount = (long) keys.size() - keptCount;
     keys.size(keptCount);
-    locations.size(keptCount);
   }
 
   int getRowCount() {
@@ -110,6 +133,10 @@ final class SortedRows implements Closeable {
     long offset = locations.getLong(index) >>> SIZE_BITS;
     MemorySegment.copy(contents, JAVA_BYTE, offset, bytes, 0, bytes.length);
     return new EncodedRow(bytes);
+  }
+
+  IdentityRows getIdentities() {
+    return identities;
   }
 
   long getKey(int index) {

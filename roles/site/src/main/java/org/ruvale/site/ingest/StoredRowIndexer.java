@@ -14,21 +14,15 @@ final class StoredRowIndexer {
 
   private final BatchLog log;
   private final RecordIndex index;
-  private final BirthDateIndex birthDates;
-  private final PatientRecordLimit recordLimit;
+  private final IdentityIndex identities;
   private final PaddedPatientIds paddedIds;
   private long indexedRowCount;
 
   StoredRowIndexer(
-      BatchLog log,
-      RecordIndex index,
-      BirthDateIndex birthDates,
-      PatientRecordLimit recordLimit,
-      PaddedPatientIds paddedIds) {
+      BatchLog log, RecordIndex index, IdentityIndex identities, PaddedPatientIds paddedIds) {
     this.log = log;
     this.index = index;
-    this.birthDates = birthDates;
-    this.recordLimit = recordLimit;
+    this.identities = identities;
     this.paddedIds = paddedIds;
   }
 
@@ -43,8 +37,7 @@ final class StoredRowIndexer {
         throw new InterruptedException();
       }
       index.indexRows(group.getFirstRow(), group.getEndRow());
-      birthDates.indexRows(group.getFirstRow(), group.getEndRow());
-      recordLimit.indexRows(group.getEndRow());
+      identities.indexRows(group.getFirstRow(), group.getEndRow());
       paddedIds.indexRows(group.getEndRow());
       indexedRowCount = group.getEndRow();
     }

@@ -7,6 +7,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.ruvale.encoding.Identity;
+import org.ruvale.encoding.IdentitySummary;
 import org.ruvale.encoding.NameCounts;
 import org.ruvale.encoding.SharedIdentityCounts;
 import org.ruvale.site.input.Header;
@@ -89,7 +90,11 @@ public final class Identities {
   /** Returns what the encoder gets of a row of {@code batch}. */
   public static Identity removeSharedIdentity(Identity identity, StoredBatch batch) {
     Set<Long> keys = batch.segment().getSharedIdentities();
-    return !keys.isEmpty() && keys.contains(SharedIdentityCounts.parseEntry(identity).identityKey())
+    if (keys.isEmpty()) {
+      return identity;
+    }
+    IdentitySummary summary = IdentitySummary.summarizeIdentity(identity);
+    return keys.contains(IdentitySummary.getIdentityKey(summary.nameAndDate(), summary.details()))
         ? SharedIdentityCounts.removeSharedFields(identity)
         : identity;
   }

@@ -26,6 +26,9 @@ public record LiveRows(BatchLog log, RecordIndex index) {
   /** Bounds the record ids in memory. */
   private static final int MAX_KEYS_PER_PASS = 1 << 19;
 
+  /** A filter of 128 KB, which stays in the processor's cache. */
+  private static final int FILTER_BITS = 20;
+
   /**
    * Returns the digest after a batch whose segment is stored.
    *
@@ -129,10 +132,19 @@ public record LiveRows(BatchLog log, RecordIndex index) {
         keys.add(addedKeys[index]);
       }
     }
-    covered.stream()
-        .flatMapToLong(group -> Arrays.stream(group.keys()))
-        .filter(key -> Arrays.binarySearch(addedKeys, key) >= 0)
-        .forEach(keys::add);
+    // Keys are uniform, and most stored ones miss this filter of a small batch.
+    var prefixes = new BitSet();
+    for (long key : addedKeys) {
+      prefixes.set((int) (key >>> (Long.SIZE - FILTER_BITS)));
+    }
+    for (IndexedRowGroup group : covered) {
+      for (long key : group.keys()) {
+        if (prefixes.get((int) (key >>> (Long.SIZE - FILTER_BITS)))
+            && Arrays.binarySearch(addedKeys, key) >= 0) {
+          keys.add(key);
+        }
+      }
+    }
     return keys;
   }
 
@@ -146,7 +158,7 @@ public record LiveRows(BatchLog log, RecordIndex index) {
     Map<String, Long> liveRowsByRecordId = new HashMap<>();
     for (IndexedRowGroup group : groups) {
       long[] keys = group.keys();
-      if (Arrays.stream(keys).noneMatch(isSelected)) {
+      if (!group.hasKey(isSelected)) {
         continue;
       }
       String[] recordIds =

@@ -39,7 +39,16 @@ public final class RecordIndex {
       long[] keys,
       BitSet withdrawals,
       BitSet ageCorrections,
-      BitSet spellings) {}
+      BitSet spellings) {
+    boolean hasKey(LongPredicate isSelected) {
+      for (long key : keys) {
+        if (isSelected.test(key)) {
+          return true;
+        }
+      }
+      return false;
+    }
+  }
 
   public RecordIndex(BatchLog log, ToLongFunction<String> computeKey, int threadCount) {
     this.log = log;
@@ -50,8 +59,7 @@ public final class RecordIndex {
   /** Returns, in log order, the row groups of the given rows that have a key that is selected. */
   public Stream<IndexedRowGroup> findRowGroups(
       long firstRow, long endRow, LongPredicate isSelected) {
-    return listRowGroups(firstRow, endRow)
-        .filter(rowGroup -> Arrays.stream(rowGroup.keys()).anyMatch(isSelected));
+    return listRowGroups(firstRow, endRow).filter(rowGroup -> rowGroup.hasKey(isSelected));
   }
 
   /**

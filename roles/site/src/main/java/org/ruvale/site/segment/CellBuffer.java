@@ -31,6 +31,15 @@ public final class CellBuffer {
     }
   }
 
+  /** Adds eight bytes, the highest first. */
+  public void addWord(long word) {
+    try {
+      output.writeFixed64NoTag(Long.reverseBytes(word));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   /** Adds cells that are already encoded. */
   public void addEncoded(byte[] cells, int start, int end) {
     try {

@@ -29,6 +29,9 @@ public final class RowGroup {
   /** The value column that is 1 for a copy of an earlier row that differs only in its age. */
   public static final String AGE_CORRECTION = "age correction";
 
+  /** The column of two words a row that spares a replica the normalization of identifiers. */
+  public static final String IDENTITY_SUMMARY = "identity summary";
+
   /** Separates the normalized codes in the text of a codes cell. */
   public static final char CODE_SEPARATOR = '|';
 
@@ -62,6 +65,10 @@ public final class RowGroup {
 
   public int getRowCount() {
     return rowCount;
+  }
+
+  public boolean hasColumn(String name) {
+    return compressedColumns.containsKey(name);
   }
 
   /** Returns the cells of a text column; empty strings if the batch lacks the column. */

@@ -30,7 +30,7 @@ import tools.jackson.databind.json.JsonMapper;
  * file.
  */
 public final class Segment {
-  public static final FileFormat FORMAT = new FileFormat("site-segment", 2);
+  public static final FileFormat FORMAT = new FileFormat("site-segment", 3);
   private static final JsonMapper JSON = new JsonMapper();
   private static final Interner<Schema> SCHEMAS = Interners.newWeakInterner();
 

@@ -71,10 +71,11 @@ public final class TestSite {
             new ReplicatedStore(store, name, Map::of),
             secrets);
     index = new RecordIndex(log, secrets::computeRecordKey, 3);
-    birthDates = new BirthDateIndex(log, index, 3);
+    var identities = new IdentityIndex(log, 3);
+    birthDates = new BirthDateIndex(log, index, identities);
     paddedIds = new PaddedPatientIds(log, index);
-    recordLimit = new PatientRecordLimit(log, index, 3);
-    indexer = new StoredRowIndexer(log, index, birthDates, recordLimit, paddedIds);
+    recordLimit = new PatientRecordLimit(log, index, identities);
+    indexer = new StoredRowIndexer(log, index, identities, paddedIds);
     reader =
         new UploadReader(
             new Ingester.Environment(
