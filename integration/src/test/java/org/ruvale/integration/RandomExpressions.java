@@ -149,6 +149,10 @@ record RandomExpressions(
     if (random.nextInt(6) == 0) {
       return "(" + column + pickText(" IS NULL)", " IS NOT NULL)");
     }
+    if (random.nextInt(4) == 0) {
+      return "has_exact_code(%s, %s)"
+          .formatted(column, pickText("'I50'", "'i50.9'", "'I509', 'J18.9'", "'E1165', 'Z99.9'"));
+    }
     return "has_code(%s, %s)"
         .formatted(
             column,

@@ -73,7 +73,7 @@ final class NetworkOptions {
   @Option(
       names = "--dictionary",
       paramLabel = "FILE",
-      description = "YAML with the network's own clinical columns and code lists.")
+      description = "YAML with the network's own clinical columns, code systems and code lists.")
   @Nullable Path dictionaryFile;
 
   @Option(
@@ -95,12 +95,7 @@ final class NetworkOptions {
     }
     DataDictionary dictionary = DataDictionary.DEFAULT;
     if (dictionaryFile != null) {
-      DataDictionary added = ConfigFiles.read(dictionaryFile, DataDictionary.class);
-      dictionary =
-          new DataDictionary(
-              Stream.concat(DataDictionary.DEFAULT.columns().stream(), added.columns().stream())
-                  .toList(),
-              added.codeLists());
+      dictionary = DictionaryFile.readDictionary(dictionaryFile);
       options.setDictionary(dictionary);
     }
     RecordSchema.checkColumnNames(

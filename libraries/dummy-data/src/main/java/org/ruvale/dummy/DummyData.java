@@ -15,7 +15,6 @@ import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.QuerySettings;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.result.ResultBuilder;
-import org.ruvale.query.schema.CodeRange;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.query.simulation.PlaintextRecord;
 import org.ruvale.query.simulation.PlaintextRelease;
@@ -81,7 +80,9 @@ public final class DummyData {
       if (column.kind() == DataDictionary.Kind.CODES) {
         codes.put(
             column.name(),
-            Stream.of(cells[index].split("\\|", -1)).map(CodeRange::normalizeCode).toList());
+            Stream.of(cells[index].split("\\|", -1))
+                .map(column.getCodeSystem()::convertCode)
+                .toList());
       } else {
         values.put(column.name(), ColumnEncoding.encodeValue(column, cells[index]));
       }

@@ -1,13 +1,18 @@
 package org.ruvale.config;
 
+import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.base.Ascii;
 import com.google.common.base.CaseFormat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.file.AtomicFiles;
 import tools.jackson.core.JacksonException;
@@ -18,6 +23,8 @@ import tools.jackson.databind.MapperFeature;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.cfg.EnumFeature;
 import tools.jackson.databind.cfg.JsonNodeFeature;
+import tools.jackson.databind.exc.MismatchedInputException;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 import tools.jackson.dataformat.yaml.YAMLWriteFeature;
@@ -56,8 +63,35 @@ public final class ConfigFiles {
       requireFields(value, file + ": ");
       return value;
     } catch (JacksonException e) {
-      throw new ConfigException(file + ": " + e.getMessage(), e);
+      throw new ConfigException(file + ": " + describeFailure(e), e);
     }
+  }
+
+  /** Jackson's messages for a value of another type name Java classes. */
+  private static String describeFailure(JacksonException failure) {
+    if (!(failure instanceof MismatchedInputException mismatch)
+       ) {
+      return String.valueOf(failure.getMessage());
+    }
+    Class<?> type = Objects.requireNonNullElse(mismatch.getTargetType(), Object.class);
+    String cause;
+    if (mismatch instanceof UnrecognizedPropertyException unknown) {
+      cause = "unknown field; expected one of " + unknown.getKnownPropertyIds();
+    } else if (type.isEnum()) {
+      cause = "expected one of " + Ascii.toLowerCase(Arrays.toString(type.getEnumConstants()));
+    } else if (Collection.class.isAssignableFrom(type)) {
+      cause = "expected a list";
+    } else if (type.isRecord() || Map.class.isAssignableFrom(type)) {
+      cause = "expected a mapping";
+    } else {
+      cause = mismatch.getOriginalMessage();
+    }
+    return mismatch.getPath().stream()
+            .map(x ->
+                x.getPropertyName() == null ? "[" + x.getIndex() + "]" : "." + x.getPropertyName())
+            .collect(Collectors.joining())
+            .replaceFirst("^\\.(.*)", "$1: ")
+        + cause;
   }
 
   /** Replaces {@code file} atomically, so that a node never reloads a partial file. */

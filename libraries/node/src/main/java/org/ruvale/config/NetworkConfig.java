@@ -43,7 +43,7 @@ public record NetworkConfig(
     PrivacyLimits privacy,
     LinkageSettings linkage,
     Map<String, JsonNode> settings) {
-  public static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 4;
 
   /** Reads and validates a network description. */
   public static NetworkConfig read(Path file) {

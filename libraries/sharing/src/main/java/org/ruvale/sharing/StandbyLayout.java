@@ -46,7 +46,8 @@ public final class StandbyLayout {
 
   /** Returns the {@code definition} of a column of the data dictionary. */
   public static String formatDefinition(Column column) {
-    return "%s %s %s %s".formatted(column.kind(), column.levels(), column.min(), column.max());
+    return "%s %s %s %s".formatted(column.kind(), column.levels(), column.min(), column.max())
+        + (column.system() == null ? "" : " " + column.system());
   }
 
   public List<StandbyColumn> getColumns() {

@@ -10,7 +10,7 @@ import org.ruvale.query.plan.Plan;
  * A record as a site stores it. A null cell has no entry.
  *
  * @param values the encoded dates, categories and numbers, by column
- * @param codes the normalized codes, by column
+ * @param codes the stored codes, by column
  */
 public record PlaintextRecord(Map<String, Long> values, Map<String, List<String>> codes) {
   /** Returns the value of each of the plan's columns. */
@@ -26,9 +26,9 @@ public record PlaintextRecord(Map<String, Long> values, Map<String, List<String>
       case Input.ColumnValue(String name) -> values.getOrDefault(name, Long.MIN_VALUE);
       case Input.ColumnPresent(String name) ->
           values.containsKey(name) || codes.containsKey(name) ? 1 : 0;
-      case Input.HasCode(String name, var ranges) ->
+      case Input.HasCode(String name, var patterns) ->
           codes.getOrDefault(name, List.of()).stream()
-                  .anyMatch(code -> ranges.stream().anyMatch(range -> range.matches(code)))
+                  .anyMatch(code -> patterns.stream().anyMatch(pattern -> pattern.matches(code)))
               ? 1
               : 0;
       default -> throw new IllegalArgumentException(input + " is not an input of a site");

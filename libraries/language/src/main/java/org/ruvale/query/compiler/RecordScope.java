@@ -6,7 +6,9 @@ import static org.ruvale.query.expression.Expressions.TRUE;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.query.QuerySettings;
@@ -15,8 +17,10 @@ import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Expressions;
 import org.ruvale.query.expression.Input;
 import org.ruvale.query.expression.Interval;
+import org.ruvale.query.schema.CodePattern;
 import org.ruvale.query.schema.CodePatterns;
-import org.ruvale.query.schema.CodeRange;
+import org.ruvale.query.schema.CodePatterns.Argument;
+import org.ruvale.query.schema.CodeSystem;
 import org.ruvale.query.schema.DataDictionary.Column;
 import org.ruvale.query.schema.DataDictionary.Kind;
 import org.ruvale.query.syntax.DocumentNode;
@@ -39,6 +43,9 @@ final class RecordScope extends Scope {
           "city",
           "postal_code");
   private static final Set<String> EPISODE_DATES = Set.of("start_date", "end_date");
+  private static final Map<String, BiFunction<String, CodeSystem, Argument>> CODE_FUNCTIONS =
+      Map.of(
+          "has_code", CodePatterns::parsePattern, "has_exact_code", CodePatterns::parseExactCode);
 
   private final QuerySettings settings;
   private final CodeLists codeLists;
@@ -101,7 +108,10 @@ final class RecordScope extends Scope {
 
   private SqlValue bindColumn(String name, Column column) {
     checkArgument(
-        column.kind() != Kind.CODES, "%s holds codes; write has_code(%s, 'I50')", name, name);
+        column.kind() != Kind.CODES,
+        "%s holds codes; write has_code(%s, 'I50') for a prefix, or has_exact_code for a whole code",
+        name,
+        name);
     Expression value = bindInput(name, scope -> scope.createValueInput(column));
     Expression present = bindInput(name, scope -> scope.createPresentInput(column));
     if (column.equals(ColumnEncoding.SITE)) {
@@ -124,8 +134,8 @@ final class RecordScope extends Scope {
 
   @Override
   SqlValue bindRecordFunction(DocumentNode source, Syntax call) {
-    if (call.text().equals("has_code")) {
-      return bindHasCode(source, call.children());
+    if (CODE_FUNCTIONS.containsKey(call.text())) {
+      return bindHasCode(source, call);
     }
     checkArgument(call.children().size() == 1, "%s takes one date", call.text());
     SqlValue date = bindSyntax(source, call.getChild(0)).requireType(SqlType.DATE);
@@ -136,21 +146,30 @@ final class RecordScope extends Scope {
     return SqlValue.ofNumber(part, date.present(), 0);
   }
 
-  private SqlValue bindHasCode(DocumentNode source, List<Syntax> arguments) {
+  private SqlValue bindHasCode(DocumentNode source, Syntax call) {
+    List<Syntax> arguments = call.children();
     checkArgument(
         arguments.size() >= 2 && arguments.getFirst().kind() == Syntax.Kind.NAME,
-        "has_code takes a column and patterns, as in has_code(diagnoses, 'I50', 'J12-J18')");
+        "%s takes a column and patterns, as in %s(diagnoses, 'I50.9', 'J18.9')",
+        call.text(),
+        call.text());
     Column column = getColumn(arguments.getFirst().text());
-    var ranges = new ArrayList<CodeRange>();
+    CodeSystem system = settings.dictionary().getCodeSystem(column.name());
+    Function<String, Argument> parse =
+        text -> requireNonNull(CODE_FUNCTIONS.get(call.text())).apply(text, system);
+    var parsed = new ArrayList<Argument>();
     for (Syntax pattern : arguments.stream().skip(1).toList()) {
-      ranges.addAll(
-          Errors.locate(source, pattern.offset(), () -> bindPattern(pattern, column.name())));
+      parsed.addAll(Errors.locate(source, pattern.offset(), () -> bindPattern(pattern, parse)));
       checkArgument(
-          ranges.size() <= CodeLists.MAX_PATTERN_COUNT,
-          "has_code has more than %s patterns",
+          parsed.size() <= CodeLists.MAX_PATTERN_COUNT,
+          "%s has more than %s patterns",
+          call.text(),
           CodeLists.MAX_PATTERN_COUNT);
     }
-    Expression hasCode = ColumnEncoding.createHasCodeInput(column, ranges);
+    CodePatterns.checkCanMatch(parsed, system);
+    Expression hasCode =
+        ColumnEncoding.createHasCodeInput(
+            column, parsed.stream().<CodePattern>flatMap(x -> x.patterns().stream()).toList());
     return SqlValue.ofBoolean(bindInput(arguments.getFirst().text(), _ -> hasCode), TRUE);
   }
 
@@ -178,10 +197,10 @@ final class RecordScope extends Scope {
         : ColumnEncoding.createPresentInput(column);
   }
 
-  private List<CodeRange> bindPattern(Syntax pattern, String column) {
+  private List<Argument> bindPattern(Syntax pattern, Function<String, Argument> parse) {
     return switch (pattern.kind()) {
-      case STRING -> List.of(CodePatterns.parsePattern(pattern.text(), column));
-      case NAME -> codeLists.resolveList(pattern.text(), column);
+      case STRING -> List.of(parse.apply(pattern.text()));
+      case NAME -> codeLists.resolveList(pattern.text(), parse);
       default -> throw new IllegalArgumentException("expected a quoted code or a code list's name");
     };
   }

@@ -19,6 +19,7 @@ import java.util.function.Function;
 import org.ruvale.query.InvalidQueryException;
 import org.ruvale.query.QuerySettings;
 import org.ruvale.query.schema.CodePatterns;
+import org.ruvale.query.schema.CodeSystem;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -36,7 +37,8 @@ import tools.jackson.databind.node.ObjectNode;
  * @param version2Text the identity in release 0.2.0, which kept the position of a count in {@code
  *     measures}, the parentheses in {@code (a AND b) AND c} and the decimal places of {@code bins}
  * @param version1Text the identity in release 0.1.0, which normalized code patterns. A pattern with
- *     an ambiguous x stays as typed, or {@code L01.x} would find the result of {@code L01X}.
+ *     an ambiguous x stays as typed, or {@code L01.x} would find the result of {@code L01X}. So
+ *     does a list in which letter case matters.
  * @param title empty if the document has none
  * @param namesSites whether the document has {@code sites}
  */
@@ -69,8 +71,10 @@ public record CanonicalQuery(
         formatter.resolveCodeLists(
             definitions == null ? Map.of() : definitions.readOrderedFields());
     Map<String, List<String>> version1Lists = new TreeMap<>(codeLists);
-    version1Lists.replaceAll(
-        (name, patterns) -> normalizeAsVersion1(patterns, formatter.columnsByCodeList.get(name)));
+    version1Lists.replaceAll((name, patterns) ->
+        formatter.caseSensitiveCodeLists.contains(name)
+            ? patterns
+            : normalizeAsVersion1(patterns, formatter.systemsByCodeList.get(name)));
     return new CanonicalQuery(
         formatText(body, codeLists),
         formatText(version2Body, codeLists),
@@ -91,10 +95,10 @@ public record CanonicalQuery(
     return JSON.objectNode().setAll(fields).toString();
   }
 
-  private static List<String> normalizeAsVersion1(List<String> patterns, Set<String> columns) {
+  private static List<String> normalizeAsVersion1(List<String> patterns, Set<CodeSystem> systems) {
     return patterns.stream()
         .map(pattern ->
-            columns.stream().anyMatch(column -> CodePatterns.hasAmbiguousX(pattern, column))
+            systems.stream().anyMatch(system -> CodePatterns.hasAmbiguousX(pattern, system))
                 ? pattern
                 : Ascii.toUpperCase(CharMatcher.anyOf(". ").removeFrom(pattern)))
         .map(pattern -> pattern.contains("-") ? pattern : pattern + "-" + pattern)
@@ -110,7 +114,8 @@ public record CanonicalQuery(
     private final QuerySettings settings;
     private final Set<String> usedCodeLists = new TreeSet<>();
 
-    private final SetMultimap<String, String> columnsByCodeList = HashMultimap.create();
+    private final SetMultimap<String, CodeSystem> systemsByCodeList = HashMultimap.create();
+    private final Set<String> caseSensitiveCodeLists = new TreeSet<>();
     private final boolean isVersion2;
 
     Formatter(QuerySettings settings, boolean isVersion2) {
@@ -183,14 +188,21 @@ public record CanonicalQuery(
     }
 
     private void collectCodeLists(Syntax expression) {
-      if (expression.kind() == Syntax.Kind.CALL && expression.text().equals("has_code")) {
+      boolean isExact = expression.text().equals("has_exact_code");
+      if (expression.kind() == Syntax.Kind.CALL
+          && (isExact || expression.text().equals("has_code"))) {
         expression.children().stream()
             .skip(1)
             .filter(argument -> argument.kind() == Syntax.Kind.NAME)
             .forEach(argument -> {
               String column = expression.children().getFirst().text();
               usedCodeLists.add(argument.text());
-              columnsByCodeList.put(argument.text(), column.replace(Syntax.INDEX_PREFIX, ""));
+              CodeSystem system =
+                  settings.dictionary().getCodeSystem(column.replace(Syntax.INDEX_PREFIX, ""));
+              systemsByCodeList.put(argument.text(), system);
+              if (isExact || system == CodeSystem.READ) {
+                caseSensitiveCodeLists.add(argument.text());
+              }
             });
       }
       expression.children().forEach(this::collectCodeLists);

@@ -7,11 +7,12 @@ import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
-import org.ruvale.query.schema.CodeRange;
+import org.ruvale.query.schema.CodePattern;
 import org.ruvale.query.schema.DataDictionary;
 import org.ruvale.query.schema.DataDictionary.Column;
 import org.ruvale.query.schema.DataDictionary.Kind;
@@ -109,10 +110,15 @@ public final class ColumnEncoding {
         : Expressions.input(new Input.ColumnPresent(column.name()), Interval.BOOLEAN);
   }
 
-  public static Expression createHasCodeInput(Column column, List<CodeRange> ranges) {
+  public static Expression createHasCodeInput(Column column, List<CodePattern> patterns) {
     checkArgument(column.kind() == Kind.CODES, "%s is not a codes column", column.name());
     return Expressions.input(
-        new Input.HasCode(column.name(), ranges.stream().distinct().sorted().toList()),
+        new Input.HasCode(
+            column.name(),
+            patterns.stream()
+                .distinct()
+                .sorted(Comparator.comparing(CodePattern::toString))
+                .toList()),
         Interval.BOOLEAN);
   }
 

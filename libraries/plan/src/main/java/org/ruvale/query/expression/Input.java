@@ -1,7 +1,7 @@
 package org.ruvale.query.expression;
 
 import java.util.List;
-import org.ruvale.query.schema.CodeRange;
+import org.ruvale.query.schema.CodePattern;
 
 /** A leaf of an {@link Expression}: a value that the evaluator's caller supplies. */
 public sealed interface Input {
@@ -11,10 +11,10 @@ public sealed interface Input {
   /** At a site: 1 if the cell is not null. A codes cell is null when it is empty. */
   record ColumnPresent(String column) implements Input {}
 
-  /** At a site: 1 if any code of the cell is in any of the sorted {@code ranges}. */
-  record HasCode(String column, List<CodeRange> ranges) implements Input {
+  /** At a site: 1 if any code of the cell matches any of the sorted {@code patterns}. */
+  record HasCode(String column, List<CodePattern> patterns) implements Input {
     public HasCode {
-      ranges = List.copyOf(ranges);
+      patterns = List.copyOf(patterns);
     }
   }
 

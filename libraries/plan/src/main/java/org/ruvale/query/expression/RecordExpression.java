@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.ruvale.query.schema.CodeRange;
+import org.ruvale.query.schema.CodePattern;
 import org.ruvale.query.schema.DataDictionary;
 
 /**
@@ -98,8 +98,8 @@ public record RecordExpression(Expression expression, String text) {
     return switch (input) {
       case Input.ColumnValue(String column) -> "value " + column;
       case Input.ColumnPresent(String column) -> "present " + column;
-      case Input.HasCode(String column, List<CodeRange> ranges) ->
-          "has_code " + column + ranges.stream().map(range -> " " + range).collect(joining());
+      case Input.HasCode(String column, List<CodePattern> patterns) ->
+          "has_code " + column + patterns.stream().map(pattern -> " " + pattern).collect(joining());
       case Input.SharedColumn(int index) -> "shared_column " + index;
       case Input.StartsEpisode(int index) -> "starts_episode " + index;
       case Input.EpisodeEnd(int index) -> "episode_end " + index;
@@ -124,7 +124,7 @@ public record RecordExpression(Expression expression, String text) {
           case "present" -> ColumnEncoding.createPresentInput(column);
           default ->
               ColumnEncoding.createHasCodeInput(
-                  column, arguments.stream().skip(1).map(CodeRange::parse).toList());
+                  column, arguments.stream().skip(1).map(CodePattern::parse).toList());
         };
       }
       default ->

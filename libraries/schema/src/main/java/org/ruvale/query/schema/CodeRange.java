@@ -4,17 +4,14 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
-import java.util.Comparator;
 
 /** An inclusive range of normalized code prefixes. A single prefix has {@code first = last}. */
-public record CodeRange(String first, String last) implements Comparable<CodeRange> {
+public record CodeRange(String first, String last) implements CodePattern {
   public static final int MAX_CODE_LENGTH = 20;
 
   private static final CharMatcher CODE_PUNCTUATION = CharMatcher.anyOf(".- ");
   private static final CharMatcher CODE_CHARACTERS =
       CharMatcher.inRange('0', '9').or(CharMatcher.inRange('A', 'Z'));
-  private static final Comparator<CodeRange> ORDER =
-      Comparator.comparing(CodeRange::first).thenComparing(CodeRange::last);
 
   public CodeRange {
     checkArgument(
@@ -48,14 +45,11 @@ public record CodeRange(String first, String last) implements Comparable<CodeRan
     return code;
   }
 
-  /** Tests a code that {@link #normalizeCode} has returned. */
-  public boolean matches(String code) {
-    return code.compareTo(first) >= 0 && (code.compareTo(last) <= 0 || code.startsWith(last));
-  }
-
   @Override
-  public int compareTo(CodeRange other) {
-    return ORDER.compare(this, other);
+  public boolean matches(String code) {
+    String normalized = normalizeCode(code);
+    return normalized.compareTo(first) >= 0
+        && (normalized.compareTo(last) <= 0 || normalized.startsWith(last));
   }
 
   @Override

@@ -2,7 +2,6 @@ package org.ruvale.query.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static org.ruvale.query.schema.CodePatterns.parsePattern;
 
 import com.google.common.collect.Lists;
 import java.util.List;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ruvale.query.schema.CodePatterns.Argument;
 
 class CodePatternsTest {
   @ParameterizedTest
@@ -38,7 +38,12 @@ class CodePatternsTest {
     "diagnoses, I20.1-I25, I201-I25",
     "diagnoses, A-B, A-B",
     "diagnoses, O00-O9A, O00-O9A",
-    "diagnoses, C00-D3A, C00-D3A",
+    "diagnoses, Q00-QA0, Q00-QA0",
+    "diagnoses, M21.6X, M216X",
+    "diagnoses, S02.11BG, S0211BG",
+    "medications, 1191*, 1191*",
+    "medications, 0212, 0212",
+    "procedures, 93306, 93306",
     "diagnoses, C00-D48.9, C00-D489",
     "diagnoses, I50.9-J12, I509-J12",
     "cause_of_death, J11.9-J18, J119-J18",
@@ -60,7 +65,7 @@ class CodePatternsTest {
     "medications, L01X, L01X",
     "medications, l01xx, L01XX",
     "medications, A10*, A10",
-    "procedures, 5-820.00, 582000",
+    "procedures, 5-820.00, 582000*",
     "procedures, 8-98f, 898F",
     "procedures, 5-820-5-829, 5820-5829",
     "procedures, 5-820X, 5820X",
@@ -69,7 +74,7 @@ class CodePatternsTest {
   })
   void publishedNotationHasItsMeaning(String column, String pattern, String expected) {
     assertThat(parsePattern(pattern, column))
-        .hasToString(expected)
+        .returns(expected, Argument::text)
         .isEqualTo(parsePattern(expected, column));
   }
 
@@ -77,6 +82,14 @@ class CodePatternsTest {
   @CsvSource({
     "diagnoses, 410.x1, wildcard",
     "diagnoses, E11.x9, wildcard",
+    "medications, 1191, has_exact_code",
+    "procedures, 80146002, has_exact_code",
+    "procedures, 66h.., letter case",
+    "procedures, 66H1., letter case",
+    "procedures, XaIP9, letter case",
+    "diagnoses, C00-D3A, tabular order",
+    "diagnoses, C43-C4A, tabular order",
+    "diagnoses, C91.0-C91.Z, tabular order",
     "diagnoses, I5*0, letters and digits",
     "diagnoses, I60-69, write both ends in full",
     "medications, C09A-D, write both ends in full",
@@ -148,7 +161,8 @@ class CodePatternsTest {
 
   @Test
   void networkCodeListOfAnEarlierReleaseStaysReadable() {
-    var lists = Map.of("drugs", List.of("N06A", "L01G", "C09A-D", "27447-RT"));
+    var lists =
+        Map.of("drugs", List.of("N06A", "L01G", "0002-3227-30", "66h..", "C09A-D", "27447-RT"));
     assertThat(new DataDictionary(DataDictionary.DEFAULT.columns(), lists).codeLists())
         .isEqualTo(lists);
   }
@@ -166,17 +180,21 @@ class CodePatternsTest {
               .ints(random.nextInt(1, 10), 0, alphabet.length())
               .mapToObj(index -> alphabet.substring(index, index + 1))
               .collect(Collectors.joining());
-      Optional<CodeRange> range = tryParsePattern(pattern, column);
-      if (!range.flatMap(x -> tryParsePattern(x.toString(), column)).equals(range)) {
+      Optional<Argument> range = tryParsePattern(pattern, column);
+      if (!range.flatMap(x -> tryParsePattern(x.text(), column)).equals(range)) {
         changedPatterns.add(pattern);
       }
     }
     assertThat(changedPatterns).isEmpty();
   }
 
-  private static Optional<CodeRange> tryParsePattern(String pattern, String column) {
+  private static Argument parsePattern(String pattern, String column) {
+    return CodePatterns.parsePattern(pattern, DataDictionary.DEFAULT.getCodeSystem(column));
+  }
+
+  private static Optional<Argument> tryParsePattern(String pattern, String column) {
     try {
-      return Optional.of(CodePatterns.parsePattern(pattern, column));
+      return Optional.of(parsePattern(pattern, column));
     } catch (IllegalArgumentException refusal) {
       return Optional.empty();
     }

@@ -137,7 +137,10 @@ final class ColumnCircuit {
         IntStream.range(0, isPrincipal ? 1 : placement.column().getSlotCount())
             .<IntFunction<Bit>>mapToObj(slot -> bit -> getWire(placement.getFirstPlane(slot) + bit))
             .toList();
-    return CodeListCircuit.hasCode(slots, placement.column().getCodeLength(), call.ranges());
+    var format =
+        new CodeListCircuit.SlotFormat(
+            placement.column().getCodeLength(), placement.column().getSpellingLength());
+    return CodeListCircuit.hasCode(slots, format, call.patterns());
   }
 
   private Placement getPlacement(Input input) {

@@ -69,7 +69,8 @@ final class Documents {
         .add(describeColumn(DataDictionary.Column.ofNumber("age", "0", "90"), true))
         .add(
             describeColumn(
-                DataDictionary.Column.ofKind("principal_diagnosis", DataDictionary.Kind.CODES),
+                DataDictionary.Column.ofCodes(
+                    "principal_diagnosis", network.dictionary().getCodeSystem("diagnoses")),
                 true))
         .add(describeColumn(DataDictionary.Column.ofCategory("site", network.sites()), true));
     return document;
@@ -81,6 +82,9 @@ final class Documents {
             .put("name", column.name())
             .put("kind", Ascii.toLowerCase(column.kind().name()))
             .put("derived", derived);
+    if (column.kind() == DataDictionary.Kind.CODES) {
+      document.put("system", column.getCodeSystem().getLabel());
+    }
     if (column.levels() != null) {
       document.putPOJO("levels", column.levels());
     }

@@ -2,17 +2,22 @@ package org.ruvale.site.columns;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import jdk.incubator.vector.ShortVector;
 import jdk.incubator.vector.VectorOperators;
 import jdk.incubator.vector.VectorSpecies;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.query.schema.CodeLiteral;
+import org.ruvale.query.schema.CodePattern;
 import org.ruvale.query.schema.CodeRange;
 import org.ruvale.sharing.ColumnSharing;
 
 /**
  * One immutable chunk of a codes column. Its entries are the codes of all rows in order, as indexes
- * into a sorted dictionary, so that a code range is an index range. An empty cell has one entry,
- * the empty code at index 0. A scan visits every entry and never branches on one.
+ * into a sorted dictionary, so that a code range is an index range; see {@link #getKey}. An empty
+ * cell has one entry, the empty code at index 0. A scan visits every entry and never branches on
+ * one.
  */
 final class CodeColumn {
   private static final VectorSpecies<Short> SPECIES = ShortVector.SPECIES_PREFERRED;
@@ -20,6 +25,9 @@ final class CodeColumn {
   // With more ranges, one table look-up for each entry is faster than one comparison for each
   // range.
   private static final int MAX_COMPARED_RANGES = 32;
+
+  /** Sorts before every character of a code. */
+  private static final char KEY_SEPARATOR = ' ';
 
   private final String[] dictionary;
   private final short[] lowIndexes;
@@ -43,27 +51,55 @@ final class CodeColumn {
     this.rowEnds = rowEnds;
   }
 
-  /** Returns one bit for each row: whether any of its codes is in any of the ranges. */
-  long[] matchRows(List<CodeRange> ranges) {
+  /** Returns the dictionary's entry: the normalized code, and then any other spelling. */
+  static String getKey(String code) {
+    String normalized = code.isEmpty() ? code : CodeRange.normalizeCode(code);
+    return normalized.equals(code) ? code : normalized + KEY_SEPARATOR + code;
+  }
+
+  /** Returns one bit for each row: whether any of its codes matches any of the patterns. */
+  long[] matchRows(List<? extends CodePattern> patterns) {
+    IndexRange[] ranges = patterns.stream().flatMap(this::findRanges).toArray(IndexRange[]::new);
+    // The number of ranges of a literal prefix depends on the codes, so it must not select the
+    // scan.
     return matchIndexRanges(
-        ranges.stream()
-            .map(range ->
-                new IndexRange(
-                    findLowerBound(range.first()),
-                    findLowerBound(range.last() + Character.MAX_VALUE)))
-            .toArray(IndexRange[]::new));
+        patterns.stream().noneMatch(x -> x instanceof CodeLiteral literal && literal.isPrefix()),
+        ranges);
+  }
+
+  private Stream<IndexRange> findRanges(CodePattern pattern) {
+    return switch (pattern) {
+      case CodeRange(String first, String last) ->
+          Stream.of(
+              new IndexRange(findLowerBound(first), findLowerBound(last + Character.MAX_VALUE)));
+      case CodeLiteral literal when literal.isPrefix() ->
+          IntStream.range(
+                  findLowerBound(CodeRange.normalizeCode(literal.text())),
+                  findLowerBound(CodeRange.normalizeCode(literal.text()) + Character.MAX_VALUE))
+              .filter(index -> literal.matches(getCode(index)))
+              .mapToObj(index -> new IndexRange(index, index + 1));
+      case CodeLiteral literal ->
+          Stream.of(
+              new IndexRange(
+                  findLowerBound(getKey(literal.text())),
+                  findLowerBound(getKey(literal.text()) + Character.MIN_VALUE)));
+    };
+  }
+
+  private String getCode(int index) {
+    return dictionary[index].substring(dictionary[index].indexOf(KEY_SEPARATOR) + 1);
   }
 
   /** Returns one bit for each row: whether it has a code. */
   long[] getPresence() {
-    return matchIndexRanges(new IndexRange(1, dictionary.length));
+    return matchIndexRanges(true, new IndexRange(1, dictionary.length));
   }
 
   void forEachCode(int rowCount, ColumnChunk.CodeConsumer consumer) {
     for (int entry = 0, row = 0, slot = 0; row < rowCount; entry++, slot++) {
       int index = getIndex(entry);
       if (index > 0) {
-        consumer.acceptCode(row, slot, dictionary[index]);
+        consumer.acceptCode(row, slot, getCode(index));
       }
       if ((rowEnds[entry >>> 6] >>> entry & 1) == 1) {
         row++;
@@ -82,9 +118,9 @@ final class CodeColumn {
     return index >= 0 ? index : -index - 1;
   }
 
-  private long[] matchIndexRanges(IndexRange... ranges) {
+  private long[] matchIndexRanges(boolean hasPublicCount, IndexRange... ranges) {
     long[] matches = new long[rowEnds.length];
-    if (highIndexes == null && ranges.length <= MAX_COMPARED_RANGES) {
+    if (hasPublicCount && highIndexes == null && ranges.length <= MAX_COMPARED_RANGES) {
       for (IndexRange range : ranges) {
         compareEntries((short) range.start(), (short) (range.end() - range.start()), matches);
       }

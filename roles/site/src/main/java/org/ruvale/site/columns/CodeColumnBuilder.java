@@ -4,21 +4,31 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
+import org.ruvale.query.schema.CodeSystem;
 import org.ruvale.site.segment.RowGroup;
 
 /** Collects the cells of one chunk of a codes column. */
 final class CodeColumnBuilder {
   private static final Interner<String> CODES = Interners.newWeakInterner();
 
+  private final CodeSystem system;
+
+  /** The dictionary's entry of each arrival index. Several spellings can have the same one. */
+  private final List<String> keys = new ArrayList<>();
+
   private final Object2IntOpenHashMap<String> arrivalIndexes = new Object2IntOpenHashMap<>();
   private final IntArrayList entries = new IntArrayList();
   private final BitSet rowEnds = new BitSet();
 
-  CodeColumnBuilder() {
+  CodeColumnBuilder(CodeSystem system) {
+    this.system = system;
     arrivalIndexes.defaultReturnValue(-1);
     arrivalIndexes.put("", 0);
+    keys.add("");
   }
 
   /** Appends a row with at most the first {@code maxCodeCount} codes of {@code cell}. */
@@ -38,18 +48,16 @@ final class CodeColumnBuilder {
     if (index < 0) {
       index = arrivalIndexes.size();
       arrivalIndexes.put(CODES.intern(code), index);
+      keys.add(CODES.intern(CodeColumn.getKey(system.convertCode(code))));
     }
     return index;
   }
 
   /** Returns the rows so far. The builder stays usable. */
   CodeColumn build() {
-    String[] dictionary = arrivalIndexes.keySet().toArray(String[]::new);
-    Arrays.sort(dictionary);
-    int[] sortedIndexes = new int[dictionary.length];
-    for (int index = 0; index < dictionary.length; index++) {
-      sortedIndexes[arrivalIndexes.getInt(dictionary[index])] = index;
-    }
+    String[] dictionary = keys.stream().sorted().distinct().toArray(String[]::new);
+    int[] sortedIndexes =
+        keys.stream().mapToInt(key -> Arrays.binarySearch(dictionary, key)).toArray();
     long[] ends = rowEnds.toLongArray();
     short[] lowIndexes = new short[ends.length * Long.SIZE];
     short[] highIndexes = dictionary.length > 0xffff ? new short[lowIndexes.length] : null;

@@ -33,8 +33,8 @@ public final class ColumnChunk {
                 ? getCodes(column).getPresence()
                 : getValues(column).getPresence()
           };
-      case Input.HasCode(String column, var ranges) ->
-          new long[][] {getCodes(column).matchRows(ranges)};
+      case Input.HasCode(String column, var patterns) ->
+          new long[][] {getCodes(column).matchRows(patterns)};
       default -> throw new IllegalArgumentException("A site has no input " + input);
     };
   }

@@ -121,7 +121,8 @@ public final class ColumnStore {
   private void startChunk() {
     for (Column column : ColumnEncoding.listColumns(dictionary)) {
       if (column.kind() == Kind.CODES) {
-        codeColumns.put(column.name(), new CodeColumnBuilder());
+        codeColumns.put(
+            column.name(), new CodeColumnBuilder(dictionary.getCodeSystem(column.name())));
       } else if (!column.equals(ColumnEncoding.SITE)) {
         valueColumns.put(column.name(), createValueColumn(column));
       }

@@ -59,7 +59,10 @@ final class BatchParser {
     if (syntaxError != null) {
       syntaxError.getErrors().forEach(statistics::addError);
     }
-    QualitySummary quality = statistics.summarizeBatch(header.ignoredColumns(), source.getNotes());
+    QualitySummary quality =
+        statistics
+            .summarizeBatch(header.ignoredColumns(), source.getNotes())
+            .withNotes(parser.listNotes());
     sortedRows.sortRows();
     return new ParsedBatch(
         schema,

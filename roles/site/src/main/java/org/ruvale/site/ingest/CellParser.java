@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.List;
@@ -11,10 +12,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.query.expression.ColumnEncoding;
+import org.ruvale.query.schema.CodeSystem;
 import org.ruvale.query.schema.DataDictionary.Column;
 import org.ruvale.sharing.StandbyLayout;
 import org.ruvale.site.input.CodeListParser;
@@ -54,7 +57,10 @@ final class CellParser {
   /** Null markers that are also names, unless they have the letter case of a data frame. */
   private static final Pattern POSSIBLE_NAME = Pattern.compile("(?!Na[NT]$)[A-Za-z]+");
 
+  private static final CharMatcher LOWER_CASE = CharMatcher.inRange('a', 'z');
+
   private final StandbyLayout standbyLayout;
+  private final Set<String> columnsWithLowerCase = new ConcurrentSkipListSet<>();
   private final DateParser dates;
   private final DateParser typedDates;
   private final NumberParser numbers;
@@ -112,7 +118,7 @@ final class CellParser {
             _ -> computeValue(column, text, type));
   }
 
-  /** Returns the normalized codes of a cell, in their order. */
+  /** Returns the stored codes of a cell, in their order. */
   String parseCodes(Column column, String text, CellType type) {
     return text.isEmpty()
         ? text
@@ -120,6 +126,16 @@ final class CellParser {
             codeCaches.computeIfAbsent(column.name(), _ -> new ConcurrentHashMap<>()),
             text,
             _ -> computeCodes(column, text, type));
+  }
+
+  /** Returns the receipt's notes on the cells so far. */
+  List<String> listNotes() {
+    return columnsWithLowerCase.stream()
+        .map(column ->
+            column
+                + " has codes with lower-case letters, and no declared system. has_code ignores letter"
+                + " case there, and has_exact_code does not; for Read codes, declare the system")
+        .toList();
   }
 
   /** Never fails: a defective birth date is still linkage evidence. */
@@ -164,10 +180,14 @@ final class CellParser {
   }
 
   private String computeCodes(Column column, String text, CellType type) {
-    List<String> codes =
-        column.name().equals("diagnoses")
-            ? CodeListParser.parseDiagnoses(text)
-            : CodeListParser.parseCodes(text, type == CellType.FRACTIONAL);
+    CodeSystem system = column.getCodeSystem();
+    List<String> codes = CodeListParser.parseCell(text, system, type == CellType.FRACTIONAL);
+    if (column.name().equals("diagnoses") && !codes.isEmpty()) {
+      CodeListParser.checkPrincipalEntry(text);
+    }
+    if (system.isUnknown() && codes.stream().anyMatch(LOWER_CASE::matchesAnyOf)) {
+      columnsWithLowerCase.add(column.name());
+    }
     Optional<StandbyLayout.Placement> limits = standbyLayout.findColumn(column.name());
     for (int slot = 0; limits.isPresent() && slot < codes.size(); slot++) {
       CodeLimits.checkCode(limits.get().column(), slot, codes.get(slot));

@@ -32,7 +32,7 @@ public final class RowGroup {
   /** The column of two words a row that spares a replica the normalization of identifiers. */
   public static final String IDENTITY_SUMMARY = "identity summary";
 
-  /** Separates the normalized codes in the text of a codes cell. */
+  /** Separates the codes in the text of a codes cell. */
   public static final char CODE_SEPARATOR = '|';
 
   private final int rowCount;

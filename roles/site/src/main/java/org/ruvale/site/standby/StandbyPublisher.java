@@ -53,6 +53,10 @@ public final class StandbyPublisher {
   private final Supplier<Map<String, Channel>> peers;
   private @Nullable List<StandbyColumn> appliedColumns;
   private long checkedRowCount;
+
+  /** The site's row count while it keeps the shares of release 0.3.0, and otherwise -1. */
+  private long retainedRowCount = -1;
+
   private volatile boolean started;
 
   private enum Progress {
@@ -122,7 +126,7 @@ public final class StandbyPublisher {
   private void applySettings(ColumnStore.Snapshot snapshot) throws IOException {
     try {
       StandbyLayout layout = settings.createLayout(snapshot);
-      if (layout.getColumns().equals(appliedColumns)) {
+      if (layout.getColumns().equals(appliedColumns) || snapshot.rowCount() == retainedRowCount) {
         return;
       }
       ControlRegister register = control.readRegister(StandbySites.getRegisterKey(site));
@@ -131,7 +135,12 @@ public final class StandbyPublisher {
         started = true;
         checkPeersOptOut();
       }
-      if (!state.getColumnsList().equals(layout.getColumns())) {
+      // The shares of release 0.3.0 have only normalized codes, and serve until the next batch.
+      boolean retainsShares =
+          !state.getColumnsList().equals(layout.getColumns())
+              && state.getColumnsList().equals(StandbySettings.listColumnsWithoutSpelling(layout))
+              && snapshot.rowCount() <= state.getDurable().getRowCount();
+      if (!retainsShares && !state.getColumnsList().equals(layout.getColumns())) {
         checkedRowCount = 0;
         checkRows(layout, snapshot);
         state = StandbyState.newBuilder().addAllColumns(layout.getColumns()).build();
@@ -142,7 +151,8 @@ public final class StandbyPublisher {
       if (!value.equals(register.getValue())) {
         control.writeRegister(register.getKey(), register.getVersion(), value);
       }
-      appliedColumns = layout.getColumns();
+      appliedColumns = state.getColumnsList();
+      retainedRowCount = retainsShares ? snapshot.rowCount() : -1;
       started = true;
     } catch (IllegalArgumentException e) {
       started = true;

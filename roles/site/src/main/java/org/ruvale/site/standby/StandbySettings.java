@@ -78,12 +78,30 @@ public record StandbySettings(
     if (column.kind() == DataDictionary.Kind.CODES) {
       int defaultSlots =
           column.name().equals("diagnoses") ? DEFAULT_DIAGNOSIS_SLOTS : DEFAULT_SLOTS;
-      return description
+      description
           .setSlotCount(codeSlots.getOrDefault(column.name(), defaultSlots))
-          .setCodeLength(codeLength)
-          .setWidth(CodeListCircuit.getSlotWidth(codeLength))
-          .build();
+          .setCodeLength(codeLength);
+      return setSpellingLength(
+          description,
+          column.getCodeSystem().keepsSpelling()
+              ? codeLength + CodeLimits.MAX_PUNCTUATION_COUNT
+              : 0);
     }
     return description.setWidth(ColumnEncoding.getRange(column).getWidth()).build();
+  }
+
+  /** Returns the columns of {@code layout} as release 0.3.0 shared them. */
+  static List<StandbyColumn> listColumnsWithoutSpelling(StandbyLayout layout) {
+    return layout.getColumns().stream()
+        .map(
+            column -> column.getSlotCount() > 0 ? setSpellingLength(column.toBuilder(), 0) : column)
+        .toList();
+  }
+
+  private static StandbyColumn setSpellingLength(StandbyColumn.Builder column, int length) {
+    return column
+        .setSpellingLength(length)
+        .setWidth(new CodeListCircuit.SlotFormat(column.getCodeLength(), length).getWidth())
+        .build();
   }
 }

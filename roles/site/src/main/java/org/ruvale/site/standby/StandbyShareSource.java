@@ -128,13 +128,15 @@ public final class StandbyShareSource {
     int slotWidth = column.getWidth();
     long[][] planes =
         new long[column.getSlotCount() * slotWidth][ColumnSharing.getWordCount(rowCount)];
+    var format = new CodeListCircuit.SlotFormat(column.getCodeLength(), column.getSpellingLength());
     Map<String, int[]> setBitsByCode = new HashMap<>();
     chunk.forEachCode(
         column.getName(),
         rowCount,
         (row, slot, code) -> {
           CodeLimits.checkCode(column, slot, code);
-          for (int bit : setBitsByCode.computeIfAbsent(code, CodeListCircuit::listSetBits)) {
+          for (int bit :
+              setBitsByCode.computeIfAbsent(code, _ -> CodeListCircuit.listSetBits(code, format))) {
             planes[slot * slotWidth + bit][row >>> 6] |= 1L << row;
           }
         });

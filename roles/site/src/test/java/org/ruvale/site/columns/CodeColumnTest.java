@@ -1,5 +1,6 @@
 package org.ruvale.site.columns;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.BitSet;
@@ -8,7 +9,9 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.ruvale.query.schema.CodePattern;
 import org.ruvale.query.schema.CodeRange;
+import org.ruvale.query.schema.CodeSystem;
 
 class CodeColumnTest {
   /** The cases cover rows that span words, both scan kernels, and more than 2^16 distinct codes. */
@@ -24,7 +27,7 @@ class CodeColumnTest {
                     .toList())
             .limit(rowCount)
             .toList();
-    CodeColumnBuilder builder = new CodeColumnBuilder();
+    CodeColumnBuilder builder = new CodeColumnBuilder(CodeSystem.ANY);
     rows.forEach(codes -> builder.appendCell(String.join("|", codes), Integer.MAX_VALUE));
     CodeColumn column = builder.build();
 
@@ -42,6 +45,30 @@ class CodeColumnTest {
       assertThat(BitSet.valueOf(column.matchRows(ranges))).isEqualTo(expectedMatches);
       assertThat(BitSet.valueOf(column.getPresence())).isEqualTo(expectedPresence);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ANY, =1191, 0",
+    "ANY, 1191, 0 1",
+    "ANY, =66h.., 2",
+    "ANY, =66H.., 3",
+    "ANY, =66H, ''",
+    "ANY, 66H, 2 3 4",
+    "READ, ^66h, 2 4",
+    "ANY, =4548-4, 5",
+    "ANY, =45484, 6",
+    "LOINC, =45484, 5 6"
+  })
+  void matchesSpellingsAsTheSystemDefines(CodeSystem system, String pattern, String expectedRows) {
+    CodeColumnBuilder builder = new CodeColumnBuilder(system);
+    for (String cell :
+        List.of("1191", "1191222", "66h..", "66H..", "66h1.", "4548-4", "45484", "")) {
+      builder.appendCell(cell, Integer.MAX_VALUE);
+    }
+    BitSet rows = BitSet.valueOf(builder.build().matchRows(List.of(CodePattern.parse(pattern))));
+    assertThat(rows.stream().mapToObj(String::valueOf).collect(joining(" ")))
+        .isEqualTo(expectedRows);
   }
 
   private static CodeRange createRange(Random random) {

@@ -356,11 +356,14 @@ class FileFormatsTest {
           """
           procedures = 94640.0 = 94640
           procedures = 94640,00 = 94640
-          procedures = 81.0 = 810
-          procedures = 5-820.00 8-930 = 582000|8930
-          procedures = 47.10, 47.19;00100 = 4710|4719|00100
+          procedures = 81.0 = 81.0
+          procedures = 5-820.00 8-930 = 5-820.00|8-930
+          procedures = 47.10, 47.19;00100 = 47.10|47.19|00100
+          procedures = 66h..|66H..|4548-4 = 66h..|66H..|4548-4
+          medications = 161.0|1191.00 = 161|1191
+          diagnoses = H01.00A|M35.0A|Z51.A|QA0.8|S02.11BG|S0211GB|O35.GXX0 = H0100A|M350A|Z51A|QA08|S0211BG|S0211GB|O35GXX0
           medications = A10BA02 C03CA01 = A10BA02|C03CA01
-          medications = A10B A02|c03ca01 = A10BA02|C03CA01
+          medications = A10B A02|c03ca01 = A10BA02|c03ca01
           medications = A10B A02, C09A A05 = A10BA02|C09AA05
           medications = A10B A02 C09A A05 B01 = A10BA02|C09AA05|B01
           diagnoses = I50.9G|S72.01GL = I509|S7201

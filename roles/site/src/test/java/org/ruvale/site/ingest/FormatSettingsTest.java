@@ -29,7 +29,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.ruvale.query.expression.ColumnEncoding;
 import org.ruvale.query.schema.DataDictionary.Column;
-import org.ruvale.query.schema.DataDictionary.Kind;
 import org.ruvale.site.input.InputError;
 import org.ruvale.site.input.InputFormat;
 import org.ruvale.site.input.InvalidBatchException;
@@ -276,12 +275,12 @@ class FormatSettingsTest {
   @Test
   void keepsTheZeroFractionOfACodeBesideOtherFractions() throws Exception {
     site.ingestText("record_id,procedures\nr1,5820.00\nr2,5820.01");
-    assertThat(site.readTexts("procedures")).containsExactly("582000", "582001");
+    assertThat(site.readTexts("procedures")).containsExactly("5820.00", "5820.01");
   }
 
   @Test
   void levelsThatDifferInCaseStayDistinct() {
-    var column = new Column("genotype", Kind.CATEGORY, List.of("AA", "Aa", "aa"), null, null);
+    var column = Column.ofCategory("genotype", List.of("AA", "Aa", "aa"));
     assertThat(ColumnEncoding.encodeValue(column, "aa")).isEqualTo(2);
   }
 

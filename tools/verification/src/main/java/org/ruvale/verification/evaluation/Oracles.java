@@ -28,6 +28,7 @@ public final class Oracles {
         column.name(),
         ClinicalColumn.Kind.valueOf(column.kind().name()),
         requireNonNullElse(column.levels(), List.of()),
-        column.kind() == DataDictionary.Kind.NUMBER ? ColumnEncoding.getScale(column) : 0);
+        column.kind() == DataDictionary.Kind.NUMBER ? ColumnEncoding.getScale(column) : 0,
+        column.getCodeSystem().getLabel());
   }
 }

@@ -11,9 +11,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import tools.jackson.databind.JsonNode;
@@ -57,12 +57,11 @@ final class ExpressionTranslator {
           "greatest");
 
   private final Map<String, List<String>> codeLists;
-  private final NavigableSet<String> codes;
+  private final OccurringCodes codes;
   private final Set<String> indexColumns = new TreeSet<>();
 
-  /** Creates a translator; {@code codes} are all normalized codes that occur in the records. */
   ExpressionTranslator(
-      JsonNode query, Map<String, List<String>> networkCodeLists, NavigableSet<String> codes) {
+      JsonNode query, Map<String, List<String>> networkCodeLists, OccurringCodes codes) {
     codeLists = new HashMap<>(networkCodeLists);
     query
         .path("code_lists")
@@ -139,12 +138,13 @@ final class ExpressionTranslator {
       String token = tokens.get(index++);
       String word = token.toLowerCase(Locale.ROOT);
       String next = index < tokens.size() ? tokens.get(index) : "";
-      if (word.equals("has_code") && next.equals("(")) {
+      if ((word.equals("has_code") || word.equals("has_exact_code")) && next.equals("(")) {
         int end = index + tokens.subList(index, tokens.size()).indexOf(")");
         sql.add(
             translateHasCode(
                 translateName(tokens.get(index + 1), prefix, indexPrefix),
-                tokens.subList(index + 2, end)));
+                tokens.subList(index + 2, end),
+                word.equals("has_exact_code")));
         index = end + 1;
       } else if ((word.equals("year") || word.equals("month")) && next.equals("(")) {
         sql.add(word + "_of_day");
@@ -172,16 +172,16 @@ final class ExpressionTranslator {
     return indexPrefix + column;
   }
 
-  private String translateHasCode(String column, List<String> arguments) {
+  private String translateHasCode(String column, List<String> arguments, boolean isExact) {
     Set<String> alternatives = new TreeSet<>();
-    boolean isDiagnosis = column.contains("diagnos");
+    Consumer<String> addPattern =
+        pattern -> alternatives.addAll(codes.expandPattern(column.substring(2), pattern, isExact));
     for (String argument : arguments) {
       if (argument.startsWith("'")) {
-        addMatchingPrefixes(unquoteText(argument), isDiagnosis, alternatives);
+        addPattern.accept(unquoteText(argument));
       } else if (!argument.equals(",")) {
 
-        requireNonNull(codeLists.get(argument), argument)
-            .forEach(pattern -> addMatchingPrefixes(pattern, isDiagnosis, alternatives));
+        requireNonNull(codeLists.get(argument), argument).forEach(addPattern);
       }
     }
     if (alternatives.isEmpty()) {
@@ -191,15 +191,17 @@ final class ExpressionTranslator {
         .formatted(
             formatPrefilter(column, alternatives),
             column,
-            quoteText(alternatives.stream().collect(joining("|", "\\|(?:", ")"))));
+            quoteText(
+                alternatives.stream()
+                    .map(text -> text.replaceAll("[|.]", "\\\\$0"))
+                    .collect(joining("|", "\\|(?:", ")"))));
   }
 
   /** Returns a few substring searches that every match passes, at a fraction of a regex's cost. */
   private static String formatPrefilter(String column, Set<String> alternatives) {
-    List<String> literals = alternatives.stream().map(regex -> regex.replace("\\|", "|")).toList();
     for (int length = MAX_PREFILTER_LENGTH; length > 0; length--) {
       Set<String> prefixes = new TreeSet<>();
-      for (String literal : literals) {
+      for (String literal : alternatives) {
         prefixes.add(literal.substring(0, Math.min(length, literal.length())));
       }
       if (prefixes.size() <= MAX_PREFILTER_COUNT) {
@@ -209,24 +211,6 @@ final class ExpressionTranslator {
       }
     }
     return "true";
-  }
-
-  /** Expands a prefix or a range of prefixes to regular expressions for the codes that occur. */
-  private void addMatchingPrefixes(String pattern, boolean isDiagnosis, Set<String> alternatives) {
-    // Removes wildcards, and the hyphen after the chapter of an OPS code.
-    String normalized =
-        pattern
-            .toUpperCase(Locale.ROOT)
-            .replaceAll("[. *%]|-$", "")
-            .replaceAll("(^|-)(\\d)-(?=\\d\\w)", "$1$2")
-            .replaceAll("(?<=\\d)X+(?=-|$)", isDiagnosis ? "" : "$0");
-    int dash = normalized.indexOf('-');
-    String low = dash < 0 ? normalized : normalized.substring(0, dash);
-    String high = normalized.substring(dash + 1);
-    int length = Math.max(low.length(), high.length());
-    for (String code : codes.subSet(low, high + Character.MAX_VALUE)) {
-      alternatives.add(code.length() < length ? code + "\\|" : code.substring(0, length));
-    }
   }
 
   private static String unquoteText(String token) {

@@ -137,8 +137,12 @@ final class IngestedRows {
     return switch (column.kind()) {
       case DATE -> cell + "::DATE - DATE '1970-01-01'";
       case CODES ->
-          "'|' || nullif(trim(upper(regexp_replace(%s, '[-. ]', '', 'g')), '|'), '') || '|'"
-              .formatted(cell);
+          "'|' || nullif(trim(%s, '|'), '') || '|'"
+              .formatted(
+                  (column.keepsSpelling()
+                          ? "replace(%s, ' ', '')"
+                          : "upper(regexp_replace(%s, '[-. ]', '', 'g'))")
+                      .formatted(cell));
       case CATEGORY -> {
         StringBuilder sql = new StringBuilder("CASE lower(" + cell + ")");
         for (String level : column.levels()) {

@@ -6,8 +6,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.ruvale.verification.oracle.ExpectedResult.Table;
@@ -24,7 +22,7 @@ public final class Oracle implements AutoCloseable {
   private final Map<String, List<String>> codeLists;
   private final IngestedRows rows;
   private final LinkHistory links;
-  private final NavigableSet<String> codes = new TreeSet<>();
+  private final OccurringCodes codes;
   private boolean recordsAreCurrent;
 
   /** Creates an empty oracle whose temporary files are below {@code workDirectory}. */
@@ -36,6 +34,7 @@ public final class Oracle implements AutoCloseable {
       throws IOException {
     this.sites = List.copyOf(sites);
     this.codeLists = codeLists;
+    codes = new OccurringCodes(dictionary);
     database = new Database(workDirectory);
     database.executeSql(ExpressionTranslator.MACROS);
     rows = new IngestedRows(database, this.sites, dictionary);
@@ -235,7 +234,7 @@ public final class Oracle implements AutoCloseable {
         rows.listCodeColumns().stream()
             .map("SELECT DISTINCT unnest(string_split(\"c_%s\", '|')) FROM records"::formatted)
             .collect(Collectors.joining(" UNION "));
-    codes.addAll(database.queryRows(cells, row -> row.getString(1)));
+    codes.addCodes(database.queryRows(cells, row -> row.getString(1)));
     recordsAreCurrent = true;
   }
 
