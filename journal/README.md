@@ -30,6 +30,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Cover and the mix delay](decisions/mix-delay.md)
 - [Dividing the shuffler](decisions/shuffler-tasks.md)
 - [Standby shares](decisions/standby-shares.md)
+- [Code systems and whole codes](decisions/code-systems.md)
 
 ### Linkage
 

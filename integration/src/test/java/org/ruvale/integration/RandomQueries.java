@@ -92,7 +92,11 @@ final class RandomQueries {
     query.append(
         records.pickText(
             "", "", "", "", "sites: [hospital-02, hospital-01]\n", "sites: [hospital-03]\n"));
-    return query.append(usage).append("epsilon: " + epsilon + "\n").toString();
+    String text = query.append(usage).append("epsilon: " + epsilon + "\n").toString();
+    // A null test of an episode's end_date is refused, unlike one of a sum.
+    return usesEpisodes
+        ? text.replaceAll("(?<!anchor: )((index\\.)?end_date)(?= IS |, |\")", "($1 + 0)")
+        : text;
   }
 
   private String createVariable(ValueType type, RandomExpressions rows) {

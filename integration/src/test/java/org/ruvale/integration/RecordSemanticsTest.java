@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.ruvale.client.GatewayClient;
@@ -28,6 +29,7 @@ import tools.jackson.databind.JsonNode;
  * Known counts of codes and dates, from a live site and from an offline site's standby shares. Both
  * have the same rows, each of which is one person.
  */
+@Tag("cluster")
 class RecordSemanticsTest {
   private static final String LIVE_SITE = "hospital-01";
   private static final String STANDBY_SITE = "hospital-02";
@@ -94,6 +96,11 @@ class RecordSemanticsTest {
           has_code(diagnoses, 'H01.00A', 'QA0') | 50
           has_code(diagnoses, 'S02.11B') | 45
           has_exact_code(diagnoses, 'c787') | 20
+          end_date IS NULL | 30
+          end_date IS NOT NULL | 65
+          start_date <= '2025-03-05' AND (end_date IS NULL OR end_date >= '2025-03-05') | 50
+          COALESCE(end_date, '2025-12-31') >= '2025-03-05' | 50
+          end_date = start_date | 75
           """)
   void countsTheSameAtBothSites(String condition, long expectedCount) throws Exception {
     assertCounts(createCountQuery(condition), expectedCount);
@@ -122,6 +129,33 @@ class RecordSemanticsTest {
             RefusalException.class,
             refusal -> assertThat(refusal.getProblem().toString()).contains(expectedMessage));
     assertThat(researcher.fetchProject()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          discharge IS NULL | 30
+          COALESCE(discharge, '2025-12-31') >= '2025-03-05' | 50
+          discharge = '2025-03-01' | 75
+          is_open | 30
+          """)
+  void variablesShowAnEmptyEndDateOfTheIndexRecord(String cohort, long expectedCount)
+      throws Exception {
+    assertCounts(
+        """
+        index: {select: first}
+        variables:
+          discharge: {aggregate: index, value: end_date}
+          is_open: {aggregate: exists, where: index.end_date IS NULL}
+        cohort: "%s"
+        measure: {type: count}
+        epsilon: %s
+        """
+            .formatted(cohort, EXACT_EPSILON),
+        expectedCount);
   }
 
   private static void assertCounts(String query, long expectedCount) throws Exception {

@@ -111,6 +111,36 @@ class CanonicalQueryTest {
             pattern);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\u00a0", "\u202f", "\u2003"})
+  void typographicSpacesAreSpacesExceptInTheUsersText(String space) {
+    String document =
+        """
+        title:_Table~1:~cohort
+        sites:
+        __-_north_
+        cohort: x = 'a,~b'
+        measure:_{type:_rate,_event: y_}
+        epsilon: 1_
+        """
+            .replace("~", space);
+
+    assertThat(CanonicalQuery.read(document.replace("_", space), SETTINGS))
+        .isEqualTo(CanonicalQuery.read(document.replace("_", " "), SETTINGS))
+        .returns("Table~1:~cohort".replace("~", space), CanonicalQuery::title)
+        .matches(query -> query.text().contains("a," + space + "b"));
+  }
+
+  @Test
+  void exactCodesOfAListKeepTheirCaseInEveryIdentity() {
+    String format = "code_lists: {c: [%s]}\ncohort: has_exact_code(procedures, c)";
+
+    assertThat(CanonicalQuery.read(format.formatted("66h.."), SETTINGS))
+        .extracting(
+            CanonicalQuery::text, CanonicalQuery::version2Text, CanonicalQuery::version1Text)
+        .doesNotContain(CanonicalQuery.read(format.formatted("66H"), SETTINGS).text());
+  }
+
   @Test
   void titleAndEpochAreNotPartOfTheIdentity() {
     CanonicalQuery query = CanonicalQuery.read(COUNT + "title: Table 1\nepoch: 4", SETTINGS);

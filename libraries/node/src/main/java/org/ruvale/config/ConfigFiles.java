@@ -1,6 +1,5 @@
 package org.ruvale.config;
 
-import java.util.Objects;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.base.Ascii;
 import com.google.common.base.CaseFormat;
@@ -12,6 +11,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.file.AtomicFiles;
@@ -69,8 +69,7 @@ public final class ConfigFiles {
 
   /** Jackson's messages for a value of another type name Java classes. */
   private static String describeFailure(JacksonException failure) {
-    if (!(failure instanceof MismatchedInputException mismatch)
-       ) {
+    if (!(failure instanceof MismatchedInputException mismatch)) {
       return String.valueOf(failure.getMessage());
     }
     Class<?> type = Objects.requireNonNullElse(mismatch.getTargetType(), Object.class);

@@ -23,7 +23,10 @@ public record PlaintextRecord(Map<String, Long> values, Map<String, List<String>
 
   private long readInput(Input input) {
     return switch (input) {
-      case Input.ColumnValue(String name) -> values.getOrDefault(name, Long.MIN_VALUE);
+      case Input.ColumnValue(String name) ->
+          values.getOrDefault(
+              name.equals("end_date") && !values.containsKey(name) ? "start_date" : name,
+              Long.MIN_VALUE);
       case Input.ColumnPresent(String name) ->
           values.containsKey(name) || codes.containsKey(name) ? 1 : 0;
       case Input.HasCode(String name, var patterns) ->

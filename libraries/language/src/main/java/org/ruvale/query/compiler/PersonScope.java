@@ -40,6 +40,11 @@ final class PersonScope extends Scope {
   }
 
   @Override
+  SqlValue resolveNullTestedName(String name) {
+    return definitions.findIndexEndDate(name).orElseGet(() -> resolveName(name));
+  }
+
+  @Override
   SqlValue bindRecordFunction(DocumentNode source, Syntax call) {
     throw new IllegalArgumentException(
         call.text() + " applies to records; move it into a variable's where or value");

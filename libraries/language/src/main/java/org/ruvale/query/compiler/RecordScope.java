@@ -127,9 +127,30 @@ final class RecordScope extends Scope {
 
   @Override
   Expression bindPresence(DocumentNode source, Syntax operand) {
-    return operand.kind() == Syntax.Kind.NAME
+    return operand.kind() == Syntax.Kind.NAME && !isEndDate(operand.text())
         ? bindInput(operand.text(), scope -> scope.createPresentInput(getColumn(operand.text())))
         : super.bindPresence(source, operand);
+  }
+
+  @Override
+  SqlValue resolveNullTestedName(String name) {
+    SqlValue value = resolveName(name);
+    return isEndDate(name)
+        ? value.withExpressions(
+            value.value(), bindInput(name, scope -> scope.createEndRecordedInput(getColumn(name))))
+        : value;
+  }
+
+  static boolean isEndDate(String name) {
+    return name.replace(Syntax.INDEX_PREFIX, "").equals("end_date");
+  }
+
+  private Expression createEndRecordedInput(Column column) {
+    checkArgument(
+        episodesIndex == null,
+        "an episode's end_date is never null, since an empty one counts as its record's start_date;"
+            + " test end_date in a variable without from");
+    return ColumnEncoding.createPresentInput(column);
   }
 
   @Override
@@ -192,9 +213,13 @@ final class RecordScope extends Scope {
   }
 
   private Expression createPresentInput(Column column) {
-    return episodesIndex != null && EPISODE_DATES.contains(column.name())
-        ? TRUE
-        : ColumnEncoding.createPresentInput(column);
+    if (episodesIndex != null && EPISODE_DATES.contains(column.name())) {
+      return TRUE;
+    }
+    Expression present = ColumnEncoding.createPresentInput(column);
+    return isEndDate(column.name())
+        ? Expressions.or(present, resolveImplicitName("start_date").present())
+        : present;
   }
 
   private List<Argument> bindPattern(Syntax pattern, Function<String, Argument> parse) {

@@ -28,7 +28,30 @@ abstract class Scope {
 
   /** Returns 1 where the operand of {@code IS NULL} is not null. */
   Expression bindPresence(DocumentNode source, Syntax operand) {
-    return bindSyntax(source, operand).present();
+    return bindNullTested(source, operand).present();
+  }
+
+  /**
+   * Returns the value of a name that is tested for null. An empty {@code end_date} is null there,
+   * and {@code start_date} elsewhere.
+   */
+  abstract SqlValue resolveNullTestedName(String name);
+
+  private SqlValue bindNullTested(DocumentNode source, Syntax operand) {
+    return operand.kind() == Syntax.Kind.NAME
+        ? Errors.locate(source, operand.offset(), () -> resolveNullTestedName(operand.text()))
+        : bindSyntax(source, operand);
+  }
+
+  private SqlValue bindCoalesce(DocumentNode source, List<Syntax> arguments) {
+    var values = new ArrayList<SqlValue>();
+    for (Syntax argument : arguments) {
+      values.add(
+          values.size() + 1 < arguments.size()
+              ? bindNullTested(source, argument)
+              : bindSyntax(source, argument));
+    }
+    return SqlOperators.coalesce(values);
   }
 
   final SqlValue bindExpression(DocumentNode source) {
@@ -113,7 +136,7 @@ abstract class Scope {
               + Suggestions.suggestName(call.text(), FUNCTIONS));
     }
     return switch (call.text()) {
-      case "coalesce" -> SqlOperators.coalesce(bindChildren(source, call));
+      case "coalesce" -> bindCoalesce(source, call.children());
       case "least" -> SqlOperators.findExtreme(bindChildren(source, call), false);
       case "greatest" -> SqlOperators.findExtreme(bindChildren(source, call), true);
       default -> bindRecordFunction(source, call);

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Expressions;
@@ -19,6 +20,7 @@ import org.ruvale.query.expression.Operator;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Plan.Aggregate;
 import org.ruvale.query.syntax.DocumentNode;
+import org.ruvale.query.syntax.Syntax;
 
 /**
  * Reads the query's {@code variables}. An {@code index} variable becomes its record expression,
@@ -41,6 +43,7 @@ final class Variables {
   private final RecordScope recordScope;
   private final SqlValue site;
   private final List<String> sites;
+  private final Map<String, DocumentNode> nodes = new TreeMap<>();
   private final List<Reduction> reductions = new ArrayList<>();
   private boolean hasIndexVariable;
 
@@ -66,8 +69,19 @@ final class Variables {
         throw node.createError("a query has at most " + MAX_VARIABLES + " variables");
       }
       values.put(entry.getKey(), Errors.locate(node, () -> readVariable(node)));
+      nodes.put(entry.getKey(), node);
     }
     return new PersonScope(values, this);
+  }
+
+  /** Returns a variable that is the index record's {@code end_date}, as null where it is empty. */
+  Optional<SqlValue> findIndexEndDate(String name) {
+    return Optional.ofNullable(nodes.get(name))
+        .filter(node -> Ascii.equalsIgnoreCase(node.getField("aggregate").readString(), "index"))
+        .flatMap(node ->
+            Optional.of(node.getField("value").readExpression())
+                .filter(x -> x.kind() == Syntax.Kind.NAME && RecordScope.isEndDate(x.text()))
+                .map(x -> readIndexVariable(node, scope -> scope.resolveNullTestedName(x.text()))));
   }
 
   Reduction getReduction(int reductionIndex) {
@@ -166,7 +180,7 @@ final class Variables {
         node.getField("aggregate")
             .readKeyword("index", "exists", "count", "sum", "min", "max", "first", "last");
     if (keyword.equals("index")) {
-      return readIndexVariable(node);
+      return readIndexVariable(node, scope -> scope.bindExpression(node.getField("value")));
     }
     var aggregate = Aggregate.valueOf(Ascii.toUpperCase(keyword));
     node.checkFields("aggregate", "from", "where", "value", "window", "exclude_index");
@@ -197,7 +211,7 @@ final class Variables {
         new Reduction(Aggregate.EXISTS, filter, window, excludeIndex, TRUE, Interval.BOOLEAN));
   }
 
-  private SqlValue readIndexVariable(DocumentNode node) {
+  private SqlValue readIndexVariable(DocumentNode node, Function<RecordScope, SqlValue> bindValue) {
     node.checkFields("aggregate", "from", "where", "value");
     IndexDefinition definition = requireIndex(node, "aggregate: index");
     if (node.findField("from").isPresent()) {
@@ -205,7 +219,7 @@ final class Variables {
     }
     RecordScope scope = definition.scope().withIndex(definition);
     hasIndexVariable = true;
-    SqlValue value = scope.bindExpression(node.getField("value"));
+    SqlValue value = bindValue.apply(scope);
     return value.withExpressions(
         RecordParts.removeIndexReferences(definition.simplify(value.value())),
         RecordParts.removeIndexReferences(

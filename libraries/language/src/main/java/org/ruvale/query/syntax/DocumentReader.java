@@ -8,8 +8,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.ruvale.query.InvalidQueryException;
 import org.snakeyaml.engine.v2.exceptions.Mark;
+import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
 import org.snakeyaml.engine.v2.exceptions.ScannerException;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -26,6 +28,10 @@ public final class DocumentReader {
   private static final ObjectMapper YAML = new YAMLMapper();
   private static final int MAX_DEPTH = 8;
 
+  private static final Pattern SPACES = Pattern.compile("\\p{Zs}");
+  private static final Pattern TEXT_OR_SPACES =
+      Pattern.compile("(?m)(?<=^title:\\p{Zs}).++|\"[^\"\\n]*+\"|'[^'\\n]*+'|(?<spaces>\\p{Zs}++)");
+
   private DocumentReader() {}
 
   public static DocumentNode readDocument(String text) {
@@ -36,15 +42,40 @@ public final class DocumentReader {
     } catch (JacksonException notJson) {
       // YAML accepts almost all JSON, but not tab indentation or every escape sequence.
       try {
-        return readDocument(YAML, content);
+        return readDocument(YAML, replaceTypographicSpaces(content));
       } catch (JacksonException e) {
         throw new InvalidQueryException(
             describePosition(e),
             "not valid YAML or JSON; put an expression in double quotes if it starts with a quote"
                 + " or has a comma inside braces: "
-                + String.valueOf(e.getOriginalMessage()).strip());
+                + describeProblem(e));
       }
     }
+  }
+
+  /**
+   * Word processors and web pages put no-break spaces where YAML needs plain ones: around the text
+   * of a line, and beside punctuation. Those in a title or in quotes are the user's text.
+   */
+  private static String replaceTypographicSpaces(String text) {
+    return TEXT_OR_SPACES
+        .matcher(text)
+        .replaceAll(match -> {
+          boolean isSyntax =
+              match.group("spaces") != null
+                  && (match.start() == 0
+                      || match.end() == text.length()
+                      || "\r\n:,-{[".indexOf(text.charAt(match.start() - 1)) >= 0
+                      || "\r\n,}]#".indexOf(text.charAt(match.end())) >= 0);
+          return isSyntax ? SPACES.matcher(match.group()).replaceAll(" ") : "$0";
+        });
+  }
+
+  /** SnakeYAML's whole message has several lines, with excerpts of the document. */
+  private static String describeProblem(JacksonException failure) {
+    return failure.getCause() instanceof MarkedYamlEngineException yamlFailure
+        ? yamlFailure.getProblem()
+        : String.valueOf(failure.getOriginalMessage()).strip();
   }
 
   /** Jackson reports the last valid token, which may be lines before a character such as a tab. */

@@ -20,8 +20,8 @@ import org.ruvale.query.schema.DataDictionary.Kind;
 /**
  * The integer encoding of column values, shared by sites and the query compiler. A date is its
  * epoch day, a category is its level's index, and a number is its value times 10^scale. A null cell
- * holds the minimum of the column's range. Sites store an empty {@code end_date} as {@code
- * start_date}. Error messages never repeat the cell's text.
+ * holds the minimum of the column's range. An empty {@code end_date} is not present, but has the
+ * value of {@code start_date}. Error messages never repeat the cell's text.
  */
 public final class ColumnEncoding {
   public static final LocalDate MIN_DATE = LocalDate.of(1900, 1, 1);

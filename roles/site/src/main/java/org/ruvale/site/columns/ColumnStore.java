@@ -38,7 +38,7 @@ public final class ColumnStore {
     this.dictionary = dictionary;
     long[] positions = new long[CHUNK_ROWS];
     Arrays.fill(positions, sitePosition);
-    siteColumn.appendValues(0, positions, 0, CHUNK_ROWS);
+    siteColumn.appendValues(0, positions, positions, 0, CHUNK_ROWS);
     startChunk();
   }
 
@@ -107,8 +107,11 @@ public final class ColumnStore {
   }
 
   private void appendRows(RowGroup rowGroup, int start, int count, int chunkRow) {
-    valueColumns.forEach(
-        (name, column) -> column.appendValues(chunkRow, rowGroup.readValues(name), start, count));
+    valueColumns.forEach((name, column) -> {
+      long[] values = rowGroup.readValues(name);
+      long[] defaultValues = name.equals("end_date") ? rowGroup.readValues("start_date") : values;
+      column.appendValues(chunkRow, values, defaultValues, start, count);
+    });
     codeColumns.forEach((name, column) -> {
       boolean isPrincipal = name.equals(ColumnEncoding.PRINCIPAL_DIAGNOSIS.name());
       String[] cells = rowGroup.readTexts(isPrincipal ? "diagnoses" : name);

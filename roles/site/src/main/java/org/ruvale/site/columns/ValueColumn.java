@@ -20,13 +20,17 @@ final class ValueColumn {
     planes = new long[range.getWidth()][WORD_COUNT];
   }
 
-  /** Stores {@code count} values from {@code sourceIndex} as the rows from {@code firstRow}. */
-  void appendValues(int firstRow, long[] values, int sourceIndex, int count) {
+  /**
+   * Stores {@code count} values from {@code sourceIndex} as the rows from {@code firstRow}. A null
+   * one is not present, and its planes have the element of {@code defaultValues}.
+   */
+  void appendValues(int firstRow, long[] values, long[] defaultValues, int sourceIndex, int count) {
     for (int index = 0; index < count; index++) {
-      long value = values[sourceIndex + index];
+      boolean isPresent = values[sourceIndex + index] != RowGroup.NULL;
+      long value = (isPresent ? values : defaultValues)[sourceIndex + index];
       if (value != RowGroup.NULL) {
         int row = firstRow + index;
-        presence[row >>> 6] |= 1L << row;
+        presence[row >>> 6] |= (isPresent ? 1L : 0) << row;
         for (long bits = value - minimum; bits != 0; bits &= bits - 1) {
           planes[Long.numberOfTrailingZeros(bits)][row >>> 6] |= 1L << row;
         }

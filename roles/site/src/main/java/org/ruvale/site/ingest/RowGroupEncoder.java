@@ -275,12 +275,10 @@ final class RowGroupEncoder {
     }
   }
 
-  /** Completes {@code end_date}, and sets the last of {@code values}: the age. */
+  /** Checks {@code end_date}, and sets the last of {@code values}: the age. */
   private void deriveValues(Row row, @Nullable LocalDate birthDate, long[] values) {
     long startDate = values[startDateIndex];
-    if (values[endDateIndex] == RowGroup.NULL) {
-      values[endDateIndex] = startDate;
-    } else if (values[endDateIndex] < startDate) {
+    if (values[endDateIndex] != RowGroup.NULL && values[endDateIndex] < startDate) {
       statistics.addError(createError(row, "end_date", "the date is before start_date"));
     }
     if (birthDate != null && startDate != RowGroup.NULL) {

@@ -3,8 +3,10 @@ package org.ruvale.site.input;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 
 import com.google.common.collect.Sets;
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +27,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A Parquet file, read through DuckDB. {@link ParquetColumn} converts each column by its type. */
 final class ParquetSource implements RowSource {
+  /**
+   * DuckDB holds one whole page of each column, and some writers put a column into one page: 5M
+   * rows from fastparquet need over 1 GB. Usual files need far less. A site parses 4 uploads at
+   * once.
+   */
+  private static final long MEMORY_LIMIT_BYTES =
+      Math.max(
+          1L << 30,
+          ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+              / 8);
+
   private final Path file;
   private final Connection connection;
   private final List<ParquetColumn> columns = new ArrayList<>();
@@ -120,7 +133,8 @@ final class ParquetSource implements RowSource {
   private static Connection openConnection(boolean streamsResults) throws SQLException {
     Properties options = new Properties();
     options.setProperty("threads", "2");
-    options.setProperty("memory_limit", "1GB");
+    options.setProperty("memory_limit", MEMORY_LIMIT_BYTES + "B");
+    options.setProperty("enable_external_file_cache", "false");
     options.setProperty("autoinstall_known_extensions", "false");
     options.setProperty("jdbc_stream_results", Boolean.toString(streamsResults));
     return DriverManager.getConnection("jdbc:duckdb:", options);
@@ -185,7 +199,12 @@ final class ParquetSource implements RowSource {
   private static InvalidBatchException describeFailure(long row, Path file, SQLException failure) {
     String cause = String.valueOf(failure.getMessage()).lines().findFirst().orElse("");
     return new InvalidBatchException(
-        row, "malformed Parquet: " + cause.replace(file.toString(), "upload"));
+        row,
+        cause.contains("Out of Memory")
+            ? ("the file's pages need over the %d MiB of memory that an upload may use; write it with"
+                    + " smaller row groups, such as row_group_offsets=500000 in fastparquet")
+                .formatted(MEMORY_LIMIT_BYTES >> 20)
+            : "malformed Parquet: " + cause.replace(file.toString(), "upload"));
   }
 
   private static void releaseResources(Path file, @Nullable Connection connection)

@@ -536,7 +536,7 @@ class FileFormatsTest {
     assertThat(site.readValues("start_date"))
         .containsExactly(LocalDate.of(2025, 1, 2).toEpochDay(), secondStart);
     assertThat(site.readValues("end_date"))
-        .containsExactly(LocalDate.of(2025, 1, 13).toEpochDay(), secondStart);
+        .containsExactly(LocalDate.of(2025, 1, 13).toEpochDay(), NULL);
     assertThat(site.readTexts("diagnoses")).containsExactly("I509|E11", "");
     assertThat(site.readValues("hba1c")).containsExactly(75L, NULL);
     assertThat(site.readValues("cost")).containsExactly(12000L, NULL);

@@ -58,6 +58,7 @@ final class ExpressionTranslator {
 
   private final Map<String, List<String>> codeLists;
   private final OccurringCodes codes;
+  private final Set<String> endDateVariables = new TreeSet<>();
   private final Set<String> indexColumns = new TreeSet<>();
 
   ExpressionTranslator(
@@ -68,6 +69,15 @@ final class ExpressionTranslator {
         .forEachEntry((name, patterns) ->
             codeLists.put(name, patterns.valueStream().map(JsonNode::asString).toList()));
     this.codes = codes;
+    query
+        .path("variables")
+        .forEachEntry((name, variable) -> {
+          if (variable.path("aggregate").asString().equals("index")
+              && !query.path("index").has("from")
+              && variable.path("value").asString().matches("[( ]*(index\\.)?end_date[) ]*")) {
+            endDateVariables.add(name);
+          }
+        });
   }
 
   /** Translates an expression over a record's columns; an absent one is true. */
@@ -157,10 +167,51 @@ final class ExpressionTranslator {
       } else if (KEYWORDS.contains(word) || !word.matches("(?s)[a-z_].*")) {
         sql.add(token);
       } else if (!(word.equals("date") && next.startsWith("'"))) {
-        sql.add(translateName(token, prefix, indexPrefix));
+        boolean isEndDate =
+            prefix.equals("v_")
+                ? endDateVariables.contains(token)
+                : word.matches("(index\\W+)?end_date");
+        sql.add(
+            translateName(
+                isEndDate && isNullTested(tokens, index - 1)
+                    ? token.replaceFirst("\\w+$", "sent_$0")
+                    : token,
+                prefix,
+                indexPrefix));
       }
     }
     return "(" + String.join(" ", sql) + ")";
+  }
+
+  /** Returns whether a token is the operand of IS NULL, or one of COALESCE before its last. */
+  private static boolean isNullTested(List<String> tokens, int index) {
+    int left = index - 1;
+    int right = index + 1;
+    while (getWord(tokens, left).equals("(")
+        && getWord(tokens, right).equals(")")
+        && !getWord(tokens, left - 1).matches("coalesce|least|greatest|year|month|in")) {
+      left--;
+      right++;
+    }
+    if (getWord(tokens, right).equals("is")) {
+      return !getWord(tokens, left).matches("[-+*<>=!]+");
+    }
+    if (!getWord(tokens, left).matches("[(,]") || !getWord(tokens, right).equals(",")) {
+      return false;
+    }
+    for (int depth = 0; depth > 0 || !tokens.get(left).equals("("); left--) {
+      depth += tokens.get(left).equals(")") ? 1 : tokens.get(left).equals("(") ? -1 : 0;
+    }
+    return getWord(tokens, left - 1).equals("coalesce");
+  }
+
+  private static String getWord(List<String> tokens, int index) {
+    return index < 0 || index >= tokens.size() ? "" : tokens.get(index).toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns whether the variable is the index record's end_date, which has a sent value too. */
+  boolean isEndDateVariable(String name) {
+    return endDateVariables.contains(name);
   }
 
   private String translateName(String name, String prefix, String indexPrefix) {

@@ -71,6 +71,7 @@ final class IngestedRows {
     for (ClinicalColumn column : dictionary) {
       columns.add(formatValue(column, header) + " AS \"c_" + column.name() + "\"");
     }
+    columns.add(formatCell("end_date", header) + "::DATE - DATE '1970-01-01' AS c_sent_end_date");
     columns.add(formatContentHash(header) + " AS content_hash");
     return """
     WITH parsed AS (
@@ -103,7 +104,7 @@ final class IngestedRows {
     dictionary.forEach(column -> identifiers.remove(column.name()));
     identifiers.removeAll(Set.of("record_id", "deleted"));
     identifiers.add("sex");
-    return "hash(concat_ws('|', %s), %s)"
+    return "hash(concat_ws('|', %s), c_sent_end_date, %s)"
         .formatted(
             identifiers.stream()
                 .map(name -> quoteText(name + "=") + " || " + formatCell(name, header))

@@ -190,6 +190,13 @@ final class QueryTranslator {
                     expressions.translateIndexExpression(variable.getValue().path("value")),
                     variable.getKey()));
       }
+      if (expressions.isEndDateVariable(variable.getKey())) {
+        values.append(
+            ", CASE WHEN %s THEN c_sent_end_date END AS v_sent_%s"
+                .formatted(
+                    expressions.translateIndexExpression(variable.getValue().path("where")),
+                    variable.getKey()));
+      }
     }
     expressions
         .getIndexColumns()
