@@ -119,6 +119,8 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Store the answers; the next run on --cluster without this option checks them.")
   boolean deferCheck;
 
+  @Mixin TableOutput tableOutput = new TableOutput();
+
   @Option(names = "--json", description = "Print only JSON.")
   boolean json;
 
@@ -130,6 +132,7 @@ public final class BenchCommand implements Callable<Integer> {
             : phaseTexts.stream().map(BenchCommand::parsePhase).toList();
     phases.forEach(Phase::checkValues);
     dailyOptions.checkValues();
+    tableOutput.checkValues();
     checkArgument(
         epochRetentionSeconds == null || epochRetentionSeconds >= 0,
         "--epoch-retention %s must not be negative",
@@ -168,7 +171,8 @@ public final class BenchCommand implements Callable<Integer> {
                         epsilon,
                         warmUpRounds,
                         dailyOptions,
-                        deferCheck || isPartitioned)
+                        deferCheck || isPartitioned,
+                        tableOutput)
                     .runBenchmark(stopNodes, json ? System.err : System.out));
     System.out.println(Reports.formatReport(report, json));
     if (!json) {

@@ -17,6 +17,7 @@ import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.verification.bench.ResourceUsage.Counters;
+import org.ruvale.verification.timing.QueryTables;
 
 /**
  * The output of a run.
@@ -106,13 +107,15 @@ record BenchReport(
   }
 
   /**
-   * One timed phase. Costs are for one released answer, and include the ingest during the phase.
+   * One timed phase. Costs are for one submitted query, and include the ingest during the phase.
    *
    * @param waits all queries but a sweep's, as in {@code outcomes} and {@code waitsByClass}
    * @param waitsByProject the busiest projects, by their rank in popularity
    * @param unmeasuredNodes nodes whose metrics did not answer, and that the costs therefore omit
    * @param operatorBytes what the busiest aggregator operator sent, on average
    * @param operatorMegabytes the same for single queries; only if they ran one at a time
+   * @param heavyOperatorMegabytes the mean of the heaviest 5% of queries; absent without spans
+   * @param rounds the mean of the rounds in sequence; absent without spans
    * @param siteBytes the shares that all sites sent
    */
   record PhaseReport(
@@ -132,6 +135,8 @@ record BenchReport(
       long operatorBytes,
       @Nullable Distribution operatorMegabytes,
       Map<String, Distribution> operatorMegabytesByClass,
+      @Nullable Double heavyOperatorMegabytes,
+      @Nullable Double rounds,
       long siteBytes) {
 
     private static final int SLOWEST_QUERY_COUNT = 6;
@@ -143,9 +148,10 @@ record BenchReport(
         List<Double> batchSeconds,
         FootprintMonitor.Footprint footprint,
         ResourceUsage usage,
-        int nodeCount) {
+        int nodeCount,
+        QueryTables tables) {
       List<Answer> answers = allAnswers.stream().filter(answer -> !answer.isInSweep()).toList();
-      int count = Math.max(1, (int) allAnswers.stream().filter(Answer::isReleased).count());
+      int count = allAnswers.size();
       Map<String, List<Answer>> answersByClass =
           answers.stream()
               .collect(
@@ -181,6 +187,8 @@ record BenchReport(
           sequential
               ? Maps.transformValues(answersByClass, Distribution::summarizeMegabytes)
               : Map.of(),
+          tables.hasTraces() ? roundFigure(tables.computeHeavyMegabytes()) : null,
+          tables.hasTraces() ? roundFigure(tables.computeMeanRounds()) : null,
           (long) roundFigure(usage.sumCounter(Counters::fetchedBytes) / count));
     }
 
@@ -244,6 +252,9 @@ record BenchReport(
                   unmeasuredNodes == 0
                       ? ""
                       : " (without " + unmeasuredNodes + " nodes that did not answer)")
+          + (rounds == null
+              ? ""
+              : ", heaviest 5%% %.1f MB, %.0f rounds".formatted(heavyOperatorMegabytes, rounds))
           + (outcomes.countRefusals() == 0
               ? ""
               : "; %.2f answers/s: %s".formatted(queriesPerSecond, outcomes.formatOutcomes()))

@@ -17,6 +17,8 @@ import org.ruvale.synthetic.Population;
 import org.ruvale.verification.Reports;
 import org.ruvale.verification.bench.ResourceUsage.Counters;
 import org.ruvale.verification.evaluation.LinkReader;
+import org.ruvale.verification.timing.LoadTables;
+import org.ruvale.verification.timing.SpanCollector;
 import tools.jackson.databind.JsonNode;
 
 /** One run against a running cluster: load, warm-up, timed phases, exact queries and the check. */
@@ -27,9 +29,12 @@ record Benchmark(
     @Nullable BigDecimal epsilon,
     int warmUpRounds,
     DailyOptions dailyOptions,
-    boolean deferCheck) {
+    boolean deferCheck,
+    TableOutput tableOutput) {
   /** The epsilon at which the noise of every statistic is zero. */
   static final BigDecimal EXACT_EPSILON = new BigDecimal("1e15");
+
+  private static final Duration LOAD_POLL_INTERVAL = Duration.ofSeconds(2);
 
   /** Runs everything; {@code beforeCheck} runs once the cluster is no longer needed. */
   BenchReport runBenchmark(Runnable beforeCheck, PrintStream progress)
@@ -54,7 +59,7 @@ record Benchmark(
             Stream.concat(schedules.stream(), Stream.of(warmUp, exact))
                 .flatMap(List::stream)
                 .toList());
-    BenchReport.Load load = loadCluster(driver);
+    BenchReport.Load load = loadCluster(driver, progress);
     new DailyBatches(cluster, workspace, driver).ingestDays(dailyOptions);
 
     PhaseRunner runner = new PhaseRunner(cluster, workspace, driver);
@@ -70,6 +75,7 @@ record Benchmark(
         PhaseRunner.Outcome outcome = runner.runPhase(phases.get(index), schedules.get(index));
         progress.println("Unchecked: " + outcome.report().formatSummary());
         System.err.println(outcome.report().formatDetails());
+        writeTables(outcome, progress);
         reports.add(outcome.report());
         if (deferCheck) {
           deferred.appendAnswers(ReleasedAnswer.listReleased(outcome.answers()));
@@ -97,6 +103,23 @@ record Benchmark(
     return new BenchReport(population.personCount(), network.sites().size(), load, check, reports);
   }
 
+  private void writeTables(PhaseRunner.Outcome outcome, PrintStream progress) throws IOException {
+    if (outcome.tables().hasTraces()) {
+      Population population = workspace.getState().population();
+      BenchReport.PhaseReport report = outcome.report();
+      String markdown =
+          outcome
+              .tables()
+              .formatTables(
+                  report.phase(),
+                  tableOutput.limits,
+                  population.personCount() * population.profile().getMeanRecordCount(),
+                  report.coreSeconds(),
+                  report.operatorBytes() / 1e6);
+      tableOutput.writeTables(markdown, progress);
+    }
+  }
+
   /** Returns {@code roundCount} queries of each class that the phases use. */
   private List<Traffic.Request> createRounds(
       Traffic traffic, int roundCount, @Nullable BigDecimal queryEpsilon) {
@@ -111,7 +134,7 @@ record Benchmark(
   }
 
   /** Ingests the population, or on a loaded cluster any batch that an interrupted run left. */
-  private BenchReport.@Nullable Load loadCluster(ClusterDriver driver)
+  private BenchReport.@Nullable Load loadCluster(ClusterDriver driver, PrintStream progress)
       throws IOException, InterruptedException {
     if (workspace.getState().loaded()) {
       for (Workspace.Batch batch : workspace.getState().batches()) {
@@ -123,30 +146,36 @@ record Benchmark(
     }
     NetworkConfig network = cluster.getNetwork();
     System.err.println("Loading " + network.sites().size() + " sites");
-    try (FootprintMonitor footprint = new FootprintMonitor(cluster.getNodes())) {
+    try (FootprintMonitor footprint = new FootprintMonitor(cluster.getNodes());
+        SpanCollector spans = new SpanCollector(network.nodes(), LOAD_POLL_INTERVAL)) {
       ResourceUsage before = ResourceUsage.fetchUsage(network.nodes());
       long start = System.nanoTime();
-      List<Long> rowCounts =
+      List<LoadTables.Upload> uploads =
           TaskGroup.mapConcurrently(
               network.sites(),
               network.sites().size(),
               site -> {
                 JsonNode batch =
                     driver.commitBatch(site, workspace.getSiteFile(site), LOAD_TIMEOUT);
-                driver.waitUntilAcknowledged(site, batch, LOAD_TIMEOUT);
-                return batch.path("row_count").asLong();
+                driver.waitUntilPublished(site, batch, LOAD_TIMEOUT);
+                return new LoadTables.Upload(
+                    site, batch.path("row_count").asLong(), spans.convertTime(System.nanoTime()));
               });
       double seconds = BenchReport.getSecondsSince(start);
       workspace.markLoaded();
       ResourceUsage usage = ResourceUsage.fetchUsage(network.nodes()).subtractUsage(before);
       BenchReport.Load load =
           new BenchReport.Load(
-              rowCounts.stream().mapToLong(count -> count).sum(),
+              uploads.stream().mapToLong(LoadTables.Upload::rowCount).sum(),
               BenchReport.roundFigure(seconds),
               BenchReport.roundFigure(usage.sumCounter(Counters::cpuSeconds)),
               usage.sumCounterBy(node -> node.role().getLabel(), Counters::cpuSeconds, 1),
               footprint.finishSampling());
       System.err.println("Loaded: " + Reports.formatReport(load, true));
+      var tables =
+          new LoadTables(
+              spans.finishRecording(), spans.convertTime(start), uploads, load.coreSeconds());
+      tableOutput.writeTables(tables.formatTables(), progress);
       return load;
     }
   }

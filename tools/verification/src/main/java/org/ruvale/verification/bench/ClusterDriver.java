@@ -31,6 +31,7 @@ import tools.jackson.databind.JsonNode;
 final class ClusterDriver {
   static final Duration LOAD_TIMEOUT = Duration.ofHours(2);
   static final Duration BATCH_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration PUBLICATION_POLL_INTERVAL = Duration.ofMillis(500);
 
   private final Map<String, SiteClient> sites = new HashMap<>();
   private final List<GatewayClient> projects;
@@ -76,15 +77,18 @@ final class ClusterDriver {
               .runQuery(request.query(), QueryOptions.DEFAULT.withoutOverloadRetries(), _ -> {});
       return new Answer(
           request,
+          startNanos,
           BenchReport.getSecondsSince(startNanos),
           response.parseBody().path("epoch").asLong(),
-          new String(response.body(), UTF_8));
+          new String(response.body(), UTF_8),
+          Double.NaN);
     } catch (IOException e) {
       String code = e instanceof RefusalException refusal ? refusal.getCode() : "no_answer";
       if (!code.equals("overloaded")) {
         System.err.println("refused: " + request.queryClass().getLabel() + ": " + e.getMessage());
       }
-      return new Answer(request, BenchReport.getSecondsSince(startNanos), 0, code);
+      return new Answer(
+          request, startNanos, BenchReport.getSecondsSince(startNanos), 0, code, Double.NaN);
     }
   }
 
@@ -103,16 +107,29 @@ final class ClusterDriver {
     }
   }
 
-  void waitUntilAcknowledged(String site, JsonNode batch, Duration timeout)
+  JsonNode waitUntilAcknowledged(String site, JsonNode batch, Duration timeout)
       throws IOException, InterruptedException {
     Instant deadline = Instant.now().plus(timeout);
     while (true) {
       try {
-        getSiteClient(site).waitUntilAcknowledged(batch, deadline);
-        return;
+        return getSiteClient(site).waitUntilAcknowledged(batch, deadline);
       } catch (IOException e) {
         waitBeforeRetry(e, deadline);
       }
+    }
+  }
+
+  /** Waits until an epoch has the batch, which may be later than its acknowledgement. */
+  void waitUntilPublished(String site, JsonNode batch, Duration timeout)
+      throws IOException, InterruptedException {
+    Instant deadline = Instant.now().plus(timeout);
+    JsonNode receipt = waitUntilAcknowledged(site, batch, timeout);
+    while (!receipt.path("status").asString().equals("published")) {
+      if (Instant.now().isAfter(deadline)) {
+        throw new IOException("no epoch has the batch of %s after %s".formatted(site, timeout));
+      }
+      Thread.sleep(PUBLICATION_POLL_INTERVAL);
+      receipt = getSiteClient(site).fetchBatch(batch.path("batch_id").asString());
     }
   }
 

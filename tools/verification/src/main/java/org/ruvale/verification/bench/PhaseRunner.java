@@ -17,14 +17,18 @@ import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
 import org.ruvale.node.TaskGroup;
 import org.ruvale.verification.bench.BenchReport.PhaseReport;
+import org.ruvale.verification.timing.QueryTables;
+import org.ruvale.verification.timing.Recording;
+import org.ruvale.verification.timing.SpanCollector;
 import tools.jackson.databind.JsonNode;
 
 /** Runs one timed phase: queries, batches and a fault, each on its own schedule. */
 record PhaseRunner(LocalCluster cluster, Workspace workspace, ClusterDriver driver) {
   private static final Duration BATCH_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration SPAN_POLL_INTERVAL = Duration.ofSeconds(5);
 
   /** A phase's answers and figures. */
-  record Outcome(List<Answer> answers, PhaseReport report) {}
+  record Outcome(List<Answer> answers, PhaseReport report, QueryTables tables) {}
 
   Outcome runPhase(Phase phase, List<Traffic.Request> requests)
       throws IOException, InterruptedException {
@@ -40,7 +44,8 @@ record PhaseRunner(LocalCluster cluster, Workspace workspace, ClusterDriver driv
     List<NodeDescriptor> failedNodes =
         fault.listNodes().stream().map(NodeProcess::getDescriptor).toList();
     ExecutorService executor = Executors.newCachedThreadPool();
-    try (FootprintMonitor footprint = new FootprintMonitor(cluster.getNodes())) {
+    try (FootprintMonitor footprint = new FootprintMonitor(cluster.getNodes());
+        SpanCollector spans = new SpanCollector(nodes, SPAN_POLL_INTERVAL)) {
       ResourceUsage before = ResourceUsage.fetchUsage(nodes);
       long start = System.nanoTime();
       List<Future<Double>> batchWaits =
@@ -56,6 +61,7 @@ record PhaseRunner(LocalCluster cluster, Workspace workspace, ClusterDriver driv
           });
       List<Answer> answers;
       ResourceUsage after;
+      Recording recording;
       try {
         answers =
             phase.sequentialCount > 0
@@ -65,10 +71,13 @@ record PhaseRunner(LocalCluster cluster, Workspace workspace, ClusterDriver driv
             ResourceUsage.fetchUsage(
                     nodes.stream().filter(node -> !failedNodes.contains(node)).toList())
                 .addNodes(TaskGroup.awaitResults(List.of(usageAtFault)).getFirst());
+        recording = spans.finishRecording();
       } finally {
         usageAtFault.cancel(true);
         fault.repairFault();
       }
+      var tables =
+          new QueryTables(recording, answers.stream().map(x -> x.toTimedQuery(spans)).toList());
       return new Outcome(
           answers,
           PhaseReport.createReport(
@@ -77,7 +86,9 @@ record PhaseRunner(LocalCluster cluster, Workspace workspace, ClusterDriver driv
               TaskGroup.awaitResults(batchWaits),
               footprint.finishSampling(),
               after.subtractUsage(before),
-              nodes.size()));
+              nodes.size(),
+              tables),
+          tables);
     } finally {
       executor.shutdownNow();
     }
