@@ -32,6 +32,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Dividing the shuffler](decisions/shuffler-tasks.md)
 - [Standby shares](decisions/standby-shares.md)
 - [Code systems and whole codes](decisions/code-systems.md)
+- [The order of records of one day](decisions/same-day-order.md)
 
 ### Linkage
 

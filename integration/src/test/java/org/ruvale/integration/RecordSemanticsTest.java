@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -33,11 +35,13 @@ import tools.jackson.databind.JsonNode;
 class RecordSemanticsTest {
   private static final String LIVE_SITE = "hospital-01";
   private static final String STANDBY_SITE = "hospital-02";
+  private static final String SAME_DAY_SITE = "hospital-03";
   private static final String HEADER =
       "record_id,diagnoses,procedures,medications,read_codes,lab_codes,start_date,end_date\n";
 
   private static CheckedCluster checked;
   private static long epoch;
+  private static List<Long> sameDayEpochs;
 
   @BeforeAll
   static void loadCluster() throws Exception {
@@ -52,11 +56,16 @@ class RecordSemanticsTest {
         new CheckedCluster(
             "record-semantics",
             TestCluster.createOptions()
-                .setSites(List.of(LIVE_SITE, STANDBY_SITE))
+                .setSites(List.of(LIVE_SITE, STANDBY_SITE, SAME_DAY_SITE))
                 .setNodeCount(Role.CONTROL, 3)
                 .setNodeCount(Role.GATEWAY, 1)
                 .setDictionary(new DataDictionary(columns))
                 .enableStandbyShares(STANDBY_SITE));
+    sameDayEpochs =
+        List.of(
+            checked.ingestFile(SAME_DAY_SITE, writeSameDayRecords(100, "I50", "J18")),
+            checked.ingestFile(SAME_DAY_SITE, writeSameDayRecords(120, "I50")),
+            checked.ingestFile(SAME_DAY_SITE, writeSameDayRecords(130, "J18")));
     checked.ingestFile(LIVE_SITE, writeRecords());
     epoch = checked.ingestFile(STANDBY_SITE, writeRecords());
     checked.oracle.addEpoch(checked.links.readLinks(epoch));
@@ -156,6 +165,37 @@ class RecordSemanticsTest {
         """
             .formatted(cohort, EXACT_EPSILON),
         expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"first", "last"})
+  void correctionDoesNotChangeWhichRecordOfADayIsTheIndex(String selection) throws Exception {
+    String query =
+        """
+        sites: [%s]
+        index: {select: %s}
+        variables: {heart_failure: {aggregate: index, value: "has_code(diagnoses, 'I50')"}}
+        cohort: heart_failure
+        measure: {type: count}
+        epsilon: %s
+        """
+            .formatted(SAME_DAY_SITE, selection, EXACT_EPSILON);
+    Set<Long> counts = new TreeSet<>();
+    for (long sameDayEpoch : sameDayEpochs) {
+      counts.add(checked.checkQuery(query, sameDayEpoch).at("/cells/0/count").asLong());
+    }
+    assertThat(counts).singleElement().satisfies(count -> assertThat(count).isBetween(50L, 150L));
+  }
+
+  /** Gives each of 200 patients one record of the same day for each of {@code diagnoses}. */
+  private static Path writeSameDayRecords(int cost, String... diagnoses) throws IOException {
+    var text = new StringBuilder("record_id,patient_id,start_date,diagnoses,cost\n");
+    for (int patient = 0; patient < 200; patient++) {
+      for (String diagnosis : diagnoses) {
+        text.append("%2$s-%1$d,p%1$d,2025-03-01,%2$s,%3$d\n".formatted(patient, diagnosis, cost));
+      }
+    }
+    return Files.writeString(Files.createTempFile(checked.cluster.directory, "day", ".csv"), text);
   }
 
   private static void assertCounts(String query, long expectedCount) throws Exception {

@@ -4,8 +4,8 @@ import java.util.Arrays;
 
 /**
  * The persons of a segment who have the same slot count, ordered by their first row. A person's
- * slots hold its rows in (site, row) order, and then padding. The arrays are slot-major (element
- * {@code slot * personCount + person}) and must not be modified.
+ * slots hold its rows in the {@linkplain KeyedRowIds order of sites and keys}, and then padding.
+ * The arrays are slot-major (element {@code slot * personCount + person}) and must not be modified.
  *
  * @param firstPersonIndex the index in the segment of the bucket's first person
  * @param personIds the stable id of each person
@@ -45,7 +45,7 @@ public record Bucket(
     return RowIds.packRowId(siteIndexes[element], rowIndexes[element]);
   }
 
-  /** Returns a person's ascending row ids, without padding. */
+  /** Returns a person's row ids by slot, without padding. */
   public long[] getRowIds(int person) {
     long[] rowIds = new long[slotCount];
     for (int slot = 0; slot < slotCount; slot++) {

@@ -10,7 +10,7 @@ public final class SegmentBuilder {
   private final Map<Integer, BucketBuilder> bucketBuilders = new TreeMap<>();
   private long totalSlotCount;
 
-  /** Adds a person with at least one row; {@code rowIds} must be ascending. */
+  /** Adds a person with at least one row; {@code rowIds} are in the order of its slots. */
   public void addPerson(long personId, long[] rowIds) {
     int slotCount = Bucket.computeSlotCount(rowIds.length);
     bucketBuilders.computeIfAbsent(slotCount, BucketBuilder::new).addPerson(personId, rowIds);

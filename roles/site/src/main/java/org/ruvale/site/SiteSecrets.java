@@ -28,6 +28,8 @@ public record SiteSecrets(
     HashFunction batchIds,
     HashFunction columnMasks,
     HashFunction standbyMasks) {
+  /** The bits that a row id leaves unused in a shuffler's ledger. */
+  private static final int ORDER_KEY_BITS = 21;
 
   /**
    * Derives the functions.
@@ -61,6 +63,15 @@ public record SiteSecrets(
         NumericText.normalizeHexadecimalId(unpaddedId)
             .orElseGet(() -> NumericText.normalizeInteger(unpaddedId));
     return recordKeys.hashBytes(normalizedId.getBytes(UTF_8)).asLong();
+  }
+
+  /**
+   * Returns the high bits of the record's key, as a number from 0. It orders a person's records of
+   * one day, whatever their batches.
+   */
+  public int computeOrderKey(String recordId) {
+    return (int) (computeRecordKey(recordId) >> (Long.SIZE - ORDER_KEY_BITS))
+        + (1 << (ORDER_KEY_BITS - 1));
   }
 
   /** Returns the batch digest that control stores for a segment file. */

@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.ruvale.controlclient.LiveRowDigest;
 import org.ruvale.layout.Bucket;
+import org.ruvale.layout.KeyedRowIds;
 import org.ruvale.layout.MaskedSegment;
 import org.ruvale.layout.RowIds;
 import org.ruvale.layout.Segment;
@@ -39,12 +40,13 @@ public final class SegmentTasks {
   private final ShufflerFiles files;
   private final FileCache<Segment> cache;
 
-  /** Clusters with the row id of each of their serials. */
+  /** Clusters with the keyed row id of each of their serials. */
   private record ResolvedClusters(ShufflerClusters clusters, long[] rowIds) {
     void addTo(SegmentBuilder builder) {
       for (int index = 0, offset = 0; index < clusters.getSizesCount(); index++) {
-        long[] personRows = Arrays.copyOfRange(rowIds, offset, offset + clusters.getSizes(index));
-        Arrays.sort(personRows);
+        long[] personRows =
+            KeyedRowIds.sortSlots(
+                Arrays.copyOfRange(rowIds, offset, offset + clusters.getSizes(index)));
         builder.addPerson(clusters.getPersonIds(index), personRows);
         offset += personRows.length;
       }
@@ -110,7 +112,7 @@ public final class SegmentTasks {
 
   private static ResolvedClusters resolveRows(ShufflerClusters clusters, LedgerFiles ledger)
       throws IOException, InterruptedException {
-    long[] rowIds = ledger.readRowIds(clusters.getSerialsCount(), clusters::getSerials);
+    long[] rowIds = ledger.readKeyedRowIds(clusters.getSerialsCount(), clusters::getSerials);
     Failpoints.corruptBit("shuffler.row-id", rowIds);
     return new ResolvedClusters(clusters, rowIds);
   }

@@ -5,13 +5,14 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.ruvale.layout.KeyedRowIds;
 
 /**
- * The content of a ledger file: a format version, the record token and row id of consecutive
+ * The content of a ledger file: a format version, the record token and keyed row id of consecutive
  * serials, and removals.
  */
 public final class LedgerFile {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int SERIAL_BYTES = 3 * Long.BYTES;
 
   private final ByteBuffer content;
@@ -19,7 +20,7 @@ public final class LedgerFile {
   public LedgerFile(byte[] bytes) {
     content = ByteBuffer.wrap(bytes);
     checkState(
-        content.getInt(0) == FORMAT_VERSION,
+        content.getInt(0) >= 1 && content.getInt(0) <= FORMAT_VERSION,
         "Unsupported ledger format version %s",
         content.getInt(0));
   }
@@ -56,6 +57,10 @@ public final class LedgerFile {
   }
 
   public long getRowId(int index) {
+    return KeyedRowIds.removeOrderKey(getKeyedRowId(index));
+  }
+
+  long getKeyedRowId(int index) {
     return content.getLong(getOffset(index) + 2 * Long.BYTES);
   }
 

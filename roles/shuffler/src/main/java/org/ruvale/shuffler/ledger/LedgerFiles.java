@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
+import org.ruvale.layout.KeyedRowIds;
 import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.shuffler.runtime.OrderedTasks;
 import org.ruvale.shuffler.runtime.ShufflerPool;
@@ -59,6 +60,14 @@ public record LedgerFiles(ShufflerPool pool, List<ShufflerLedgerFile> files) {
 
   /** Returns the row id of the serial that {@code getSerial} returns for each index. */
   public long[] readRowIds(int serialCount, IntUnaryOperator getSerial)
+      throws IOException, InterruptedException {
+    return Arrays.stream(readKeyedRowIds(serialCount, getSerial))
+        .map(KeyedRowIds::removeOrderKey)
+        .toArray();
+  }
+
+  /** As {@link #readRowIds}, with the order keys. */
+  public long[] readKeyedRowIds(int serialCount, IntUnaryOperator getSerial)
       throws IOException, InterruptedException {
     int[] endSerials =
         files.stream()

@@ -75,7 +75,7 @@ public final class LedgerTasks {
     LedgerFile file = cache.getContent(part.getDigest());
     ShufflerRowIds.Builder rowIds = ShufflerRowIds.newBuilder();
     for (int index = 0; index < part.getSelectedSerialsCount(); index++) {
-      rowIds.addRowIds(file.getRowId(part.getSelectedSerials(index) - part.getFirstSerial()));
+      rowIds.addRowIds(file.getKeyedRowId(part.getSelectedSerials(index) - part.getFirstSerial()));
     }
     return rowIds.build();
   }

@@ -227,6 +227,9 @@ public final class CiphertextTasks {
         .setFirstRow(run.getFirstRow() + start)
         .setRowCount(end - start)
         .setCiphertextSize(size)
+        .clearOrderKeys()
+        .addAllOrderKeys(
+            run.getOrderKeysCount() == 0 ? List.of() : run.getOrderKeysList().subList(start, end))
         .setRecordTokens(run.getRecordTokens().substring(start * tokenBytes, end * tokenBytes))
         .setCiphertexts(run.getCiphertexts().substring(start * size, end * size))
         .setWithdrawals(ByteString.copyFrom(withdrawals.get(start, end).toByteArray()))

@@ -25,7 +25,7 @@ import org.ruvale.wire.ShufflerTokens;
  * The last row of each record among some rows of several sites, shuffled.
  *
  * @param digest a keyed digest of the mix's rows
- * @param rowIds the row of each element of {@code recordTokens} and {@code ciphertexts}
+ * @param rowIds the keyed row id of each element of {@code recordTokens} and {@code ciphertexts}
  * @param replacements see {@link ShufflerPreparedMix#getReplacements}
  */
 record Mix(
@@ -86,7 +86,7 @@ record Mix(
     }
     return new Mix(
         ByteString.copyFrom(digest.asBytes()),
-        rows.stream().mapToLong(MixRow::rowId).toArray(),
+        rows.stream().mapToLong(MixRow::keyedRowId).toArray(),
         UnsafeByteOperations.unsafeWrap(tokens.array()),
         UnsafeByteOperations.unsafeWrap(ciphertexts.array()),
         replacements);

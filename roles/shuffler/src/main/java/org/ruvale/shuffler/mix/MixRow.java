@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.List;
+import org.ruvale.layout.KeyedRowIds;
 import org.ruvale.layout.RowIds;
 import org.ruvale.shuffler.ledger.RecordToken;
 import org.ruvale.wire.SiteCiphertextRun;
@@ -14,7 +15,7 @@ import org.ruvale.wire.SiteCiphertextRun;
  * @param ciphertext empty for a withdrawal
  * @param isAddition whether the record is known to have no earlier serial
  */
-record MixRow(long rowId, RecordToken token, ByteString ciphertext, boolean isAddition) {
+record MixRow(long keyedRowId, RecordToken token, ByteString ciphertext, boolean isAddition) {
   /** Appends the rows of a site's {@code runs}. */
   static void unpackRuns(int siteIndex, List<SiteCiphertextRun> runs, List<MixRow> rows) {
     for (SiteCiphertextRun run : runs) {
@@ -26,7 +27,8 @@ record MixRow(long rowId, RecordToken token, ByteString ciphertext, boolean isAd
         RecordToken token = RecordToken.readToken(tokens);
         rows.add(
             new MixRow(
-                rowId,
+                KeyedRowIds.addOrderKey(
+                    rowId, run.getOrderKeysCount() == 0 ? 0 : run.getOrderKeys(index)),
                 token,
                 withdrawals.get(index)
                     ? ByteString.EMPTY
@@ -34,6 +36,10 @@ record MixRow(long rowId, RecordToken token, ByteString ciphertext, boolean isAd
                 run.getAdditionsOnly()));
       }
     }
+  }
+
+  long rowId() {
+    return KeyedRowIds.removeOrderKey(keyedRowId);
   }
 
   boolean isWithdrawal() {

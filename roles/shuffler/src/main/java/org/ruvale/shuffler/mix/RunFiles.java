@@ -71,7 +71,7 @@ final class RunFiles {
     int[] starts = offsets.clone();
     for (MixRow row : rows) {
       int bucket = getBucket(row, bucketCount);
-      row.token().writeTo(content.position(offsets[bucket]).putLong(row.rowId()));
+      row.token().writeTo(content.position(offsets[bucket]).putLong(row.keyedRowId()));
       row.ciphertext().copyTo(content.putInt(row.ciphertext().size()));
       offsets[bucket] = content.position();
     }

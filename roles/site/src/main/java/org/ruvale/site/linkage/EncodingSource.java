@@ -258,6 +258,12 @@ public final class EncodingSource {
                 additionsOnlyBySequence,
                 rowGroup.batch().entry().getSequence(),
                 () -> hasOnlyAdditions(rowGroup.batch())))
+        .addAllOrderKeys(
+            IntStream.range(0, rowCount)
+                .mapToObj(index ->
+                    identities.getRecordId((int) (firstRow - rowGroup.getFirstRow()) + index))
+                .map(parameters.secrets()::computeOrderKey)
+                .toList())
         .setRecordTokens(UnsafeByteOperations.unsafeWrap(tokens))
         .setWithdrawals(ByteString.copyFrom(withdrawals.toByteArray()));
   }

@@ -24,9 +24,12 @@ import org.ruvale.layout.Bucket;
 import org.ruvale.layout.Layout;
 import org.ruvale.layout.LayoutReader;
 import org.ruvale.layout.MaskedSegment;
+import org.ruvale.layout.RowIds;
 import org.ruvale.layout.ShufflerFileClient;
+import org.ruvale.security.OrganizationKeys;
 import org.ruvale.site.SiteDirectory;
 import org.ruvale.site.SiteDirectory.StoredRow;
+import org.ruvale.site.SiteSecrets;
 import org.ruvale.verification.NodeConnection;
 import org.ruvale.verification.oracle.EpochLinks;
 import org.ruvale.wire.ControlDeferredRows;
@@ -131,20 +134,22 @@ public final class LinkReader implements AutoCloseable {
     return readSnapshot(epochNumber).expandLinks();
   }
 
-  /** Passes every live record of an epoch, by site and row index. */
+  /** Passes every live record of an epoch, by site. Each person's are in the order of its slots. */
   public void exportLinks(long epochNumber, LinkConsumer consumer) throws IOException {
-    long[][] personIds = readLinks(epochNumber).personIds();
+    Snapshot snapshot = readSnapshot(epochNumber);
+    long[][] personIds = snapshot.expandLinks().personIds();
     for (int site = 0; site < personIds.length; site++) {
       String name = cluster.getNetwork().sites().get(site);
-      long[] sitePersons = personIds[site];
-      readRows(
-          name,
-          sitePersons.length,
-          (stored, row) -> {
-            if (sitePersons[row] != EpochLinks.NO_PERSON) {
-              consumer.acceptLink(name, stored.recordId(), sitePersons[row]);
-            }
-          });
+      String[] recordIds = new String[personIds[site].length];
+      readRows(name, recordIds.length, (stored, row) -> recordIds[row] = stored.recordId());
+      int siteIndex = site;
+      for (MaskedSegment segment : snapshot.layout().segments()) {
+        segment.forEachPerson((personId, rowIds) ->
+            Arrays.stream(rowIds)
+                .filter(rowId -> RowIds.getSiteIndex(rowId) == siteIndex)
+                .forEach(rowId ->
+                    consumer.acceptLink(name, recordIds[RowIds.getRowIndex(rowId)], personId)));
+      }
     }
   }
 
@@ -154,15 +159,18 @@ public final class LinkReader implements AutoCloseable {
   }
 
   /**
-   * Writes the {@code record_id} and {@code has_age} of each published row of a site, which an
-   * oracle needs. A correction of an age also has the first row of its batch.
+   * Writes the {@code record_id}, {@code has_age} and {@code order_key} of each published row of a
+   * site, which an oracle needs. A correction of an age also has the first row of its batch.
    */
   public Path writeRowOrder(Path directory, String site) throws IOException {
     Path file = getRowOrderFile(directory, site);
     Files.createDirectories(file.getParent());
     long rowCount = readRowCount(site);
+    SiteSecrets secrets =
+        SiteSecrets.derive(
+            OrganizationKeys.read(cluster.getOrganizationKeyFile(site))::deriveKey, List.of());
     try (CsvWriter output = CsvWriter.builder().build(file)) {
-      output.writeRecord("record_id", "has_age", "correcting_batch_row");
+      output.writeRecord("record_id", "has_age", "correcting_batch_row", "order_key");
       readRows(
           site,
           rowCount,
@@ -170,7 +178,8 @@ public final class LinkReader implements AutoCloseable {
               output.writeRecord(
                   stored.recordId(),
                   stored.hasAge() ? "1" : "0",
-                  stored.isAgeCorrection() ? Long.toString(stored.batchFirstRow()) : ""));
+                  stored.isAgeCorrection() ? Long.toString(stored.batchFirstRow()) : "",
+                  Integer.toString(secrets.computeOrderKey(stored.recordId()))));
     }
     return file;
   }

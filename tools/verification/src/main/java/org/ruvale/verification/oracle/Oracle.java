@@ -219,8 +219,11 @@ public final class Oracle implements AutoCloseable {
     database.executeSql(
         """
         CREATE OR REPLACE TABLE records AS
-        SELECT * EXCLUDE (record_id, deleted, content_hash, birth_date, file_age)
-        FROM ingested JOIN (%s) USING (row_key) ORDER BY person;
+        SELECT * EXCLUDE (record_id, deleted, content_hash, birth_date, file_age, site_key),
+               (row_key >> 32 << 32) + row_number() OVER (PARTITION BY row_key >> 32 ORDER BY site_key, row_key) AS tie_key
+        FROM ingested JOIN (%s) USING (row_key)
+          LEFT JOIN (SELECT row_key, order_key AS site_key FROM row_order) USING (row_key)
+        ORDER BY person;
         CREATE OR REPLACE TABLE site_versions AS
         SELECT c_site, min(first_version) AS first_version FROM records GROUP BY c_site;
         CHECKPOINT

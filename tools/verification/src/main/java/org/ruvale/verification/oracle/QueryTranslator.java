@@ -15,8 +15,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Translates a query document to one SQL statement whose rows are {@link Stratum}s. */
 final class QueryTranslator {
-  /** Record order: start date, site position, row index. The row key is below 2^44. */
-  private static final String ORDER_KEY = "(c_start_date * 17592186044416 + row_key)";
+  /** Record order: start date, site position, order key, row index. The tie key is below 2^44. */
+  private static final String ORDER_KEY = "(c_start_date * 17592186044416 + tie_key)";
 
   private final JsonNode query;
   private final ExpressionTranslator expressions;
@@ -158,11 +158,11 @@ final class QueryTranslator {
     return """
     WITH members AS NOT MATERIALIZED (FROM r WHERE c_start_date IS NOT NULL AND %s),
     events AS (
-      SELECT person, row_key, c_start_date AS event_day, 1 AS change FROM members
-      UNION ALL SELECT person, row_key, c_end_date + %d, -1 FROM members),
+      SELECT person, row_key, tie_key, c_start_date AS event_day, 1 AS change FROM members
+      UNION ALL SELECT person, row_key, tie_key, c_end_date + %d, -1 FROM members),
     boundaries AS (
       FROM events QUALIFY greatest(change, 0) =
-        sum(change) OVER (PARTITION BY person ORDER BY event_day, change DESC, row_key)),
+        sum(change) OVER (PARTITION BY person ORDER BY event_day, change DESC, tie_key)),
     runs AS (
       SELECT row_key, lead(event_day) OVER (PARTITION BY person ORDER BY event_day, change DESC)
                         - %2$d AS last_day

@@ -20,7 +20,7 @@ final class StoredRows {
   StoredRows(Database database) {
     this.database = database;
     database.executeSql(
-        "CREATE TABLE row_order (row_key BIGINT, record_id VARCHAR, has_age BOOLEAN, correcting_batch_row BIGINT)");
+        "CREATE TABLE row_order (row_key BIGINT, record_id VARCHAR, has_age BOOLEAN, correcting_batch_row BIGINT, order_key INTEGER)");
   }
 
   /** Loads a CSV file with the {@code record_id} of each of a site's rows, in their order. */
@@ -28,7 +28,7 @@ final class StoredRows {
     database.executeSql(
         """
         DELETE FROM row_order WHERE row_key >> 32 = %d;
-        INSERT INTO row_order SELECT %d::BIGINT + row_number() OVER () - 1, record_id, %s, %s FROM %s
+        INSERT INTO row_order SELECT %d::BIGINT + row_number() OVER () - 1, record_id, %s, %s, %s FROM %s
         """
             .formatted(
                 siteIndex,
@@ -37,6 +37,7 @@ final class StoredRows {
                 database.listCsvColumns(file).contains("correcting_batch_row")
                     ? "nullif(correcting_batch_row, '')::BIGINT"
                     : "NULL",
+                database.listCsvColumns(file).contains("order_key") ? "order_key::INTEGER" : "0",
                 Database.formatCsvSource(file)));
   }
 
