@@ -44,7 +44,7 @@ public final class PlaintextTally {
     return totals;
   }
 
-  /** Each record has the values of the plan's columns; they are in (site, row) order. */
+  /** Each record has the values of the plan's columns; they are in slot order. */
   public void addPerson(List<long[]> columnValues, Sink sink) {
     List<long[]> records = episodes.appendInputs(columnValues);
     Plan.Index index = plan.index();
