@@ -22,8 +22,7 @@ import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.mpc.party.Syndrome;
 
 /**
- * Compacts a sparse table in rounds. Each round splits the lanes into groups and selects one
- * remaining member of each, for two bits a lane. A field of the selected lane is then an XOR of
+ * Compacts a sparse table in rounds. Each round splits the lanes into groups and selects at most one remaining member of each, for about 1.4 bits a lane. A field of the selected lane is then an XOR of
  * ANDs, whose additive shares need no communication.
  *
  * <p>A very sparse table is first cut into equal parts. The lanes at one position of all parts form
@@ -61,7 +60,12 @@ public final class FirstMemberCompaction {
   /** Returns about how many bits a party sends. */
   public static long estimateSentBits(long laneCount, GroupSchedule schedule) {
     long bundleCount = laneCount / schedule.bundleSize();
-    return laneCount - bundleCount + 2 * bundleCount * schedule.wordCounts().size();
+    long sentBits = laneCount - bundleCount;
+    for (int groupWordCount : schedule.wordCounts()) {
+      long groupCount = (long) Long.SIZE * groupWordCount;
+      sentBits += groupCount * MemberSelection.countSentRows(Math.clamp(Math.ceilDiv(bundleCount, groupCount), 1, Integer.MAX_VALUE));
+    }
+    return sentBits;
   }
 
   /**
@@ -138,9 +142,9 @@ public final class FirstMemberCompaction {
     Grouping grouping = groupings.get(selectors.size());
     int length = grouping.rowCount * grouping.groupWordCount;
     SharedPlane grouped = pool.allocatePlane(length);
-    grouped.clear(partWordCount, length);
-    grouping.rotateRows(remaining.own(), grouped.own(), 1);
-    grouping.rotateRows(remaining.previous(), grouped.previous(), 1);
+    
+    grouping.groupLanes(remaining.own(), grouped.own());
+    grouping.groupLanes(remaining.previous(), grouped.previous());
     return grouped;
   }
 
@@ -148,8 +152,8 @@ public final class FirstMemberCompaction {
     Grouping grouping = groupings.get(selectors.size());
     long[] own = pool.allocate(partWordCount);
     long[] sum = pool.allocate(partWordCount);
-    grouping.rotateRows(selection.own(), own, -1);
-    grouping.rotateRows(selection.previous(), sum, -1);
+    grouping.ungroupLanes(selection.own(), own);
+    grouping.ungroupLanes(selection.previous(), sum);
     long[] remainingOwn = remaining.own();
     long[] remainingPrevious = remaining.previous();
     for (int word = 0; word < partWordCount; word++) {

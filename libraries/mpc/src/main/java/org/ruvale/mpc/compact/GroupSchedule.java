@@ -19,27 +19,27 @@ import java.util.List;
  */
 public record GroupSchedule(int bundleSize, List<Integer> wordCounts) {
   /**
-   * By least capacity, the groups for each unit of capacity in five, six and seven rounds. Fewer
+   * By least capacity, the groups for each unit of capacity in six, seven and eight rounds. Fewer
    * rounds read the table less often. {@code GroupScheduleTest} bounds the overflow probability.
    */
   private static final ImmutableSortedMap<Integer, double[][]> GROUP_RATIOS =
       ImmutableSortedMap.of(
           500,
           new double[][] {
-            {3.15, 1.89, 1.14, 1.12, 0.56},
-            {1.72, 1.04, 0.68, 0.37, 0.37, 0.20},
-            {1.11, 0.73, 0.44, 0.31, 0.21, 0.19, 0.10}
+            {2.69, 1.67, 1.04, 0.81, 0.81, 0.81},
+            {1.67, 1.04, 0.65, 0.40, 0.34, 0.34, 0.21},
+            {1.29, 0.71, 0.39, 0.22, 0.13, 0.13, 0.13, 0.08}
           },
           2_000,
           new double[][] {
-            {2.90, 1.59, 0.95, 0.79, 0.41},
-            {1.49, 0.89, 0.54, 0.32, 0.32, 0.17},
-            {0.99, 0.66, 0.39, 0.24, 0.14, 0.13, 0.08}
+            {2.44, 1.51, 0.94, 0.58, 0.49, 0.49},
+            {1.70, 0.94, 0.52, 0.29, 0.17, 0.17, 0.11},
+            {1.09, 0.68, 0.42, 0.26, 0.17, 0.10, 0.07, 0.04}
           },
           32_000,
           new double[][] {
-            {1.37, 0.82, 0.49, 0.25, 0.18, 0.09},
-            {0.86, 0.57, 0.34, 0.21, 0.13, 0.08, 0.05}
+            {1.35, 0.75, 0.41, 0.23, 0.14, 0.14, 0.14},
+            {0.89, 0.56, 0.35, 0.22, 0.14, 0.09, 0.06, 0.04}
           });
 
   private static final List<Integer> BUNDLE_SIZES = List.of(4, 2, 1);

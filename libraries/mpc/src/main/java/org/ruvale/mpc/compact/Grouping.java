@@ -1,5 +1,9 @@
 package org.ruvale.mpc.compact;
 
+import com.google.common.primitives.Ints;
+import java.util.stream.IntStream;
+import java.util.Collections;
+import java.util.Arrays;
 import static jdk.incubator.vector.VectorOperators.ROL;
 import static jdk.incubator.vector.VectorOperators.XOR;
 
@@ -10,7 +14,7 @@ import jdk.incubator.vector.VectorSpecies;
 /**
  * One round's partition of a table's lanes into groups. The lanes are cut into rows of {@code
  * groupWordCount} words, each row's words are rotated by a random distance, and a group is one bit
- * position of all rows.
+ * position of all rows. The rows are also permuted, so that two lanes' classes in one round's {@link MemberSelection} say nothing about another round.
  *
  * <p>Short rows would leave the vector unit idle. So eight of them form a stripe, stripes are added
  * up first, and a row's distance is the sum of one for its stripe and one for its index in it.
@@ -26,6 +30,7 @@ final class Grouping {
   private final int wordCount;
   private final int[] stripeDistances;
   private final int[] rowDistances;
+ private final int[] groupedRows;
 
   Grouping(int wordCount, int groupWordCount, RandomGenerator random) {
     int rowsPerStripe = groupWordCount < MIN_STRIPE_WORDS ? SHORT_ROWS_PER_STRIPE : 1;
@@ -35,19 +40,40 @@ final class Grouping {
     stripeWordCount = rowsPerStripe * groupWordCount;
     stripeDistances = random.ints(Math.ceilDiv(wordCount, stripeWordCount), 0, Long.SIZE).toArray();
     rowDistances = random.ints(rowsPerStripe, 0, Long.SIZE).toArray();
+    groupedRows = IntStream.range(0, rowCount).toArray();
+    Collections.shuffle(Ints.asList(groupedRows), random);
   }
 
-  /** Rotates each row: into its groups if {@code direction} is 1, and back if it is -1. */
-  void rotateRows(long[] source, long[] target, int direction) {
+  /** Writes the {@code rowCount} rows of the groups, with zeros past the last lane. */
+  void groupLanes(long[] lanes, long[] groups) {
     for (int row = 0; row < rowCount; row++) {
-      int distance =
-          direction
-              * (stripeDistances[row / rowDistances.length]
-                  + rowDistances[row % rowDistances.length]);
-      int end = Math.min(wordCount, (row + 1) * groupWordCount);
-      for (int word = row * groupWordCount; word < end; word++) {
-        target[word] = Long.rotateLeft(source[word], distance);
-      }
+      int to = groupedRows[row] * groupWordCount;
+      int length = Math.min(groupWordCount, wordCount - row * groupWordCount);
+      rotateWords(lanes, row * groupWordCount, groups, to, length, getDistance(row));
+      Arrays.fill(groups, to + length, to + groupWordCount, 0);
+    }
+  }
+
+  /** Inverts {@link #groupLanes}. */
+  void ungroupLanes(long[] groups, long[] lanes) {
+    for (int row = 0; row < rowCount; row++) {
+      int to = row * groupWordCount;
+      int length = Math.min(groupWordCount, wordCount - to);
+      rotateWords(groups, groupedRows[row] * groupWordCount, lanes, to, length, -getDistance(row));
+    }
+  }
+
+  private int getDistance(int row) {
+    return stripeDistances[row / rowDistances.length] + rowDistances[row % rowDistances.length];
+  }
+
+  private static void rotateWords(long[] source, int from, long[] target, int to, int length, int distance) {
+    int word = 0;
+    for (int bound = SPECIES.loopBound(length); word < bound; word += SPECIES.length()) {
+      LongVector.fromArray(SPECIES, source, from + word).lanewise(ROL, distance).intoArray(target, to + word);
+    }
+    for (; word < length; word++) {
+      target[to + word] = Long.rotateLeft(source[from + word], distance);
     }
   }
 

@@ -1,5 +1,8 @@
 package org.ruvale.mpc.compact;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import java.math.RoundingMode;
+import com.google.common.math.IntMath;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -10,13 +13,24 @@ import org.ruvale.mpc.circuit.Rows;
 import org.ruvale.mpc.circuit.SharedCircuit;
 
 /**
- * The circuit that keeps one of the set rows of its input.
+ * The circuit that keeps at most one of the set rows of its input, by parity descent.
  *
- * <p>Halving the rows takes the fewest gates, but two rounds. So only the levels with most of the
- * rows halve them, and the rest is a parallel prefix (Sklansky's) with one round for each level.
+ * <p>It takes the first of {@link #CLASS_COUNT} residue classes of rows that has odd parity, and then
+ * at each level the one half of that class that has odd parity. It keeps no row if all classes are
+ * even. The parities are linear, so the selection is a product of independent factors, one for each
+ * level. Level l has the residue classes modulo 2^l.
  */
 final class MemberSelection {
-  private static final int HALVING_LEVEL_COUNT = 3;
+  private static final int CLASS_LEVEL = 3;
+  static final int CLASS_COUNT = 1 << CLASS_LEVEL;
+
+  /** Enough for 2^27 rows; a chunk has at most 2^14 words. */
+  private static final int ROUND_COUNT = 5;
+
+  private static final long INFEASIBLE = Integer.MAX_VALUE;
+
+  /** A product tree that sends {@code sentRowCount} rows, and whose root splits at {@code level}. */
+  private record Split(long sentRowCount, int level) {}
 
   private record Key(int partyIndex, int rowCount) {}
 
@@ -26,39 +40,91 @@ final class MemberSelection {
           .softValues()
           .build(CacheLoader.from(MemberSelection::compileCircuit));
 
+  private static final LoadingCache<Integer, Long> SENT_ROW_COUNTS = CacheBuilder.newBuilder().build(CacheLoader.from(MemberSelection::computeSentRows));
+
   private MemberSelection() {}
 
   static SharedCircuit getCircuit(int partyIndex, int rowCount) {
     return CIRCUITS.getUnchecked(new Key(partyIndex, rowCount));
   }
 
-  private static SharedCircuit compileCircuit(Key key) {
-    Bit candidates = Bit.input(key.rowCount());
-    return new SharedCircuit(
-        key.partyIndex(),
-        List.of(candidates),
-        List.of(selectByHalving(candidates, HALVING_LEVEL_COUNT)));
+  /** Returns about how many bits a party sends for a group, without compiling its circuit. */
+  static long countSentRows(int rowCount) {
+    return SENT_ROW_COUNTS.getUnchecked(rowCount);
   }
 
-  private static Bit selectByHalving(Bit candidates, int levelCount) {
-    int rowCount = candidates.getRowCount();
-    if (levelCount == 0 || rowCount <= 8) {
-      return selectByPrefix(candidates);
-    }
-    int half = (rowCount + 1) / 2;
-    Bit lower = candidates.sliceRows(0, half);
-    Bit pairs =
-        selectByHalving(
-            lower.or(Rows.sliceWithZeros(candidates, half, rowCount - half, half)), levelCount - 1);
-    Bit selectsLower = pairs.and(lower);
-    RowTerms toUpperRows =
-        new RowTerms.Builder(rowCount).addRun(half, 0, 0, rowCount - half).build();
-    return Rows.sliceWithZeros(selectsLower, 0, half, rowCount)
-        .xor(pairs.xor(selectsLower).sumRows(toUpperRows));
+  private static long computeSentRows(int rowCount) {
+    int lastLevel = IntMath.log2(rowCount, RoundingMode.CEILING);
+    return lastLevel <= CLASS_LEVEL ? (long) lastLevel * rowCount / 2 : findSplit(rowCount, 0, lastLevel, ROUND_COUNT).sentRowCount();
+  }
+
+  private static SharedCircuit compileCircuit(Key key) {
+    Bit candidates = Bit.input(key.rowCount());
+    int lastLevel = IntMath.log2(key.rowCount(), RoundingMode.CEILING);
+    Bit selected =
+        lastLevel <= CLASS_LEVEL
+            ? selectByPrefix(candidates)
+            : multiplyLevels(candidates, 0, lastLevel, ROUND_COUNT);
+    return new SharedCircuit(key.partyIndex(), List.of(candidates), List.of(selected));
   }
 
   /**
-   * Before the step for a {@code stride}, at most one row is set in each residue class modulo twice
+   * Returns a row for each class of level {@code to}. In each odd class of level {@code from}, the
+   * descent's row is set, and no other. In an even class, the rows are arbitrary, except at level 0.
+   */
+  private static Bit multiplyLevels(Bit candidates, int from, int to, int roundCount) {
+    int rowCount = Math.min(candidates.getRowCount(), 1 << to);
+    if (to == CLASS_LEVEL) {
+      return selectByPrefix(sumClasses(candidates, rowCount));
+    }
+    if (to - from == 1) {
+      return sumClasses(candidates, rowCount);
+    }
+    int level = findSplit(candidates.getRowCount(), from, to, roundCount).level();
+    checkArgument(level > 0, "rowCount %s needs more than %s rounds", rowCount, ROUND_COUNT);
+    int classCount = 1 << level;
+    Bit classes = multiplyLevels(candidates, from, level, roundCount - 1);
+    RowTerms.Builder products = new RowTerms.Builder(rowCount - classCount);
+    for (int first = classCount; first < rowCount; first += classCount) {
+      products.addRun(first - classCount, 0, first, Math.min(classCount, rowCount - first));
+    }
+    Bit laterRows = classes.sumProducts(multiplyLevels(candidates, level, to, roundCount - 1), products.build());
+    // A selected class has exactly one selected row, so its first row needs no gate.
+    Bit firstRows = classes.xor(sumClasses(laterRows, classCount));
+    RowTerms shift = new RowTerms.Builder(rowCount).addRun(classCount, 0, 0, rowCount - classCount).build();
+    return Rows.sliceWithZeros(firstRows, 0, classCount, rowCount).xor(laterRows.sumRows(shift));
+  }
+
+  /** Returns the cheapest tree for {@link #multiplyLevels}; its level is 0 if there is none. */
+  private static Split findSplit(int rowCount, int from, int to, int roundCount) {
+    if (to == CLASS_LEVEL) {
+      return new Split(roundCount >= CLASS_LEVEL ? CLASS_LEVEL * CLASS_COUNT / 2 : INFEASIBLE, 0);
+    }
+    Split best = new Split(to - from == 1 ? 0 : INFEASIBLE, 0);
+    for (int level = Math.max(from + 1, CLASS_LEVEL); level < to && roundCount > 0; level++) {
+      long sentRowCount =
+          Math.min(rowCount, 1 << to)
+              - (1 << level)
+              + findSplit(rowCount, from, level, roundCount - 1).sentRowCount()
+              + findSplit(rowCount, level, to, roundCount - 1).sentRowCount();
+      best = sentRowCount < best.sentRowCount() ? new Split(sentRowCount, level) : best;
+    }
+    return best;
+  }
+
+  private static Bit sumClasses(Bit rows, int classCount) {
+    if (rows.getRowCount() == classCount) {
+      return rows;
+    }
+    RowTerms.Builder terms = new RowTerms.Builder(classCount);
+    for (int first = 0; first < rows.getRowCount(); first += classCount) {
+      terms.addRun(0, first, 0, Math.min(classCount, rows.getRowCount() - first));
+    }
+    return rows.sumRows(terms.build());
+  }
+
+  /**
+   * Keeps the first set row by a parallel prefix (Sklansky's). Before the step for a {@code stride}, at most one row is set in each residue class modulo twice
    * the stride, so a class's OR is its XOR. The step clears the upper class of each pair whose
    * lower class has a set row.
    */

@@ -1,8 +1,10 @@
 package org.ruvale.mpc.compact;
 
+import org.ruvale.mpc.party.InMemoryNetwork;
+import org.ruvale.mpc.Shares;
+import static org.ruvale.mpc.compact.OverflowBound.boundOverflowProbability;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -22,9 +24,8 @@ class GroupScheduleTest {
   void overflowIsRarerThanTheProbabilityAskedFor(double probability) {
     for (double capacity = 500; capacity < 2e6; capacity *= 1.3) {
       List<GroupSchedule> schedules = GroupSchedule.listSchedules((int) capacity, probability);
-      for (GroupSchedule schedule : schedules) {
-        assertThat(boundOverflowProbability((int) capacity, schedule.wordCounts()))
-            .as("%s for a capacity of %s", schedule, capacity)
+      for (List<Integer> wordCounts : schedules.stream().map(GroupSchedule::wordCounts).distinct().toList()) {
+        assertThat(boundOverflowProbability((int) capacity, wordCounts)) .as("%s for a capacity of %s", wordCounts, capacity)
             .isLessThan(probability / schedules.size());
       }
     }
@@ -34,6 +35,47 @@ class GroupScheduleTest {
   void theBoundIsTightForOneRound() {
     double exact = 1 - 63.0 / 64 * 62 / 64;
     assertThat(boundOverflowProbability(3, List.of(1))).isBetween(exact, 1.02 * exact);
+  }
+
+  /** Two members survive a round if they share a class, and one of them if they share a group. */
+  @Test
+  void theBoundIsTightForTwoMembers() {
+    double exact = 1.0 / (64 * 8) / (128 * 8) / 192;
+    assertThat(boundOverflowProbability(2, List.of(1, 2, 3))).isBetween(exact, 1.1 * exact);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 7, 8, 9, 17, 100, 1_024, 3_001, 16_384})
+  void theCircuitSelectsOneMemberOfEachGroupWithAnOddClass(int rowCount) {
+    int wordCount = 3;
+    SplittableRandom random = new SplittableRandom(rowCount);
+    long[] candidates = new long[rowCount * wordCount];
+    for (int draw = 0; draw < 3 * Long.SIZE * wordCount; draw++) {
+      candidates[random.nextInt(candidates.length)] |= 1L << random.nextInt(Long.SIZE);
+    }
+    InMemoryNetwork network = new InMemoryNetwork();
+
+    long[] selected =
+        Shares.reconstructPlane(
+            network.runParties(party ->
+                MemberSelection.getCircuit(party.getIndex(), rowCount)
+                    .evaluate(party, Shares.sharePlanes(new long[][] {candidates}, party.getIndex(), 1), wordCount)),
+            0);
+
+    for (int word = 0; word < wordCount; word++) {
+      long[] parities = new long[MemberSelection.CLASS_COUNT];
+      long taken = 0;
+      for (int row = 0; row < rowCount; row++) {
+        int index = row * wordCount + word;
+        parities[row % parities.length] ^= candidates[index];
+        assertThat(selected[index] & (taken | ~candidates[index])).isZero();
+        taken |= selected[index];
+      }
+      assertThat(taken).isEqualTo(Arrays.stream(parities).reduce(0, (x, y) -> x | y));
+    }
+    assertThat(network.countRounds(0)).as("with the exchange of keys").isLessThanOrEqualTo(6);
+    assertThat(MemberSelection.getCircuit(0, rowCount).getSentBitsPerLane())
+        .isLessThanOrEqualTo(MemberSelection.countSentRows(rowCount));
   }
 
   /** Short schedules leave members often enough to count how often. */
@@ -56,7 +98,7 @@ class GroupScheduleTest {
           .distinct()
           .limit(memberCount)
           .forEach(lane -> members[lane / Long.SIZE] |= 1L << lane);
-      wordCounts.forEach(x -> removeFirstMembers(members, new Grouping(wordCount, x, random)));
+      wordCounts.forEach(x -> removeMembers(members, new Grouping(wordCount, x, random)));
       overflowCount += BitSet.valueOf(members).isEmpty() ? 0 : 1;
     }
     double expected = trialCount * boundOverflowProbability(memberCount, wordCounts);
@@ -64,51 +106,25 @@ class GroupScheduleTest {
     assertThat((double) overflowCount).isLessThan(expected + 3 * Math.sqrt(expected));
   }
 
-  private static void removeFirstMembers(long[] members, Grouping grouping) {
-    grouping.rotateRows(members, members, 1);
-    long[] taken = new long[grouping.groupWordCount];
-    for (int word = 0; word < members.length; word++) {
-      long first = members[word] & ~taken[word % taken.length];
-      taken[word % taken.length] |= first;
-      members[word] ^= first;
-    }
-    grouping.rotateRows(members, members, -1);
-  }
-
-  /**
-   * Follows an upper bound of the distribution of the remaining members, rounded up to a grid. The
-   * members that m members leave in g groups are a sum of independent bits, as the empty groups
-   * are. So at least s remain with a probability below both mean^s / s! and Chernoff's bound.
-   */
-  private static double boundOverflowProbability(int capacity, List<Integer> wordCounts) {
-    List<Integer> grid = new ArrayList<>(List.of(0));
-    while (grid.getLast() < capacity) {
-      grid.add(Math.clamp((long) (grid.getLast() * 1.02), grid.getLast() + 1, capacity));
-    }
-    double[] tails = new double[grid.size() + 1];
-    Arrays.fill(tails, 0, grid.size(), 1);
-    for (int wordCount : wordCounts) {
-      double groupCount = wordCount * 64.0;
-      double[] next = new double[tails.length];
-      next[0] = 1;
-      for (int from = 2; from < grid.size(); from++) {
-        double mass = tails[from] - tails[from + 1];
-        double count = grid.get(from);
-        double mean = count + groupCount * Math.expm1(count * Math.log1p(-1 / groupCount));
-        for (int to = 1; mass > 0 && grid.get(to - 1) + 1 < count; to++) {
-          next[to] = Math.min(1, next[to] + mass * boundTail(mean, grid.get(to - 1) + 1));
+  /** Removes one member of the first odd class of each group. */
+  private static void removeMembers(long[] members, Grouping grouping) {
+    int width = grouping.groupWordCount;
+    long[] groups = new long[grouping.rowCount * width];
+    grouping.groupLanes(members, groups);
+    for (int word = 0; word < width; word++) {
+      long taken = 0;
+      for (int firstRow = 0; firstRow < MemberSelection.CLASS_COUNT; firstRow++) {
+        long parity = 0;
+        for (int row = firstRow; row < grouping.rowCount; row += MemberSelection.CLASS_COUNT) {
+          parity ^= groups[row * width + word];
+        }
+        for (int row = firstRow; row < grouping.rowCount; row += MemberSelection.CLASS_COUNT) {
+          long first = groups[row * width + word] & parity & ~taken;
+          taken |= first;
+          groups[row * width + word] ^= first;
         }
       }
-      tails = next;
     }
-    return tails[1];
-  }
-
-  private static double boundTail(double mean, int count) {
-    double chernoff = count > mean ? count - mean + count * Math.log(mean / count) : 0;
-    // Stirling's formula is below the factorial.
-    double logFactorial =
-        count == 1 ? 0 : count * Math.log(count) - count + Math.log(2 * Math.PI * count) / 2;
-    return Math.exp(Math.min(chernoff, count * Math.log(mean) - logFactorial));
+    grouping.ungroupLanes(groups, members);
   }
 }
