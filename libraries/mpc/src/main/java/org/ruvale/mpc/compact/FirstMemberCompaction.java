@@ -1,10 +1,7 @@
 package org.ruvale.mpc.compact;
 
-import com.google.common.hash.Hashing;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import org.ruvale.mpc.party.ZeroTest;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -16,7 +13,6 @@ import org.ruvale.mpc.circuit.Rows;
 import org.ruvale.mpc.circuit.SharedCircuit;
 import org.ruvale.mpc.compact.Extraction.Selector;
 import org.ruvale.mpc.party.Party;
-import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.ShareChecksum;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.mpc.party.Syndrome;
@@ -90,9 +86,12 @@ public final class FirstMemberCompaction {
     List<AdditiveTable> tables =
         runs.stream().map(run -> run.extractTable(party.getSyndrome())).toList();
     party.verify();
-    runs.forEach(run -> run.sendRemainingDigest(party));
+    for (FirstMemberCompaction run : runs) {
+ ZeroTest.sendTags(party, run.remaining, run.partWordCount);
+ pool.release(run.remaining);
+ }
     party.flush();
-    long[] overflows = runs.stream().mapToLong(run -> run.detectOverflow(party) ? 1 : 0).toArray();
+    long[] overflows = runs.stream().mapToLong(_ -> ZeroTest.receiveResult(party) ? 0 : 1).toArray();
     ShareChecksum.verifyPublicWords(party, overflows);
     return IntStream.range(0, runs.size())
         .mapToObj(i -> Optional.of(tables.get(i)).filter(_ -> overflows[i] == 0))
@@ -164,33 +163,8 @@ public final class FirstMemberCompaction {
     selectors.add(new Selector(grouping, own, sum));
   }
 
-  /**
-   * Sends a digest of the XOR of both shares of the remaining members. If none remains, that XOR is
-   * the next party's own share, so the digest tells it nothing else.
-   */
-  private void sendRemainingDigest(Party party) {
-    long[] sum = remaining.previous();
-    for (int word = 0; word < partWordCount; word++) {
-      sum[word] ^= remaining.own()[word];
-    }
-    party.send(Peer.NEXT, MemorySegment.ofArray(digestWords(sum)));
-  }
-
   private AdditiveTable extractTable(Syndrome syndrome) {
     syndrome.addPlane(remaining, 0, partWordCount);
     return new Extraction(table, schedule, selectors, syndrome, pool).extractTable();
-  }
-
-  private boolean detectOverflow(Party party) {
-    byte[] expected = digestWords(remaining.own());
-    byte[] received = new byte[expected.length];
-    party.receive(Peer.PREVIOUS, MemorySegment.ofArray(received));
-    pool.release(remaining);
-    return !Arrays.equals(expected, received);
-  }
-
-  private byte[] digestWords(long[] words) {
-    MemorySegment bytes = MemorySegment.ofArray(words).asSlice(0, 8L * partWordCount);
-    return Hashing.sha256().hashBytes(bytes.toArray(ValueLayout.JAVA_BYTE)).asBytes();
   }
 }

@@ -1,6 +1,6 @@
 package org.ruvale.mpc.party;
 
-import com.google.common.hash.Hasher;
+import java.nio.ByteBuffer;
 import com.google.common.hash.Hashing;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
@@ -12,8 +12,10 @@ import java.util.Arrays;
  * party holds. These two send an HMAC of their side to the third party, under a fresh key that it
  * lacks, so it learns only whether the sides are equal. Each party has each of the three roles.
  */
-final class ZeroTest {
-  private ZeroTest() {}
+public final class ZeroTest {
+  private static final int TAG_BYTES = 32;
+
+ private ZeroTest() {}
 
   /** Returns whether the XOR of the three parties' {@code shares} is zero, in two rounds. */
   static boolean isXorZero(Party party, long[] shares) {
@@ -23,25 +25,35 @@ final class ZeroTest {
     party.flush();
     party.receiveRerandomized(plane.getCommonShare(target.getOpposite()), shares.length);
 
-    Hasher twoShares = createHasher(party, Peer.NEXT);
-    Hasher thirdShare = createHasher(party, Peer.PREVIOUS);
-    for (int word = 0; word < shares.length; word++) {
+    sendTags(party, plane, shares.length);
+    party.flush();
+    return receiveResult(party);
+  }
+
+  /** Starts the test of the first {@code length} words of a replicated {@code plane}. */
+  public static void sendTags(Party party, SharedPlane plane, int length) {
+    ByteBuffer twoShares = ByteBuffer.allocate(length * Long.BYTES);
+    ByteBuffer thirdShare = ByteBuffer.allocate(length * Long.BYTES);
+    for (int word = 0; word < length; word++) {
       twoShares.putLong(plane.own()[word] ^ plane.previous()[word]);
       thirdShare.putLong(plane.own()[word]);
     }
-    byte[] nextTag = twoShares.hash().asBytes();
-    byte[] previousTag = thirdShare.hash().asBytes();
-    party.send(Peer.PREVIOUS, MemorySegment.ofArray(nextTag));
-    party.send(Peer.NEXT, MemorySegment.ofArray(previousTag));
-    party.flush();
+    party.send(Peer.PREVIOUS, computeTag(party, Peer.NEXT, twoShares));
+    party.send(Peer.NEXT, computeTag(party, Peer.PREVIOUS, thirdShare));
+  }
+
+  /** Returns whether the plane of the earliest unfinished {@link #sendTags} is zero. */
+  public static boolean receiveResult(Party party) {
+    byte[] nextTag = new byte[TAG_BYTES];
+    byte[] previousTag = new byte[TAG_BYTES];
     party.receive(Peer.NEXT, MemorySegment.ofArray(nextTag));
     party.receive(Peer.PREVIOUS, MemorySegment.ofArray(previousTag));
     return Arrays.equals(nextTag, previousTag);
   }
 
-  private static Hasher createHasher(Party party, Peer keyHolder) {
+  private static MemorySegment computeTag(Party party, Peer keyHolder, ByteBuffer words) {
     byte[] key = new byte[PairKeys.KEY_BYTES];
     party.getPrg(keyHolder).fill(key, 0, key.length);
-    return Hashing.hmacSha256(key).newHasher();
+    return MemorySegment.ofArray(Hashing.hmacSha256(key).hashBytes(words.array()).asBytes());
   }
 }

@@ -12,7 +12,7 @@ import org.ruvale.mpc.party.Peer;
 final class StageMeter implements Link {
   /** A message belongs to the first stage that has a marker in the name of a stack frame. */
   enum Stage {
-    CHECK("ZeroTest."),
+    CHECK("Party.verify"),
     PADDING("samplePaddings"),
     SELECT("selectPersons"),
     OPEN("openCapacities"),
