@@ -1,5 +1,7 @@
 package org.ruvale.circuit;
 
+import java.util.IdentityHashMap;
+import org.ruvale.mpc.circuit.CircuitGoal;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.partitioningBy;
 
@@ -44,7 +46,8 @@ final class BatchEvaluator {
 
   private final boolean computesTotals;
   private final Consumer<UnitPlanes> unitConsumer;
-  private int overflowCount;
+  private final Map<Chunk, CircuitGoal> goalsByChunk = new IdentityHashMap<>();
+ private int overflowCount;
 
   /**
    * Prepares one evaluation.
@@ -68,9 +71,11 @@ final class BatchEvaluator {
     totals = new long[tally.getResultLength()];
   }
 
-  /** Returns a result without units. */
-  QueryCircuit.BatchResult evaluateJobs(List<ChunkJob> jobs) {
-    List<ChunkJob> compacted = compactRecords(jobs);
+  /** Returns a result without units. {@code goals} has one element for each job. */
+  QueryCircuit.BatchResult evaluateJobs(List<ChunkJob> jobs, List<CircuitGoal> goals) { List<ChunkJob> compacted = compactRecords(jobs);
+ for (int index = 0; index < jobs.size(); index++) {
+ goalsByChunk.put(compacted.get(index).chunk(), goals.get(index));
+ }
     Multimaps.index(compacted, job -> records.getUsedPlanes(job.chunk().getShape()))
         .asMap()
         .forEach((usedPlanes, group) -> {
@@ -157,7 +162,7 @@ final class BatchEvaluator {
       int wordCount = records.countUnitWords(inputs);
       try (PlanePool pool = PlanePool.acquire()) {
         List<SharedPlane> units = allocatePlanes(usedPlanes, wordCount, pool);
-        records.evaluate(party, inputs, units, maxWordsPerPass, pool);
+        records.evaluate(party, inputs, listGoals(chunks, pass), units, maxWordsPerPass, pool);
         consumeUnits(usedPlanes, units, wordCount, pool);
         units.forEach(pool::release);
       }
@@ -209,7 +214,7 @@ final class BatchEvaluator {
       List<Chunk> inputs = pass.stream().map(piece -> piece.sliceChunk(chunks)).toList();
       try (PlanePool pool = PlanePool.acquire()) {
         List<SharedPlane> units = allocatePlanes(usedPlanes, records.countUnitWords(inputs), pool);
-        records.evaluate(party, inputs, units, maxWordsPerPass, pool);
+        records.evaluate(party, inputs, listGoals(chunks, pass), units, maxWordsPerPass, pool);
         int offset = 0;
         for (Piece piece : pass) {
           Chunk chunk = chunks.get(piece.chunkIndex());
@@ -256,7 +261,7 @@ final class BatchEvaluator {
   private List<List<Piece>> cutPasses(List<Chunk> chunks, boolean includesTally) {
     var passes = new Passes(maxWordsPerPass);
     for (Chunk chunk : chunks) {
-      long recordBits = records.getMemoryBitsPerPerson(chunk.getShape());
+      long recordBits = records.getMemoryBitsPerPerson(chunk.getShape(), requireNonNull(goalsByChunk.get(chunk)));
       if (includesTally) {
         BitSet usedPlanes = records.getUsedPlanes(chunk.getShape());
         long tallyBits = countUnits(chunk) * tally.estimateMemoryBitsPerUnit(usedPlanes);
@@ -265,10 +270,14 @@ final class BatchEvaluator {
         passes.addChunk(chunk, recordBits, 0, false);
       }
     }
-    return passes.listPasses();
-  }
+return passes.listPasses();
+}
 
-  private int countUnits(Chunk chunk) {
+  private List<CircuitGoal> listGoals(List<Chunk> chunks, List<Piece> pass) {
+ return pass.stream().map(x -> requireNonNull(goalsByChunk.get(chunks.get(x.chunkIndex())))).toList();
+ }
+
+ private int countUnits(Chunk chunk) {
     return records.countUnits(chunk.slotCount());
   }
 

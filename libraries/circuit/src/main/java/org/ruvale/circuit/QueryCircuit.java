@@ -1,5 +1,6 @@
 package org.ruvale.circuit;
 
+import org.ruvale.mpc.circuit.CircuitGoal;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -290,7 +291,7 @@ public final class QueryCircuit {
     BatchResult result =
         new BatchEvaluator(
                 party, programs, assignRoles(party, batchIndex), maxWords, true, units::add)
-            .evaluateJobs(jobs);
+            .evaluateJobs(jobs, listGoals(jobs));
     return finishStage(
         party,
         new BatchResult(result.totals(), result.overflowCount(), units),
@@ -303,7 +304,7 @@ public final class QueryCircuit {
   public BatchResult tallyJobs(Party party, List<ChunkJob> jobs, int batchIndex) {
     int dealer = assignRoles(party, batchIndex);
     var evaluator = new BatchEvaluator(party, programs, dealer, MAX_WORDS_PER_PASS, true, _ -> {});
-    return finishStage(party, evaluator.evaluateJobs(jobs), listSelfTests(jobs));
+    return finishStage(party, evaluator.evaluateJobs(jobs, listGoals(jobs)), listSelfTests(jobs));
   }
 
   /** Returns the totals of {@code program} over {@code parts} of the units of the batches. */
@@ -328,7 +329,7 @@ public final class QueryCircuit {
                 program.computeTotals(party, dealer, units.viewParts(program.getMaxPartWords())));
     var _ =
         new BatchEvaluator(party, programs, dealer, MAX_WORDS_PER_PASS, false, addUnits)
-            .evaluateJobs(jobs);
+            .evaluateJobs(jobs, listGoals(jobs));
     return finishStage(party, totals, Sets.union(program.listSelfTests(), listSelfTests(jobs)));
   }
 
@@ -409,9 +410,13 @@ public final class QueryCircuit {
     return finishStage(party, totals, Set.of(SelfTest.NOISE));
   }
 
-  private Set<SelfTest> listSelfTests(List<ChunkJob> jobs) {
+private List<CircuitGoal> listGoals(List<ChunkJob> jobs) {
+ return jobs.stream().map(job -> estimateJob(job).goal()).toList();
+ }
+
+ private Set<SelfTest> listSelfTests(List<ChunkJob> jobs) {
     Set<SelfTest> tests = EnumSet.of(SelfTest.PACKED_LANES);
-    for (ChunkJob job : jobs) {
+for (ChunkJob job : jobs) {
       tests.addAll(tally.listSelfTests(records.getUsedPlanes(job.chunk().getShape())));
       if (!job.route().equals(Route.DENSE)) {
         tests.add(SelfTest.COMPACTION);
@@ -458,8 +463,7 @@ public final class QueryCircuit {
     return new RoutePlanner(
         chunk.wordCount(),
         chunk.toTable().fields().stream().mapToLong(field -> field.rowCount()).sum(),
-        records.getSentBitsPerPerson(shape),
-        (long) records.countUnits(shape.slotCount()) * usedPlanes.cardinality(),
+        records.getSentBitsPerPerson(shape), records.getRoundCount(shape), (long) records.countUnits(shape.slotCount()) * usedPlanes.cardinality(),
         estimateTallyBitsPerPerson(shape));
   }
 

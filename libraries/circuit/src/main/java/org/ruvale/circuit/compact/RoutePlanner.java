@@ -1,5 +1,6 @@
 package org.ruvale.circuit.compact;
 
+import org.ruvale.mpc.circuit.CircuitGoal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,11 +15,12 @@ import org.ruvale.mpc.compact.ShuffleCompaction;
  *
  * @param recordBits the bits of a person's records
  * @param recordCircuitBits what a party sends for a person, from the records to the units
+ * @param recordCircuitRounds the rounds of that circuit; both are for {@link CircuitGoal#FEW_GATES}
  * @param unitBits the bits of a person's units
  * @param tallyBits what a party sends for a person, from the units to the totals
  */
 public record RoutePlanner(
-    int wordCount, long recordBits, long recordCircuitBits, long unitBits, double tallyBits) {
+    int wordCount, long recordBits, long recordCircuitBits, int recordCircuitRounds, long unitBits, double tallyBits) {
   /**
    * Local work, in sent bits: for each bit that a pass of a first-member compaction reads, and for
    * each lane and each bit that a shuffle permutes. These are about half of the gates that take as
@@ -28,6 +30,22 @@ public record RoutePlanner(
 
   private static final double SHUFFLE_COST_PER_LANE = 18;
   private static final double SHUFFLE_COST_PER_BIT = 0.3;
+
+  /**
+   * A query waits for its deepest chunk. So a chunk's rounds up to its units are free as far as the
+   * other chunks need them anyway, and each further one costs this many bits.
+   */
+  private static final int FREE_ROUND_COUNT = Integer.getInteger("free", 100);
+
+  private static final double COST_PER_ROUND = 8e3 * Integer.getInteger("price", 60);
+
+  /** What {@link CircuitGoal#FEW_ROUNDS} does to a usual record circuit, which saves compiling it. */
+  private static final double SHALLOW_BIT_FACTOR = 1.45;
+
+  private static final double SHALLOW_ROUND_FACTOR = 0.55;
+ private static final int MAX_SAVED_ROUND_COUNT = 33;
+
+  private static final int SHUFFLE_ROUND_COUNT = 4;
 
   /** A compaction adds rounds and copies, so it must save this part of the dense cost. */
   private static final double MIN_SAVING = 0.1;
@@ -39,8 +57,9 @@ public record RoutePlanner(
    * What a route costs.
    *
    * @param evaluatedShare the lanes of the record circuit, as a part of the chunk's
-   */
-  public record Estimate(long sentBytes, double cost, double evaluatedShare) {}
+ * @param goal the cheaper one for the record circuit
+ */
+  public record Estimate(long sentBytes, double cost, double evaluatedShare, CircuitGoal goal) {}
 
   /**
    * Returns the cheapest route.
@@ -62,11 +81,20 @@ public record RoutePlanner(
 
   /** Returns a route's cost. Only a route with a shuffle needs the {@code capacity}. */
   public Estimate estimateRoute(Route route, @Nullable Capacity capacity) {
+    Estimate deep = estimateRoute(route, capacity, CircuitGoal.FEW_GATES);
+    Estimate shallow = estimateRoute(route, capacity, CircuitGoal.FEW_ROUNDS);
+    return shallow.cost() < deep.cost() ? shallow : deep;
+  }
+
+  private Estimate estimateRoute(Route route, @Nullable Capacity capacity, CircuitGoal goal) {
+    boolean isShallow = goal == CircuitGoal.FEW_ROUNDS;
+    double roundCount = isShallow ? Math.max(SHALLOW_ROUND_FACTOR * recordCircuitRounds, recordCircuitRounds - MAX_SAVED_ROUND_COUNT) : recordCircuitRounds;
     double sentBits = 0;
     double localCost = 0;
     long laneCount = (long) wordCount * Long.SIZE;
     GroupSchedule schedule = route.schedule();
     if (schedule != null) {
+ roundCount += FirstMemberCompaction.countRounds(schedule);
       sentBits += (double) FirstMemberCompaction.estimateSentBits(laneCount, schedule);
       localCost +=
           EXTRACTION_COST_PER_BIT
@@ -78,7 +106,8 @@ public record RoutePlanner(
     }
     long recordLaneCount = laneCount;
     if (route.shuffleStage() != ShuffleStage.NONE && capacity != null) {
-      boolean shufflesRecords = route.shuffleStage() == ShuffleStage.RECORDS;
+      roundCount += SHUFFLE_ROUND_COUNT;
+ boolean shufflesRecords = route.shuffleStage() == ShuffleStage.RECORDS;
       long bits = shufflesRecords ? recordBits : unitBits;
       sentBits +=
           (double)
@@ -95,10 +124,10 @@ public record RoutePlanner(
       laneCount = (long) ShuffleCompaction.countOutputWords(capacity.value()) * Long.SIZE;
       recordLaneCount = shufflesRecords ? laneCount : recordLaneCount;
     }
-    sentBits += (double) (recordLaneCount * recordCircuitBits) + (double) laneCount * tallyBits;
+    sentBits += (double) (recordLaneCount * recordCircuitBits) * (isShallow ? SHALLOW_BIT_FACTOR : 1) + (double) laneCount * tallyBits;
     return new Estimate(
         (long) (sentBits / Byte.SIZE),
-        sentBits + localCost,
-        (double) recordLaneCount / Long.SIZE / wordCount);
+        sentBits + localCost + COST_PER_ROUND * Math.max(0, roundCount - FREE_ROUND_COUNT),
+        (double) recordLaneCount / Long.SIZE / wordCount, goal);
   }
 }

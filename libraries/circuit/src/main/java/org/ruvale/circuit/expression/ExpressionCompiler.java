@@ -1,5 +1,6 @@
 package org.ruvale.circuit.expression;
 
+import org.ruvale.mpc.circuit.CircuitGoal;
 import static java.util.Objects.requireNonNull;
 import static org.ruvale.circuit.expression.OffsetVector.getBitLength;
 
@@ -23,20 +24,26 @@ import org.ruvale.query.expression.Operator;
  */
 public final class ExpressionCompiler {
   private final Function<Input, BitVector> inputs;
+ private final CircuitGoal goal;
   private final Map<Expression, OffsetVector> compiled = new HashMap<>();
 
   public ExpressionCompiler(Function<Input, BitVector> inputs) {
+    this(inputs, CircuitGoal.FEW_GATES);
+  }
+
+  public ExpressionCompiler(Function<Input, BitVector> inputs, CircuitGoal goal) {
     this.inputs = inputs;
+    this.goal = goal;
   }
 
   /** Returns {@code value - range.min()} in {@code range.getWidth()} bits. */
   public BitVector compile(Expression expression) {
-    return compileValue(expression).normalize(expression.getRange()).bits();
+    return compileValue(expression).normalize(expression.getRange(), goal).bits();
   }
 
   /** Returns the value itself of a non-negative expression, such as a factor's level. */
   public BitVector compileUnsigned(Expression expression) {
-    return compileValue(expression).rebase(0, getBitLength(expression.getRange().max()));
+    return compileValue(expression).rebase(0, getBitLength(expression.getRange().max()), goal);
   }
 
   /** Returns the value of a Boolean expression, which may be a constant. */
@@ -52,7 +59,7 @@ public final class ExpressionCompiler {
           // An offset below the range saves an adder, but may cost at most one more bit.
           int maxWidth = Math.min(node.getRange().getWidth() + 1, 61);
           compiled.put(
-              node, value.bits().getWidth() > maxWidth ? value.normalize(node.getRange()) : value);
+              node, value.bits().getWidth() > maxWidth ? value.normalize(node.getRange(), goal) : value);
         }
       }
     }
@@ -68,8 +75,8 @@ public final class ExpressionCompiler {
       case NOT -> OffsetVector.of(operands.getFirst().toBit().not());
       case AND -> OffsetVector.of(operands.get(0).toBit().and(operands.get(1).toBit()));
       case OR -> OffsetVector.of(operands.get(0).toBit().or(operands.get(1).toBit()));
-      case ADD -> operands.get(0).add(operands.get(1), range.max());
-      case SUBTRACT -> operands.get(0).add(operands.get(1).negate(), range.max());
+      case ADD -> operands.get(0).add(operands.get(1), range.max(), goal);
+ case SUBTRACT -> operands.get(0).add(operands.get(1).negate(), range.max(), goal);
       case MULTIPLY -> compileProduct(node);
       case LESS -> OffsetVector.of(compileLess(node.getOperand(0), node.getOperand(1)));
       case EQUAL -> OffsetVector.of(compileEqual(node.getOperand(0), node.getOperand(1)));
@@ -80,10 +87,10 @@ public final class ExpressionCompiler {
         yield select(takesFirst, operands.get(0), operands.get(1), range);
       }
       case STEP -> compileStep(operands.getFirst(), node.getParameters(), range);
-      case WRAP -> operands.getFirst().normalize(range);
+      case WRAP -> operands.getFirst().normalize(range, goal);
       case DIVIDE, REMAINDER -> compileDivision(node);
-      case YEAR -> compileValue(Calendar.expandYear(node.getOperand(0))).normalize(range);
-      case MONTH -> compileValue(Calendar.expandMonth(node.getOperand(0))).normalize(range);
+      case YEAR -> compileValue(Calendar.expandYear(node.getOperand(0))).normalize(range, goal);
+      case MONTH -> compileValue(Calendar.expandMonth(node.getOperand(0))).normalize(range, goal);
     };
   }
 
@@ -91,17 +98,17 @@ public final class ExpressionCompiler {
     OffsetVector a = compileValue(left);
     OffsetVector b = compileValue(right);
     if (right.isConstant()) {
-      return a.lessThan(b.offset());
+      return a.lessThan(b.offset(), goal);
     }
     long offset = Math.min(a.offset(), b.offset());
     int width = getBitLength(left.getRange().union(right.getRange()).max() - offset);
-    return a.rebase(offset, width).lessThan(b.rebase(offset, width));
+    return goal.lessThan(a.rebase(offset, width, goal), b.rebase(offset, width, goal));
   }
 
   private Bit compileEqual(Expression left, Expression right) {
     OffsetVector a = compileValue(left);
     int width = left.getRange().union(right.getRange()).getWidth();
-    return a.bits().resize(width).equalTo(compileValue(right).rebase(a.offset(), width));
+    return a.bits().resize(width).equalTo(compileValue(right).rebase(a.offset(), width, goal));
   }
 
   private OffsetVector compileProduct(Expression node) {
@@ -117,13 +124,13 @@ public final class ExpressionCompiler {
     }
     BitVector product =
         toTwosComplement(left, width).multiply(toTwosComplement(right, width), width);
-    return new OffsetVector(0, product).normalize(range);
+    return new OffsetVector(0, product).normalize(range, goal);
   }
 
   private BitVector toTwosComplement(Expression expression, int width) {
     return expression.getRange().min() >= 0
         ? compileUnsigned(expression)
-        : compileValue(expression).rebase(0, width);
+        : compileValue(expression).rebase(0, width, goal);
   }
 
   /** Restoring division, with one step for each bit of the quotient's range. */
@@ -133,7 +140,7 @@ public final class ExpressionCompiler {
     long minQuotient = Math.floorDiv(dividend.min(), divisor);
     long maxRemainder = dividend.max() - minQuotient * divisor;
     BitVector remainder =
-        compileValue(node.getOperand(0)).rebase(minQuotient * divisor, getBitLength(maxRemainder));
+        compileValue(node.getOperand(0)).rebase(minQuotient * divisor, getBitLength(maxRemainder), goal);
     var quotientBits = new ArrayList<Bit>();
     for (int i = getBitLength(maxRemainder / divisor) - 1; i >= 0; i--) {
       BitVector subtrahend = BitVector.constant(divisor << i);
@@ -148,13 +155,13 @@ public final class ExpressionCompiler {
   }
 
   /** Each edge toggles the bits in which the values on its two sides differ; that is free. */
-  private static OffsetVector compileStep(
+  private OffsetVector compileStep(
       OffsetVector operand, List<Long> parameters, Interval range) {
     List<Long> bounds =
         IntStream.range(0, parameters.size() / 2)
             .mapToObj(i -> parameters.get(2 * i + 1) - operand.offset())
             .toList();
-    List<Bit> belowEdges = ConstantComparisons.lessThanEach(operand.bits(), bounds);
+    List<Bit> belowEdges = goal == CircuitGoal.FEW_GATES ? ConstantComparisons.lessThanEach(operand.bits(), bounds) : bounds.stream().map(bound -> operand.lessThan(operand.offset() + bound, goal)).toList();
     BitVector result = BitVector.constant(parameters.getLast() - range.min(), range.getWidth());
     for (int i = 0; i < bounds.size(); i++) {
       long toggled =
@@ -164,11 +171,11 @@ public final class ExpressionCompiler {
     return new OffsetVector(range.min(), result);
   }
 
-  private static OffsetVector select(
+  private OffsetVector select(
       Bit condition, OffsetVector ifTrue, OffsetVector ifFalse, Interval range) {
     return new OffsetVector(
         range.min(),
         BitVector.select(
-            condition, ifTrue.normalize(range).bits(), ifFalse.normalize(range).bits()));
+            condition, ifTrue.normalize(range, goal).bits(), ifFalse.normalize(range, goal).bits()));
   }
 }

@@ -1,5 +1,6 @@
 package org.ruvale.circuit.expression;
 
+import org.ruvale.mpc.circuit.CircuitGoal;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
 import org.ruvale.query.expression.Interval;
@@ -18,19 +19,19 @@ record OffsetVector(long offset, BitVector bits) {
   }
 
   /** Returns {@code value - newOffset} modulo 2^width. */
-  BitVector rebase(long newOffset, int width) {
+  BitVector rebase(long newOffset, int width, CircuitGoal goal) {
     return offset == newOffset
         ? bits.resize(width)
-        : bits.add(BitVector.constant(offset - newOffset, width), width);
+        : goal.add(bits, BitVector.constant(offset - newOffset, width), width);
   }
 
   /** Returns this value in the standard form of {@code range}, which must contain it. */
-  OffsetVector normalize(Interval range) {
-    return new OffsetVector(range.min(), rebase(range.min(), range.getWidth()));
+  OffsetVector normalize(Interval range, CircuitGoal goal) {
+    return new OffsetVector(range.min(), rebase(range.min(), range.getWidth(), goal));
   }
 
   Bit toBit() {
-    return rebase(0, 1).getBit(0);
+    return rebase(0, 1, CircuitGoal.FEW_GATES).getBit(0);
   }
 
   OffsetVector negate() {
@@ -38,14 +39,15 @@ record OffsetVector(long offset, BitVector bits) {
   }
 
   /** Returns the sum, which must not exceed {@code max}. */
-  OffsetVector add(OffsetVector other, long max) {
+  OffsetVector add(OffsetVector other, long max, CircuitGoal goal) {
     long sumOffset = offset + other.offset;
-    return new OffsetVector(sumOffset, bits.add(other.bits, getBitLength(max - sumOffset)));
+    return new OffsetVector(sumOffset, goal.add(bits, other.bits, getBitLength(max - sumOffset)));
   }
 
-  Bit lessThan(long bound) {
-    return bound <= offset
-        ? Bit.ZERO
-        : ConstantComparisons.lessThan(bits, BitVector.constant(bound - offset));
+  Bit lessThan(long bound, CircuitGoal goal) {
+    if (bound <= offset) {
+      return Bit.ZERO;
+    }
+    return goal == CircuitGoal.FEW_ROUNDS ? bits.lessThanInFewRounds(BitVector.constant(bound - offset)) : ConstantComparisons.lessThan(bits, BitVector.constant(bound - offset));
   }
 }

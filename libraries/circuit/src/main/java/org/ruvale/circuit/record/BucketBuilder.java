@@ -1,5 +1,6 @@
 package org.ruvale.circuit.record;
 
+import java.util.BitSet;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
@@ -40,7 +41,7 @@ final class BucketBuilder {
     this.records = wires.createCompiler();
   }
 
-  BucketCircuit compileCircuit(int partyIndex) {
+  BucketCircuit compileCircuit(int partyIndex, @Nullable BitSet knownPlanes) {
     Plan.Index index = program.plan.index();
     // Only selected persons are live. Each has a record that meets a condition of the selection.
     Plan.Selection preselection = program.plan.selection();
@@ -49,14 +50,14 @@ final class BucketBuilder {
             && (index == null || preselection.conditions().contains(index.filter()));
     if (index == null) {
       Bit exists = hasFirstUnit ? Bit.ONE : Rows.reduceOr(wires.present, slotCount);
-      return BucketCircuit.compileSingleUnit(partyIndex, wires, buildUnit(null, exists));
+      return BucketCircuit.compileSingleUnit(partyIndex, wires, buildUnit(null, exists), knownPlanes);
     }
     Bit candidates = records.compileCondition(index.filter()).and(wires.present);
     int unitCount = program.countUnits(slotCount);
     if (unitCount == 1) {
       Selection selection = selectRecord(candidates, index.orderKey(), index.last());
       Bit exists = hasFirstUnit ? Bit.ONE : selection.exists();
-      return BucketCircuit.compileSingleUnit(partyIndex, wires, buildUnit(selection, exists));
+      return BucketCircuit.compileSingleUnit(partyIndex, wires, buildUnit(selection, exists), knownPlanes);
     }
     checkArgument(!index.last(), "an index with limit %s cannot be the last record", index.limit());
     List<Selection> selections =
@@ -81,7 +82,7 @@ final class BucketBuilder {
     if (hasOrderMatrix(orderKey)) {
       return selectByMatrix(candidates, orderKey, selectsLast, 1).getFirst();
     }
-    return new Tournament(slotCount, candidates, records.compile(orderKey), selectsLast)
+    return new Tournament(slotCount, candidates, records.compile(orderKey), selectsLast, wires.goal)
         .getSelection();
   }
 
@@ -132,7 +133,7 @@ final class BucketBuilder {
           new ExpressionCompiler(input ->
               input instanceof Input.IndexValue value
                   ? selectIndexValue(value.index())
-                  : requireNonNull(variables.get(((Input.VariableValue) input).index())));
+                  : requireNonNull(variables.get(((Input.VariableValue) input).index())), wires.goal);
       Bit passes = persons.compileCondition(program.plan.tabulation().filter());
       Bit isCounted = exists.and(wires.live).and(passes);
       return new UnitFields.Unit(isCounted, buildFields(persons, isCounted));
@@ -188,7 +189,7 @@ final class BucketBuilder {
           if (hasOrderMatrix(value)) {
             yield selectVariable(passes, value, isMax, variable);
           }
-          Tournament tournament = new Tournament(slotCount, passes, pairs.compile(value), isMax);
+          Tournament tournament = new Tournament(slotCount, passes, pairs.compile(value), isMax, wires.goal);
           existenceByFilter.put(passes, tournament.getSelection().exists());
           yield rebase(tournament.getWinningKey(), valueMin, variable);
         }
@@ -213,9 +214,9 @@ final class BucketBuilder {
           .add(valueMin.multiply(Rows.countRows(passes, slotCount), width), width);
     }
 
-    private static BitVector rebase(BitVector planes, long offset, Plan.Variable variable) {
+    private BitVector rebase(BitVector planes, long offset, Plan.Variable variable) {
       int width = variable.range().getWidth();
-      return planes.add(BitVector.constant(offset - variable.range().min(), width), width);
+      return wires.goal.add(planes, BitVector.constant(offset - variable.range().min(), width), width);
     }
 
     private Bit buildFilter(Filter filter) {

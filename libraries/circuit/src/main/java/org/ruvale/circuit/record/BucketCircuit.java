@@ -27,8 +27,8 @@ record BucketCircuit(
    */
   record Repetition(RepeatedCircuit units, SharedCircuit firstUnitFlags) {}
 
-  static BucketCircuit compileSingleUnit(int partyIndex, ChunkWires wires, List<Bit> unit) {
-    BitSet usedPlanes = findUsedPlanes(unit);
+  /** {@code knownPlanes} are the used planes of an equivalent circuit, or null. */
+ static BucketCircuit compileSingleUnit(int partyIndex, ChunkWires wires, List<Bit> unit, @Nullable BitSet knownPlanes) { BitSet usedPlanes = knownPlanes == null ? findUsedPlanes(unit) : knownPlanes;
     return new BucketCircuit(
         wires.listInputs(),
         usedPlanes,

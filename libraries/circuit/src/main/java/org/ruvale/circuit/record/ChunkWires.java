@@ -1,5 +1,6 @@
 package org.ruvale.circuit.record;
 
+import org.ruvale.mpc.circuit.CircuitGoal;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ final class ChunkWires {
   }
 
   final int slotCount;
+ final CircuitGoal goal;
   final Bit present;
   final Bit live;
 
@@ -51,7 +53,8 @@ final class ChunkWires {
   private final Map<Integer, EpisodeCircuit> episodes = new HashMap<>();
   private final Map<String, Bit> matrices = new HashMap<>();
 
-  private ChunkWires(Plan plan, int slotCount, Bit present, Bit live) {
+  private ChunkWires(Plan plan, int slotCount, Bit present, Bit live, CircuitGoal goal) {
+ this.goal = goal;
     this.plan = plan;
     this.slotCount = slotCount;
     this.present = addInput(present, Chunk::present);
@@ -59,23 +62,22 @@ final class ChunkWires {
   }
 
   /** Returns the wires of a chunk of the layout, whose slots and live persons are public. */
-  static ChunkWires createUnselected(Plan plan, int slotCount) {
-    return new ChunkWires(plan, slotCount, Bit.publicInput(slotCount), Bit.publicInput(1));
+  static ChunkWires createUnselected(Plan plan, int slotCount) { return new ChunkWires(plan, slotCount, Bit.publicInput(slotCount), Bit.publicInput(1), CircuitGoal.FEW_GATES);
   }
 
   /** Returns the wires of a chunk after the plan's selection, and perhaps after a compaction. */
-  static ChunkWires createSelected(Plan plan, Chunk.Shape shape) {
+  static ChunkWires createSelected(Plan plan, Chunk.Shape shape, CircuitGoal goal) {
     int slotCount = shape.slotCount();
     if (plan.selection() == null) {
-      return createUnselected(plan, slotCount);
+      return new ChunkWires(plan, slotCount, Bit.publicInput(slotCount), Bit.publicInput(1), goal);
     }
     Bit present = shape.hasEmptySlots() ? Bit.input(slotCount) : Bit.publicInput(slotCount);
-    return new ChunkWires(plan, slotCount, present, Bit.input());
+    return new ChunkWires(plan, slotCount, present, Bit.input(), goal);
   }
 
   /** Returns a compiler for expressions over record columns. */
   ExpressionCompiler createCompiler() {
-    return new ExpressionCompiler(this::getRecordInput);
+    return new ExpressionCompiler(this::getRecordInput, goal);
   }
 
   /** Returns a compiler for expressions over record columns and one index record's values. */
@@ -83,7 +85,7 @@ final class ChunkWires {
     return new ExpressionCompiler(input ->
         input instanceof Input.IndexValue value
             ? indexValues.apply(value.index())
-            : getRecordInput(input));
+            : getRecordInput(input), goal);
   }
 
   Bit getMatrix(String key, int rowCount) {

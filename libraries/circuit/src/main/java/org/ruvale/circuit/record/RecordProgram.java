@@ -1,5 +1,7 @@
 package org.ruvale.circuit.record;
 
+import static com.google.common.base.Preconditions.checkArgument;
+import org.ruvale.mpc.circuit.CircuitGoal;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -30,14 +32,16 @@ public final class RecordProgram {
    */
   record SplitFilter(Expression rest, @Nullable Derivation window) {}
 
-  final Plan plan;
-  final UnitFields fields;
+  private record Variant(Chunk.Shape shape, CircuitGoal goal) {}
+
+ final Plan plan;
+ final UnitFields fields;
   final Map<Expression, SplitFilter> splitFilters = new HashMap<>();
   final Map<Expression, Derivation> orders = new HashMap<>();
 
   private final int partyIndex;
   private final Map<String, Derivation> derivations = new LinkedHashMap<>();
-  private final Map<Chunk.Shape, BucketCircuit> circuits = new ConcurrentHashMap<>();
+  private final Map<Variant, BucketCircuit> circuits = new ConcurrentHashMap<>();
 
   public RecordProgram(Plan plan, UnitFields fields, int partyIndex) {
     this.plan = plan;
@@ -60,12 +64,16 @@ public final class RecordProgram {
     return getCircuit(shape).inputs().columnIndexes();
   }
 
-  public long getSentBitsPerPerson(Chunk.Shape shape) {
+  /** Like the rounds, it is for {@link CircuitGoal#FEW_GATES}. */
+ public long getSentBitsPerPerson(Chunk.Shape shape) {
     return getCircuit(shape).getSentBitsPerPerson();
   }
 
-  public long getMemoryBitsPerPerson(Chunk.Shape shape) {
-    return getCircuit(shape).getMemoryBitsPerPerson();
+  /** Returns 0 for several units of each person, whose circuit has only one goal. */
+ public int getRoundCount(Chunk.Shape shape) { return countUnits(shape.slotCount()) > 1 ? 0 : getCircuit(shape).first().getRoundCount();
+ }
+
+ public long getMemoryBitsPerPerson(Chunk.Shape shape, CircuitGoal goal) { return getCircuit(shape, goal).getMemoryBitsPerPerson();
   }
 
   /** Returns the unit planes that can be non-zero, whatever the records' values are. */
@@ -86,14 +94,14 @@ public final class RecordProgram {
    */
   public void evaluate(
       Party party,
-      List<Chunk> chunks,
-      List<SharedPlane> unitPlanes,
+      List<Chunk> chunks, List<CircuitGoal> goals, List<SharedPlane> unitPlanes,
       long maxWordsPerPass,
       PlanePool pool) {
     List<BucketRun> runs = new ArrayList<>();
     int offset = 0;
     for (Chunk chunk : chunks) {
-      runs.add(new BucketRun(getCircuit(chunk.getShape()), chunk, unitPlanes, offset, pool));
+      BucketCircuit circuit = getCircuit(chunk.getShape(), goals.get(runs.size()));
+ runs.add(new BucketRun(circuit, chunk, unitPlanes, offset, pool));
       offset += countUnits(chunk.slotCount()) * chunk.wordCount();
     }
     BucketRun.runAll(party, runs, maxWordsPerPass);
@@ -104,11 +112,16 @@ public final class RecordProgram {
   }
 
   private BucketCircuit getCircuit(Chunk.Shape shape) {
-    return circuits.computeIfAbsent(
-        shape,
+ return getCircuit(shape, CircuitGoal.FEW_GATES);
+ }
+
+ private BucketCircuit getCircuit(Chunk.Shape shape, CircuitGoal goal) {
+ checkArgument(goal == CircuitGoal.FEW_GATES || countUnits(shape.slotCount()) == 1, "goal %s needs one unit for each person", goal);
+ BitSet knownPlanes = goal == CircuitGoal.FEW_GATES ? null : getCircuit(shape).usedPlanes();
+ return circuits.computeIfAbsent(new Variant(shape, goal),
         _ ->
-            new BucketBuilder(this, ChunkWires.createSelected(plan, shape), shape.derivedKeys())
-                .compileCircuit(partyIndex));
+            new BucketBuilder(this, ChunkWires.createSelected(plan, shape, goal), shape.derivedKeys())
+                .compileCircuit(partyIndex, knownPlanes));
   }
 
   private void addOrder(Expression orderKey) {

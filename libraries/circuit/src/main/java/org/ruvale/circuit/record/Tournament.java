@@ -1,5 +1,6 @@
 package org.ruvale.circuit.record;
 
+import org.ruvale.mpc.circuit.CircuitGoal;
 import java.util.ArrayList;
 import java.util.List;
 import org.ruvale.mpc.circuit.Bit;
@@ -15,9 +16,6 @@ final class Tournament {
   /** The upper levels hold few records, so they spend gates to save rounds. */
   private static final int LEVELS_WITH_FEWEST_GATES = 2;
 
-  /** Persons with more slots are rare, and their rounds are the longest of a query. */
-  private static final int MAX_SLOT_COUNT_WITH_FEWEST_GATES = 64;
-
   private record Level(int rowCount, Bit isRightWinner) {}
 
   private final int slotCount;
@@ -25,7 +23,7 @@ final class Tournament {
   private final Bit exists;
   private final BitVector winningKey;
 
-  Tournament(int slotCount, Bit candidates, BitVector keys, boolean findsLargest) {
+  Tournament(int slotCount, Bit candidates, BitVector keys, boolean findsLargest, CircuitGoal goal) {
     Bit isCandidate = candidates;
     BitVector key = keys;
     for (int rowCount = slotCount; rowCount > 1; rowCount = (rowCount + 1) / 2) {
@@ -35,11 +33,8 @@ final class Tournament {
       Bit hasRight = isCandidate.sumRows(oddRows);
       BitVector left = key.map(bit -> bit.isConstant() ? bit : bit.sumRows(evenRows));
       BitVector right = key.map(bit -> bit.isConstant() ? bit : bit.sumRows(oddRows));
-      Bit isRightLess =
-          levels.size() < LEVELS_WITH_FEWEST_GATES && slotCount <= MAX_SLOT_COUNT_WITH_FEWEST_GATES
-              ? right.lessThan(left)
-              : right.lessThanInFewRounds(left);
-      Bit hasBoth = hasLeft.and(hasRight);
+      Bit isRightLess = (levels.size() < LEVELS_WITH_FEWEST_GATES ? goal : CircuitGoal.FEW_ROUNDS).lessThan(right, left);
+Bit hasBoth = hasLeft.and(hasRight);
       Bit isRightWinner = hasRight.xor(hasBoth.and(findsLargest ? isRightLess : isRightLess.not()));
       levels.add(new Level(rowCount, isRightWinner));
       isCandidate = hasLeft.xor(hasRight).xor(hasBoth);

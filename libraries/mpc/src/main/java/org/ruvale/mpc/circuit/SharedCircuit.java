@@ -21,7 +21,11 @@ public final class SharedCircuit {
     return program.resharedRowCount;
   }
 
-  /** Returns about how many bits of memory one lane needs. It is the same for all parties. */
+  public int getRoundCount() {
+ return program.roundCount;
+ }
+
+ /** Returns about how many bits of memory one lane needs. It is the same for all parties. */
   public long getMemoryBitsPerLane() {
     return program.peakRowCount;
   }

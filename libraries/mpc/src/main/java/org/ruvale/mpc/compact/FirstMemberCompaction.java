@@ -64,6 +64,11 @@ public final class FirstMemberCompaction {
     return sentBits;
   }
 
+  /** Returns the rounds of {@link #compactTables}: the bundles, the passes and the overflow test. */
+  public static int countRounds(GroupSchedule schedule) {
+    return Integer.numberOfTrailingZeros(schedule.bundleSize()) + MemberSelection.ROUND_COUNT * schedule.wordCounts().size() + 4;
+  }
+
   /**
    * Compacts the tables in common rounds. A lane of a result that is no member is all zeros, or
    * another lane of its table.

@@ -25,7 +25,7 @@ final class MemberSelection {
   static final int CLASS_COUNT = 1 << CLASS_LEVEL;
 
   /** Enough for 2^27 rows; a chunk has at most 2^14 words. */
-  private static final int ROUND_COUNT = 5;
+  static final int ROUND_COUNT = 5;
 
   private static final long INFEASIBLE = Integer.MAX_VALUE;
 
