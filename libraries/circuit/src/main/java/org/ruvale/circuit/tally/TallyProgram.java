@@ -1,5 +1,6 @@
 package org.ruvale.circuit.tally;
 
+import org.ruvale.mpc.sum.ExactDivision;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -14,7 +15,6 @@ import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.mpc.selftest.SelfTest;
-import org.ruvale.mpc.sum.RingConversion;
 import org.ruvale.query.plan.CostModel;
 import org.ruvale.query.plan.Tabulation;
 import org.ruvale.query.plan.Tabulation.Histogram;
@@ -100,7 +100,7 @@ public final class TallyProgram {
         histograms.stream()
             .flatMapToLong(basis -> LongStream.of(basis.invertCounts(partial, shift)))
             .toArray();
-    long[] counts = shift == 0 ? scaled : RingConversion.shiftRight(party, scaled, shift);
+    long[] counts = shift == 0 ? scaled : ExactDivision.shiftRight(party, scaled, shift);
     int[] indexes =
         histograms.stream().flatMapToInt(basis -> IntStream.of(basis.totalIndexes)).toArray();
     long[] totals = partial.clone();

@@ -1,5 +1,6 @@
 package org.ruvale.mpc.selftest;
 
+import org.ruvale.mpc.sum.ExactDivision;
 import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.function.Supplier;
@@ -121,13 +122,13 @@ public enum SelfTest {
     }
   },
 
-  /** Covers the conversions in both directions too. */
+  /** Covers the release's division and conversions too. */
   NOISE {
     @Override
     long runProtocol(Party party, PlanePool pool) {
       PairKeys keys = party.exchangeKeys(new byte[PairKeys.KEY_BYTES]);
       long[] samples = DiscreteLaplace.sample(party, keys, new double[] {4}, 3)[0];
-      return LocalReplay.digestWords(RingConversion.shiftRight(party, samples, 1));
+      return LocalReplay.digestWords(ExactDivision.shiftRight(party, samples, 1)) ^ LocalReplay.digestPlanes(RingConversion.convertToPlanes(party, samples));
     }
   };
 

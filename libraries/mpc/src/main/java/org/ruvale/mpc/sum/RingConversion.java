@@ -92,12 +92,6 @@ public final class RingConversion {
         .evaluate(party, Replicator.replicate(party, addends), wordCount);
   }
 
-  /** Returns additive shares of the unsigned values divided by 2^distance, rounded down. */
-  public static long[] shiftRight(Party party, long[] shares, int distance) {
-    List<SharedPlane> digits = convertToPlanes(party, shares).subList(distance, Long.SIZE);
-    return convertToRing(party, 0, digits, shares.length);
-  }
-
   /** Returns lane {@code lane} of a plane, as 0 or 1. */
   public static long getBit(long[] plane, int lane) {
     return (plane[lane >>> 6] >>> lane) & 1;
