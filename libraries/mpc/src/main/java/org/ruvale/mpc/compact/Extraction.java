@@ -1,5 +1,8 @@
 package org.ruvale.mpc.compact;
 
+import static org.ruvale.mpc.compact.Grouping.ROWS_PER_CALL;
+import org.ruvale.mpc.compact.Grouping.InputRow;
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,8 +20,8 @@ import org.ruvale.mpc.party.Syndrome;
  * the XOR of all output rows. The holders compare the rows and the selectors that were read.
  */
 final class Extraction {
-  /** A tile of a row's two shares stays in the first-level cache for all rounds. */
-  private static final int TILE_WORDS = 1024;
+  /** A tile of four rows' two shares stays in the first-level cache for all rounds. */
+ private static final int TILE_WORDS = 512;
 
   /**
    * One round's selected bundles.
@@ -27,14 +30,19 @@ final class Extraction {
    */
   record Selector(Grouping grouping, long[] own, long[] sum) {}
 
-  private final PlaneTable table;
+  /** Row {@code index} of {@code plane}, and of its {@code output}. */
+ private record Row(SharedPlane plane, int index, long[] output) {}
+
+ private final PlaneTable table;
   private final GroupSchedule schedule;
   private final List<Selector> selectors;
   private final Syndrome syndrome;
   private final PlanePool pool;
   private final int partWordCount;
   private final int outputWordCount;
-  private final long[] stripes;
+ private final int partOutputWordCount;
+  private final int stripeWordCount;
+ private final long[] stripes;
   private final SharedPlane parity;
 
   Extraction(
@@ -50,8 +58,10 @@ final class Extraction {
     this.pool = pool;
     partWordCount = Math.ceilDiv(table.wordCount(), schedule.bundleSize());
     outputWordCount = schedule.countOutputWords();
-    stripes = pool.allocate(selectors.stream().mapToInt(x -> x.grouping().stripeWordCount).sum());
-    parity = pool.allocatePlane(table.wordCount());
+ partOutputWordCount = schedule.countGroupWords();
+    stripeWordCount = selectors.stream().mapToInt(x -> x.grouping().stripeWordCount).sum();
+ stripes = pool.allocate(ROWS_PER_CALL * stripeWordCount);
+parity = pool.allocatePlane(table.wordCount());
     parity.clear(0, table.wordCount());
   }
 
@@ -59,16 +69,23 @@ final class Extraction {
   AdditiveTable extractTable() {
     List<Integer> rowCounts = table.listRowCounts();
     List<long[]> outputs = new ArrayList<>();
+ List<Row> rows = new ArrayList<>();
     for (SharedPlane plane : table.listPlanes()) {
       int rowCount = rowCounts.get(outputs.size());
       long[] output = pool.allocate(rowCount * outputWordCount);
       for (int row = 0; row < rowCount; row++) {
-        extractRow(plane, row, output, true);
+        rows.add(new Row(plane, row, output));
       }
-      outputs.add(output);
+      Arrays.fill(output, 0, rowCount * outputWordCount, 0);
+ outputs.add(output);
     }
     long[] parityRow = new long[outputWordCount];
-    extractRow(parity, 0, parityRow, false);
+    rows.add(new Row(parity, 0, parityRow));
+    for (List<Row> group : Lists.partition(rows, ROWS_PER_CALL)) {
+      for (int part = 0; part < schedule.bundleSize(); part++) {
+        extractPart(group, part);
+      }
+    }
     pool.release(stripes);
     pool.release(parity);
     selectors.forEach(this::releaseSelector);
@@ -77,21 +94,31 @@ final class Extraction {
     return result;
   }
 
-  private void extractRow(SharedPlane plane, int row, long[] output, boolean isInputRow) {
-    Arrays.fill(output, row * outputWordCount, (row + 1) * outputWordCount, 0);
-    for (int part = 0; part < schedule.bundleSize(); part++) {
-      Arrays.fill(stripes, 0);
-      int partOffset = row * table.wordCount() + part * partWordCount;
-      int wordCount = Math.min(partWordCount, table.wordCount() - part * partWordCount);
-      for (int from = 0; from < wordCount; from += TILE_WORDS) {
-        int to = Math.min(wordCount, from + TILE_WORDS);
-        if (isInputRow) {
-          syndrome.addPlane(plane, partOffset + from, to - from);
-          addToParity(plane, partOffset + from, part * partWordCount + from, to - from);
+  /** The parity row is the last, so each of its tiles is complete before it is read. */
+  private void extractPart(List<Row> rows, int part) {
+    int firstWord = part * partWordCount;
+    InputRow[] inputs = new InputRow[ROWS_PER_CALL];
+    for (int index = 0; index < inputs.length; index++) {
+      Row row = rows.get(Math.min(index, rows.size() - 1));
+      int offset = row.index() * table.wordCount() + firstWord;
+      inputs[index] = new InputRow(row.plane().own(), row.plane().previous(), offset);
+    }
+    Arrays.fill(stripes, 0, ROWS_PER_CALL * stripeWordCount, 0);
+    int wordCount = Math.min(partWordCount, table.wordCount() - firstWord);
+    for (int from = 0; from < wordCount; from += TILE_WORDS) {
+      int to = Math.min(wordCount, from + TILE_WORDS);
+      for (int index = 0; index < rows.size(); index++) {
+        SharedPlane plane = rows.get(index).plane();
+        if (!plane.equals(parity)) {
+          syndrome.addPlane(plane, inputs[index].offset() + from, to - from);
+          addToParity(plane, inputs[index].offset() + from, firstWord + from, to - from);
         }
-        addProducts(plane, partOffset, from, to);
       }
-      foldStripes(output, row * outputWordCount + part * schedule.countGroupWords());
+      addProducts(inputs, from, to);
+    }
+    for (int index = 0; index < rows.size(); index++) {
+      Row row = rows.get(index);
+      foldStripes(index * stripeWordCount, row.output(), row.index() * outputWordCount + part * partOutputWordCount);
     }
   }
 
@@ -100,27 +127,22 @@ final class Extraction {
     PlaneKernels.addRun(parity.previous(), to, plane.previous(), from, length);
   }
 
-  private void addProducts(SharedPlane plane, int partOffset, int from, int to) {
+  private void addProducts(InputRow[] rows, int from, int to) {
     int stripeOffset = 0;
     for (Selector selector : selectors) {
       selector
           .grouping()
           .addProducts(
-              plane.own(),
-              plane.previous(),
-              partOffset,
-              selector.own(),
+              rows, selector.own(),
               selector.sum(),
               from,
               to,
-              stripes,
-              stripeOffset);
+              stripes, stripeOffset, stripeWordCount);
       stripeOffset += selector.grouping().stripeWordCount;
     }
   }
 
-  private void foldStripes(long[] output, int firstOutputWord) {
-    int stripeOffset = 0;
+  private void foldStripes(int firstStripeWord, long[] output, int firstOutputWord) { int stripeOffset = firstStripeWord;
     int outputOffset = firstOutputWord;
     for (Selector selector : selectors) {
       selector.grouping().foldStripe(stripes, stripeOffset, output, outputOffset);

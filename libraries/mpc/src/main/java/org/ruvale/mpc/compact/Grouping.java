@@ -20,11 +20,16 @@ import jdk.incubator.vector.VectorSpecies;
  * up first, and a row's distance is the sum of one for its stripe and one for its index in it.
  */
 final class Grouping {
-  private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
+  static final int ROWS_PER_CALL = 4;
+
+ private static final VectorSpecies<Long> SPECIES = LongVector.SPECIES_PREFERRED;
   private static final int MIN_STRIPE_WORDS = 128;
   private static final int SHORT_ROWS_PER_STRIPE = 8;
 
-  final int groupWordCount;
+  /** The two shares of a row, whose lane word 0 is at {@code offset}. */
+ record InputRow(long[] own, long[] previous, int offset) {}
+
+ final int groupWordCount;
   final int rowCount;
   final int stripeWordCount;
   private final int wordCount;
@@ -78,44 +83,74 @@ final class Grouping {
   }
 
   /**
-   * Adds this party's additive share of {@code value AND selector}, for the lane words from {@code
-   * from} to {@code to}, to the stripe at {@code stripeOffset}.
+   * Adds this party's additive share of {@code row AND selector}, for the lane words from {@code
+   * from} to {@code to}, to one stripe for each of {@link #ROWS_PER_CALL} rows. The rows share each
+   * load of the selector.
    *
-   * @param valueOffset the index of lane word 0 in the value's shares
    * @param selectorSum the XOR of the selector's own and previous share
+   * @param stride the distance between the rows' stripes, of which the first is at {@code
+   *     stripeOffset}
    */
   void addProducts(
-      long[] valueOwn,
-      long[] valuePrevious,
-      int valueOffset,
-      long[] selectorOwn,
-      long[] selectorSum,
-      int from,
-      int to,
-      long[] stripes,
-      int stripeOffset) {
+      InputRow[] rows, long[] selectorOwn, long[] selectorSum, int from, int to, long[] stripes, int stripeOffset, int stride) {
     int stripe = from / stripeWordCount;
     for (int word = from; word < to; stripe++) {
       int end = Math.min(to, (stripe + 1) * stripeWordCount);
       int target = stripeOffset - stripe * stripeWordCount;
       int distance = stripeDistances[stripe];
-      for (; word + SPECIES.length() <= end; word += SPECIES.length()) {
-        LongVector.fromArray(SPECIES, valueOwn, valueOffset + word)
-            .and(LongVector.fromArray(SPECIES, selectorSum, word))
-            .lanewise(
-                XOR,
-                LongVector.fromArray(SPECIES, valuePrevious, valueOffset + word)
-                    .and(LongVector.fromArray(SPECIES, selectorOwn, word)))
+      int vectorEnd = word + SPECIES.loopBound(end - word);
+      addVectors(rows, selectorOwn, selectorSum, word, vectorEnd, distance, stripes, target, stride);
+      for (word = vectorEnd; word < end; word++) {
+        for (int index = 0; index < ROWS_PER_CALL; index++) {
+          InputRow row = rows[index];
+          long product =
+              (row.own()[row.offset() + word] & selectorSum[word])
+                  ^ (row.previous()[row.offset() + word] & selectorOwn[word]);
+          stripes[target + index * stride + word] ^= Long.rotateLeft(product, distance);
+        }
+      }
+    }
+  }
+
+  private static void addVectors(
+      InputRow[] rows, long[] selectorOwn, long[] selectorSum, int from, int to, int distance, long[] stripes, int target, int stride) {
+long[] own0 = rows[0].own();
+long[] previous0 = rows[0].previous();
+int offset0 = rows[0].offset();
+long[] own1 = rows[1].own();
+long[] previous1 = rows[1].previous();
+int offset1 = rows[1].offset();
+long[] own2 = rows[2].own();
+long[] previous2 = rows[2].previous();
+int offset2 = rows[2].offset();
+long[] own3 = rows[3].own();
+long[] previous3 = rows[3].previous();
+int offset3 = rows[3].offset();
+
+    for (int word = from; word < to; word += SPECIES.length()) {
+      LongVector own = LongVector.fromArray(SPECIES, selectorOwn, word);
+      LongVector sum = LongVector.fromArray(SPECIES, selectorSum, word);
+      int index = target + word;
+LongVector.fromArray(SPECIES, own0, offset0 + word).and(sum)
+            .lanewise(XOR, LongVector.fromArray(SPECIES, previous0, offset0 + word).and(own))
             .lanewise(ROL, distance)
-            .lanewise(XOR, LongVector.fromArray(SPECIES, stripes, target + word))
-            .intoArray(stripes, target + word);
-      }
-      for (; word < end; word++) {
-        long product =
-            (valueOwn[valueOffset + word] & selectorSum[word])
-                ^ (valuePrevious[valueOffset + word] & selectorOwn[word]);
-        stripes[target + word] ^= Long.rotateLeft(product, distance);
-      }
+            .lanewise(XOR, LongVector.fromArray(SPECIES, stripes, index))
+            .intoArray(stripes, index);
+LongVector.fromArray(SPECIES, own1, offset1 + word).and(sum)
+            .lanewise(XOR, LongVector.fromArray(SPECIES, previous1, offset1 + word).and(own))
+            .lanewise(ROL, distance)
+            .lanewise(XOR, LongVector.fromArray(SPECIES, stripes, index + stride))
+            .intoArray(stripes, index + stride);
+LongVector.fromArray(SPECIES, own2, offset2 + word).and(sum)
+            .lanewise(XOR, LongVector.fromArray(SPECIES, previous2, offset2 + word).and(own))
+            .lanewise(ROL, distance)
+            .lanewise(XOR, LongVector.fromArray(SPECIES, stripes, index + 2 * stride))
+            .intoArray(stripes, index + 2 * stride);
+LongVector.fromArray(SPECIES, own3, offset3 + word).and(sum)
+            .lanewise(XOR, LongVector.fromArray(SPECIES, previous3, offset3 + word).and(own))
+            .lanewise(ROL, distance)
+            .lanewise(XOR, LongVector.fromArray(SPECIES, stripes, index + 3 * stride))
+            .intoArray(stripes, index + 3 * stride);
     }
   }
 
@@ -123,9 +158,15 @@ final class Grouping {
   void foldStripe(long[] stripes, int stripeOffset, long[] target, int targetOffset) {
     for (int row = 0; row < rowDistances.length; row++) {
       int source = stripeOffset + row * groupWordCount;
-      for (int word = 0; word < groupWordCount; word++) {
-        target[targetOffset + word] ^= Long.rotateLeft(stripes[source + word], rowDistances[row]);
+      int distance = rowDistances[row];
+      int word = 0;
+      for (int bound = SPECIES.loopBound(groupWordCount); word < bound; word += SPECIES.length()) {
+        LongVector.fromArray(SPECIES, stripes, source + word).lanewise(ROL, distance)
+            .lanewise(XOR, LongVector.fromArray(SPECIES, target, targetOffset + word)).intoArray(target, targetOffset + word);
       }
+      for (; word < groupWordCount; word++) {
+        target[targetOffset + word] ^= Long.rotateLeft(stripes[source + word], distance);
+}
     }
   }
 }
