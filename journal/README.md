@@ -61,6 +61,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [The circuits' roofline](decisions/circuit-roofline.md)
 - [Compaction](decisions/compaction.md)
 - [Fault checks without a second evaluation](decisions/fault-checks.md)
+- [A query's rounds](decisions/query-rounds.md)
 - [Episodes and references to the index record](decisions/episodes.md)
 - [Sums in many groups](decisions/grouped-sums.md)
 - [Histograms on shares](decisions/histograms.md)

@@ -33,11 +33,11 @@ public record RoutePlanner(
 
   /**
    * A query waits for its deepest chunk. So a chunk's rounds up to its units are free as far as the
-   * other chunks need them anyway, and each further one costs this many bits.
+   * other chunks need them anyway, and each further one costs some bits; see journal/decisions/query-rounds.md.
    */
-  private static final int FREE_ROUND_COUNT = Integer.getInteger("free", 100);
+  private static final int FREE_ROUND_COUNT = 100;
 
-  private static final double COST_PER_ROUND = 8e3 * Integer.getInteger("price", 60);
+  private static final double COST_PER_ROUND = 480_000;
 
   /** What {@link CircuitGoal#FEW_ROUNDS} does to a usual record circuit, which saves compiling it. */
   private static final double SHALLOW_BIT_FACTOR = 1.45;
