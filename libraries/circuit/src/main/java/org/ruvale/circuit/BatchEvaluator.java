@@ -1,13 +1,12 @@
 package org.ruvale.circuit;
 
-import java.util.IdentityHashMap;
-import org.ruvale.mpc.circuit.CircuitGoal;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.partitioningBy;
 
 import com.google.common.collect.Multimaps;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +20,7 @@ import org.ruvale.circuit.compact.Route.ShuffleStage;
 import org.ruvale.circuit.record.RecordProgram;
 import org.ruvale.circuit.tally.TallyProgram;
 import org.ruvale.circuit.tally.UnitPlanes;
+import org.ruvale.mpc.circuit.CircuitGoal;
 import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.compact.AdditiveTable;
 import org.ruvale.mpc.compact.FirstMemberCompaction;
@@ -46,8 +46,8 @@ final class BatchEvaluator {
 
   private final boolean computesTotals;
   private final Consumer<UnitPlanes> unitConsumer;
-  private final Map<Chunk, CircuitGoal> goalsByChunk = new IdentityHashMap<>();
- private int overflowCount;
+  private final IdentityHashMap<Chunk, CircuitGoal> goalsByChunk = new IdentityHashMap<>();
+  private int overflowCount;
 
   /**
    * Prepares one evaluation.
@@ -72,10 +72,11 @@ final class BatchEvaluator {
   }
 
   /** Returns a result without units. {@code goals} has one element for each job. */
-  QueryCircuit.BatchResult evaluateJobs(List<ChunkJob> jobs, List<CircuitGoal> goals) { List<ChunkJob> compacted = compactRecords(jobs);
- for (int index = 0; index < jobs.size(); index++) {
- goalsByChunk.put(compacted.get(index).chunk(), goals.get(index));
- }
+  QueryCircuit.BatchResult evaluateJobs(List<ChunkJob> jobs, List<CircuitGoal> goals) {
+    List<ChunkJob> compacted = compactRecords(jobs);
+    for (int index = 0; index < jobs.size(); index++) {
+      goalsByChunk.put(compacted.get(index).chunk(), goals.get(index));
+    }
     Multimaps.index(compacted, job -> records.getUsedPlanes(job.chunk().getShape()))
         .asMap()
         .forEach((usedPlanes, group) -> {
@@ -261,7 +262,8 @@ final class BatchEvaluator {
   private List<List<Piece>> cutPasses(List<Chunk> chunks, boolean includesTally) {
     var passes = new Passes(maxWordsPerPass);
     for (Chunk chunk : chunks) {
-      long recordBits = records.getMemoryBitsPerPerson(chunk.getShape(), requireNonNull(goalsByChunk.get(chunk)));
+      long recordBits =
+          records.getMemoryBitsPerPerson(chunk.getShape(), requireNonNull(goalsByChunk.get(chunk)));
       if (includesTally) {
         BitSet usedPlanes = records.getUsedPlanes(chunk.getShape());
         long tallyBits = countUnits(chunk) * tally.estimateMemoryBitsPerUnit(usedPlanes);
@@ -270,14 +272,16 @@ final class BatchEvaluator {
         passes.addChunk(chunk, recordBits, 0, false);
       }
     }
-return passes.listPasses();
-}
+    return passes.listPasses();
+  }
 
   private List<CircuitGoal> listGoals(List<Chunk> chunks, List<Piece> pass) {
- return pass.stream().map(x -> requireNonNull(goalsByChunk.get(chunks.get(x.chunkIndex())))).toList();
- }
+    return pass.stream()
+        .map(x -> requireNonNull(goalsByChunk.get(chunks.get(x.chunkIndex()))))
+        .toList();
+  }
 
- private int countUnits(Chunk chunk) {
+  private int countUnits(Chunk chunk) {
     return records.countUnits(chunk.slotCount());
   }
 

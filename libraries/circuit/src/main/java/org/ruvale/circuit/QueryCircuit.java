@@ -1,6 +1,5 @@
 package org.ruvale.circuit;
 
-import org.ruvale.mpc.circuit.CircuitGoal;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
@@ -35,6 +34,7 @@ import org.ruvale.circuit.tally.TallyProgram;
 import org.ruvale.circuit.tally.UnitPlanes;
 import org.ruvale.mpc.check.LocalReplay;
 import org.ruvale.mpc.check.SumChecksum;
+import org.ruvale.mpc.circuit.CircuitGoal;
 import org.ruvale.mpc.compact.GroupSchedule;
 import org.ruvale.mpc.noise.CubeNoise;
 import org.ruvale.mpc.noise.Padding;
@@ -410,13 +410,13 @@ public final class QueryCircuit {
     return finishStage(party, totals, Set.of(SelfTest.NOISE));
   }
 
-private List<CircuitGoal> listGoals(List<ChunkJob> jobs) {
- return jobs.stream().map(job -> estimateJob(job).goal()).toList();
- }
+  private List<CircuitGoal> listGoals(List<ChunkJob> jobs) {
+    return jobs.stream().map(job -> estimateJob(job).goal()).toList();
+  }
 
- private Set<SelfTest> listSelfTests(List<ChunkJob> jobs) {
+  private Set<SelfTest> listSelfTests(List<ChunkJob> jobs) {
     Set<SelfTest> tests = EnumSet.of(SelfTest.PACKED_LANES);
-for (ChunkJob job : jobs) {
+    for (ChunkJob job : jobs) {
       tests.addAll(tally.listSelfTests(records.getUsedPlanes(job.chunk().getShape())));
       if (!job.route().equals(Route.DENSE)) {
         tests.add(SelfTest.COMPACTION);
@@ -463,7 +463,9 @@ for (ChunkJob job : jobs) {
     return new RoutePlanner(
         chunk.wordCount(),
         chunk.toTable().fields().stream().mapToLong(field -> field.rowCount()).sum(),
-        records.getSentBitsPerPerson(shape), records.getRoundCount(shape), (long) records.countUnits(shape.slotCount()) * usedPlanes.cardinality(),
+        records.getSentBitsPerPerson(shape),
+        records.getRoundCount(shape),
+        (long) records.countUnits(shape.slotCount()) * usedPlanes.cardinality(),
         estimateTallyBitsPerPerson(shape));
   }
 

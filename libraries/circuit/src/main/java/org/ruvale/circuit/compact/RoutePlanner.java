@@ -1,11 +1,11 @@
 package org.ruvale.circuit.compact;
 
-import org.ruvale.mpc.circuit.CircuitGoal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.circuit.compact.Route.ShuffleStage;
+import org.ruvale.mpc.circuit.CircuitGoal;
 import org.ruvale.mpc.compact.FirstMemberCompaction;
 import org.ruvale.mpc.compact.GroupSchedule;
 import org.ruvale.mpc.compact.ShuffleCompaction;
@@ -20,7 +20,12 @@ import org.ruvale.mpc.compact.ShuffleCompaction;
  * @param tallyBits what a party sends for a person, from the units to the totals
  */
 public record RoutePlanner(
-    int wordCount, long recordBits, long recordCircuitBits, int recordCircuitRounds, long unitBits, double tallyBits) {
+    int wordCount,
+    long recordBits,
+    long recordCircuitBits,
+    int recordCircuitRounds,
+    long unitBits,
+    double tallyBits) {
   /**
    * Local work, in sent bits: for each bit that a pass of a first-member compaction reads, and for
    * each lane and each bit that a shuffle permutes. These are about half of the gates that take as
@@ -33,17 +38,20 @@ public record RoutePlanner(
 
   /**
    * A query waits for its deepest chunk. So a chunk's rounds up to its units are free as far as the
-   * other chunks need them anyway, and each further one costs some bits; see journal/decisions/query-rounds.md.
+   * other chunks need them anyway, and each further one costs some bits; see
+   * journal/decisions/query-rounds.md.
    */
   private static final int FREE_ROUND_COUNT = 100;
 
   private static final double COST_PER_ROUND = 480_000;
 
-  /** What {@link CircuitGoal#FEW_ROUNDS} does to a usual record circuit, which saves compiling it. */
+  /**
+   * What {@link CircuitGoal#FEW_ROUNDS} does to a usual record circuit, which saves compiling it.
+   */
   private static final double SHALLOW_BIT_FACTOR = 1.45;
 
   private static final double SHALLOW_ROUND_FACTOR = 0.55;
- private static final int MAX_SAVED_ROUND_COUNT = 33;
+  private static final int MAX_SAVED_ROUND_COUNT = 33;
 
   private static final int SHUFFLE_ROUND_COUNT = 4;
 
@@ -57,8 +65,8 @@ public record RoutePlanner(
    * What a route costs.
    *
    * @param evaluatedShare the lanes of the record circuit, as a part of the chunk's
- * @param goal the cheaper one for the record circuit
- */
+   * @param goal the cheaper one for the record circuit
+   */
   public record Estimate(long sentBytes, double cost, double evaluatedShare, CircuitGoal goal) {}
 
   /**
@@ -88,13 +96,18 @@ public record RoutePlanner(
 
   private Estimate estimateRoute(Route route, @Nullable Capacity capacity, CircuitGoal goal) {
     boolean isShallow = goal == CircuitGoal.FEW_ROUNDS;
-    double roundCount = isShallow ? Math.max(SHALLOW_ROUND_FACTOR * recordCircuitRounds, recordCircuitRounds - MAX_SAVED_ROUND_COUNT) : recordCircuitRounds;
+    double roundCount =
+        isShallow
+            ? Math.max(
+                SHALLOW_ROUND_FACTOR * recordCircuitRounds,
+                recordCircuitRounds - MAX_SAVED_ROUND_COUNT)
+            : recordCircuitRounds;
     double sentBits = 0;
     double localCost = 0;
     long laneCount = (long) wordCount * Long.SIZE;
     GroupSchedule schedule = route.schedule();
     if (schedule != null) {
- roundCount += FirstMemberCompaction.countRounds(schedule);
+      roundCount += FirstMemberCompaction.countRounds(schedule);
       sentBits += (double) FirstMemberCompaction.estimateSentBits(laneCount, schedule);
       localCost +=
           EXTRACTION_COST_PER_BIT
@@ -107,7 +120,7 @@ public record RoutePlanner(
     long recordLaneCount = laneCount;
     if (route.shuffleStage() != ShuffleStage.NONE && capacity != null) {
       roundCount += SHUFFLE_ROUND_COUNT;
- boolean shufflesRecords = route.shuffleStage() == ShuffleStage.RECORDS;
+      boolean shufflesRecords = route.shuffleStage() == ShuffleStage.RECORDS;
       long bits = shufflesRecords ? recordBits : unitBits;
       sentBits +=
           (double)
@@ -124,10 +137,13 @@ public record RoutePlanner(
       laneCount = (long) ShuffleCompaction.countOutputWords(capacity.value()) * Long.SIZE;
       recordLaneCount = shufflesRecords ? laneCount : recordLaneCount;
     }
-    sentBits += (double) (recordLaneCount * recordCircuitBits) * (isShallow ? SHALLOW_BIT_FACTOR : 1) + (double) laneCount * tallyBits;
+    sentBits +=
+        (double) (recordLaneCount * recordCircuitBits) * (isShallow ? SHALLOW_BIT_FACTOR : 1)
+            + (double) laneCount * tallyBits;
     return new Estimate(
         (long) (sentBits / Byte.SIZE),
         sentBits + localCost + COST_PER_ROUND * Math.max(0, roundCount - FREE_ROUND_COUNT),
-        (double) recordLaneCount / Long.SIZE / wordCount, goal);
+        (double) recordLaneCount / Long.SIZE / wordCount,
+        goal);
   }
 }

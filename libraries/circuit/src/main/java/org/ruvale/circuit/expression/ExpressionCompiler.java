@@ -1,6 +1,5 @@
 package org.ruvale.circuit.expression;
 
-import org.ruvale.mpc.circuit.CircuitGoal;
 import static java.util.Objects.requireNonNull;
 import static org.ruvale.circuit.expression.OffsetVector.getBitLength;
 
@@ -12,6 +11,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
+import org.ruvale.mpc.circuit.CircuitGoal;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Input;
 import org.ruvale.query.expression.Interval;
@@ -24,7 +24,7 @@ import org.ruvale.query.expression.Operator;
  */
 public final class ExpressionCompiler {
   private final Function<Input, BitVector> inputs;
- private final CircuitGoal goal;
+  private final CircuitGoal goal;
   private final Map<Expression, OffsetVector> compiled = new HashMap<>();
 
   public ExpressionCompiler(Function<Input, BitVector> inputs) {
@@ -59,7 +59,8 @@ public final class ExpressionCompiler {
           // An offset below the range saves an adder, but may cost at most one more bit.
           int maxWidth = Math.min(node.getRange().getWidth() + 1, 61);
           compiled.put(
-              node, value.bits().getWidth() > maxWidth ? value.normalize(node.getRange(), goal) : value);
+              node,
+              value.bits().getWidth() > maxWidth ? value.normalize(node.getRange(), goal) : value);
         }
       }
     }
@@ -76,7 +77,7 @@ public final class ExpressionCompiler {
       case AND -> OffsetVector.of(operands.get(0).toBit().and(operands.get(1).toBit()));
       case OR -> OffsetVector.of(operands.get(0).toBit().or(operands.get(1).toBit()));
       case ADD -> operands.get(0).add(operands.get(1), range.max(), goal);
- case SUBTRACT -> operands.get(0).add(operands.get(1).negate(), range.max(), goal);
+      case SUBTRACT -> operands.get(0).add(operands.get(1).negate(), range.max(), goal);
       case MULTIPLY -> compileProduct(node);
       case LESS -> OffsetVector.of(compileLess(node.getOperand(0), node.getOperand(1)));
       case EQUAL -> OffsetVector.of(compileEqual(node.getOperand(0), node.getOperand(1)));
@@ -140,7 +141,8 @@ public final class ExpressionCompiler {
     long minQuotient = Math.floorDiv(dividend.min(), divisor);
     long maxRemainder = dividend.max() - minQuotient * divisor;
     BitVector remainder =
-        compileValue(node.getOperand(0)).rebase(minQuotient * divisor, getBitLength(maxRemainder), goal);
+        compileValue(node.getOperand(0))
+            .rebase(minQuotient * divisor, getBitLength(maxRemainder), goal);
     var quotientBits = new ArrayList<Bit>();
     for (int i = getBitLength(maxRemainder / divisor) - 1; i >= 0; i--) {
       BitVector subtrahend = BitVector.constant(divisor << i);
@@ -155,13 +157,17 @@ public final class ExpressionCompiler {
   }
 
   /** Each edge toggles the bits in which the values on its two sides differ; that is free. */
-  private OffsetVector compileStep(
-      OffsetVector operand, List<Long> parameters, Interval range) {
+  private OffsetVector compileStep(OffsetVector operand, List<Long> parameters, Interval range) {
     List<Long> bounds =
         IntStream.range(0, parameters.size() / 2)
             .mapToObj(i -> parameters.get(2 * i + 1) - operand.offset())
             .toList();
-    List<Bit> belowEdges = goal == CircuitGoal.FEW_GATES ? ConstantComparisons.lessThanEach(operand.bits(), bounds) : bounds.stream().map(bound -> operand.lessThan(operand.offset() + bound, goal)).toList();
+    List<Bit> belowEdges =
+        goal == CircuitGoal.FEW_GATES
+            ? ConstantComparisons.lessThanEach(operand.bits(), bounds)
+            : bounds.stream()
+                .map(bound -> operand.lessThan(operand.offset() + bound, goal))
+                .toList();
     BitVector result = BitVector.constant(parameters.getLast() - range.min(), range.getWidth());
     for (int i = 0; i < bounds.size(); i++) {
       long toggled =
@@ -176,6 +182,8 @@ public final class ExpressionCompiler {
     return new OffsetVector(
         range.min(),
         BitVector.select(
-            condition, ifTrue.normalize(range, goal).bits(), ifFalse.normalize(range, goal).bits()));
+            condition,
+            ifTrue.normalize(range, goal).bits(),
+            ifFalse.normalize(range, goal).bits()));
   }
 }

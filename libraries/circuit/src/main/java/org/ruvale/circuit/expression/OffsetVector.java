@@ -1,8 +1,8 @@
 package org.ruvale.circuit.expression;
 
-import org.ruvale.mpc.circuit.CircuitGoal;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
+import org.ruvale.mpc.circuit.CircuitGoal;
 import org.ruvale.query.expression.Interval;
 
 /**
@@ -48,6 +48,8 @@ record OffsetVector(long offset, BitVector bits) {
     if (bound <= offset) {
       return Bit.ZERO;
     }
-    return goal == CircuitGoal.FEW_ROUNDS ? bits.lessThanInFewRounds(BitVector.constant(bound - offset)) : ConstantComparisons.lessThan(bits, BitVector.constant(bound - offset));
+    return goal == CircuitGoal.FEW_ROUNDS
+        ? bits.lessThanInFewRounds(BitVector.constant(bound - offset))
+        : ConstantComparisons.lessThan(bits, BitVector.constant(bound - offset));
   }
 }

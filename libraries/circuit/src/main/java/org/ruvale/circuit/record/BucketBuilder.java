@@ -1,9 +1,9 @@
 package org.ruvale.circuit.record;
 
-import java.util.BitSet;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNull;
 
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -50,14 +50,16 @@ final class BucketBuilder {
             && (index == null || preselection.conditions().contains(index.filter()));
     if (index == null) {
       Bit exists = hasFirstUnit ? Bit.ONE : Rows.reduceOr(wires.present, slotCount);
-      return BucketCircuit.compileSingleUnit(partyIndex, wires, buildUnit(null, exists), knownPlanes);
+      return BucketCircuit.compileSingleUnit(
+          partyIndex, wires, buildUnit(null, exists), knownPlanes);
     }
     Bit candidates = records.compileCondition(index.filter()).and(wires.present);
     int unitCount = program.countUnits(slotCount);
     if (unitCount == 1) {
       Selection selection = selectRecord(candidates, index.orderKey(), index.last());
       Bit exists = hasFirstUnit ? Bit.ONE : selection.exists();
-      return BucketCircuit.compileSingleUnit(partyIndex, wires, buildUnit(selection, exists), knownPlanes);
+      return BucketCircuit.compileSingleUnit(
+          partyIndex, wires, buildUnit(selection, exists), knownPlanes);
     }
     checkArgument(!index.last(), "an index with limit %s cannot be the last record", index.limit());
     List<Selection> selections =
@@ -130,10 +132,12 @@ final class BucketBuilder {
         }
       }
       ExpressionCompiler persons =
-          new ExpressionCompiler(input ->
-              input instanceof Input.IndexValue value
-                  ? selectIndexValue(value.index())
-                  : requireNonNull(variables.get(((Input.VariableValue) input).index())), wires.goal);
+          new ExpressionCompiler(
+              input ->
+                  input instanceof Input.IndexValue value
+                      ? selectIndexValue(value.index())
+                      : requireNonNull(variables.get(((Input.VariableValue) input).index())),
+              wires.goal);
       Bit passes = persons.compileCondition(program.plan.tabulation().filter());
       Bit isCounted = exists.and(wires.live).and(passes);
       return new UnitFields.Unit(isCounted, buildFields(persons, isCounted));
@@ -189,7 +193,8 @@ final class BucketBuilder {
           if (hasOrderMatrix(value)) {
             yield selectVariable(passes, value, isMax, variable);
           }
-          Tournament tournament = new Tournament(slotCount, passes, pairs.compile(value), isMax, wires.goal);
+          Tournament tournament =
+              new Tournament(slotCount, passes, pairs.compile(value), isMax, wires.goal);
           existenceByFilter.put(passes, tournament.getSelection().exists());
           yield rebase(tournament.getWinningKey(), valueMin, variable);
         }
@@ -216,7 +221,8 @@ final class BucketBuilder {
 
     private BitVector rebase(BitVector planes, long offset, Plan.Variable variable) {
       int width = variable.range().getWidth();
-      return wires.goal.add(planes, BitVector.constant(offset - variable.range().min(), width), width);
+      return wires.goal.add(
+          planes, BitVector.constant(offset - variable.range().min(), width), width);
     }
 
     private Bit buildFilter(Filter filter) {

@@ -28,7 +28,9 @@ record BucketCircuit(
   record Repetition(RepeatedCircuit units, SharedCircuit firstUnitFlags) {}
 
   /** {@code knownPlanes} are the used planes of an equivalent circuit, or null. */
- static BucketCircuit compileSingleUnit(int partyIndex, ChunkWires wires, List<Bit> unit, @Nullable BitSet knownPlanes) { BitSet usedPlanes = knownPlanes == null ? findUsedPlanes(unit) : knownPlanes;
+  static BucketCircuit compileSingleUnit(
+      int partyIndex, ChunkWires wires, List<Bit> unit, @Nullable BitSet knownPlanes) {
+    BitSet usedPlanes = knownPlanes == null ? findUsedPlanes(unit) : knownPlanes;
     return new BucketCircuit(
         wires.listInputs(),
         usedPlanes,

@@ -1,6 +1,5 @@
 package org.ruvale.circuit.record;
 
-import org.ruvale.mpc.circuit.CircuitGoal;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import org.ruvale.circuit.Chunk;
 import org.ruvale.circuit.expression.ExpressionCompiler;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
+import org.ruvale.mpc.circuit.CircuitGoal;
 import org.ruvale.mpc.circuit.Execution;
 import org.ruvale.mpc.circuit.LanePacking;
 import org.ruvale.mpc.circuit.PlanePool;
@@ -42,7 +42,7 @@ final class ChunkWires {
   }
 
   final int slotCount;
- final CircuitGoal goal;
+  final CircuitGoal goal;
   final Bit present;
   final Bit live;
 
@@ -54,7 +54,7 @@ final class ChunkWires {
   private final Map<String, Bit> matrices = new HashMap<>();
 
   private ChunkWires(Plan plan, int slotCount, Bit present, Bit live, CircuitGoal goal) {
- this.goal = goal;
+    this.goal = goal;
     this.plan = plan;
     this.slotCount = slotCount;
     this.present = addInput(present, Chunk::present);
@@ -62,7 +62,9 @@ final class ChunkWires {
   }
 
   /** Returns the wires of a chunk of the layout, whose slots and live persons are public. */
-  static ChunkWires createUnselected(Plan plan, int slotCount) { return new ChunkWires(plan, slotCount, Bit.publicInput(slotCount), Bit.publicInput(1), CircuitGoal.FEW_GATES);
+  static ChunkWires createUnselected(Plan plan, int slotCount) {
+    return new ChunkWires(
+        plan, slotCount, Bit.publicInput(slotCount), Bit.publicInput(1), CircuitGoal.FEW_GATES);
   }
 
   /** Returns the wires of a chunk after the plan's selection, and perhaps after a compaction. */
@@ -82,10 +84,12 @@ final class ChunkWires {
 
   /** Returns a compiler for expressions over record columns and one index record's values. */
   ExpressionCompiler createCompiler(IntFunction<BitVector> indexValues) {
-    return new ExpressionCompiler(input ->
-        input instanceof Input.IndexValue value
-            ? indexValues.apply(value.index())
-            : getRecordInput(input), goal);
+    return new ExpressionCompiler(
+        input ->
+            input instanceof Input.IndexValue value
+                ? indexValues.apply(value.index())
+                : getRecordInput(input),
+        goal);
   }
 
   Bit getMatrix(String key, int rowCount) {

@@ -1,7 +1,6 @@
 package org.ruvale.circuit.record;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import org.ruvale.mpc.circuit.CircuitGoal;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.circuit.Chunk;
 import org.ruvale.circuit.tally.UnitFields;
+import org.ruvale.mpc.circuit.CircuitGoal;
 import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
@@ -34,8 +34,8 @@ public final class RecordProgram {
 
   private record Variant(Chunk.Shape shape, CircuitGoal goal) {}
 
- final Plan plan;
- final UnitFields fields;
+  final Plan plan;
+  final UnitFields fields;
   final Map<Expression, SplitFilter> splitFilters = new HashMap<>();
   final Map<Expression, Derivation> orders = new HashMap<>();
 
@@ -65,15 +65,17 @@ public final class RecordProgram {
   }
 
   /** Like the rounds, it is for {@link CircuitGoal#FEW_GATES}. */
- public long getSentBitsPerPerson(Chunk.Shape shape) {
+  public long getSentBitsPerPerson(Chunk.Shape shape) {
     return getCircuit(shape).getSentBitsPerPerson();
   }
 
   /** Returns 0 for several units of each person, whose circuit has only one goal. */
- public int getRoundCount(Chunk.Shape shape) { return countUnits(shape.slotCount()) > 1 ? 0 : getCircuit(shape).first().getRoundCount();
- }
+  public int getRoundCount(Chunk.Shape shape) {
+    return countUnits(shape.slotCount()) > 1 ? 0 : getCircuit(shape).first().getRoundCount();
+  }
 
- public long getMemoryBitsPerPerson(Chunk.Shape shape, CircuitGoal goal) { return getCircuit(shape, goal).getMemoryBitsPerPerson();
+  public long getMemoryBitsPerPerson(Chunk.Shape shape, CircuitGoal goal) {
+    return getCircuit(shape, goal).getMemoryBitsPerPerson();
   }
 
   /** Returns the unit planes that can be non-zero, whatever the records' values are. */
@@ -94,14 +96,16 @@ public final class RecordProgram {
    */
   public void evaluate(
       Party party,
-      List<Chunk> chunks, List<CircuitGoal> goals, List<SharedPlane> unitPlanes,
+      List<Chunk> chunks,
+      List<CircuitGoal> goals,
+      List<SharedPlane> unitPlanes,
       long maxWordsPerPass,
       PlanePool pool) {
     List<BucketRun> runs = new ArrayList<>();
     int offset = 0;
     for (Chunk chunk : chunks) {
       BucketCircuit circuit = getCircuit(chunk.getShape(), goals.get(runs.size()));
- runs.add(new BucketRun(circuit, chunk, unitPlanes, offset, pool));
+      runs.add(new BucketRun(circuit, chunk, unitPlanes, offset, pool));
       offset += countUnits(chunk.slotCount()) * chunk.wordCount();
     }
     BucketRun.runAll(party, runs, maxWordsPerPass);
@@ -112,15 +116,20 @@ public final class RecordProgram {
   }
 
   private BucketCircuit getCircuit(Chunk.Shape shape) {
- return getCircuit(shape, CircuitGoal.FEW_GATES);
- }
+    return getCircuit(shape, CircuitGoal.FEW_GATES);
+  }
 
- private BucketCircuit getCircuit(Chunk.Shape shape, CircuitGoal goal) {
- checkArgument(goal == CircuitGoal.FEW_GATES || countUnits(shape.slotCount()) == 1, "goal %s needs one unit for each person", goal);
- BitSet knownPlanes = goal == CircuitGoal.FEW_GATES ? null : getCircuit(shape).usedPlanes();
- return circuits.computeIfAbsent(new Variant(shape, goal),
+  private BucketCircuit getCircuit(Chunk.Shape shape, CircuitGoal goal) {
+    checkArgument(
+        goal == CircuitGoal.FEW_GATES || countUnits(shape.slotCount()) == 1,
+        "goal %s needs one unit for each person",
+        goal);
+    BitSet knownPlanes = goal == CircuitGoal.FEW_GATES ? null : getCircuit(shape).usedPlanes();
+    return circuits.computeIfAbsent(
+        new Variant(shape, goal),
         _ ->
-            new BucketBuilder(this, ChunkWires.createSelected(plan, shape, goal), shape.derivedKeys())
+            new BucketBuilder(
+                    this, ChunkWires.createSelected(plan, shape, goal), shape.derivedKeys())
                 .compileCircuit(partyIndex, knownPlanes));
   }
 

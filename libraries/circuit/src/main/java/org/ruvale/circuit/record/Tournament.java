@@ -1,10 +1,10 @@
 package org.ruvale.circuit.record;
 
-import org.ruvale.mpc.circuit.CircuitGoal;
 import java.util.ArrayList;
 import java.util.List;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.BitVector;
+import org.ruvale.mpc.circuit.CircuitGoal;
 import org.ruvale.mpc.circuit.RowTerms;
 import org.ruvale.mpc.circuit.Rows;
 
@@ -23,7 +23,8 @@ final class Tournament {
   private final Bit exists;
   private final BitVector winningKey;
 
-  Tournament(int slotCount, Bit candidates, BitVector keys, boolean findsLargest, CircuitGoal goal) {
+  Tournament(
+      int slotCount, Bit candidates, BitVector keys, boolean findsLargest, CircuitGoal goal) {
     Bit isCandidate = candidates;
     BitVector key = keys;
     for (int rowCount = slotCount; rowCount > 1; rowCount = (rowCount + 1) / 2) {
@@ -33,8 +34,10 @@ final class Tournament {
       Bit hasRight = isCandidate.sumRows(oddRows);
       BitVector left = key.map(bit -> bit.isConstant() ? bit : bit.sumRows(evenRows));
       BitVector right = key.map(bit -> bit.isConstant() ? bit : bit.sumRows(oddRows));
-      Bit isRightLess = (levels.size() < LEVELS_WITH_FEWEST_GATES ? goal : CircuitGoal.FEW_ROUNDS).lessThan(right, left);
-Bit hasBoth = hasLeft.and(hasRight);
+      Bit isRightLess =
+          (levels.size() < LEVELS_WITH_FEWEST_GATES ? goal : CircuitGoal.FEW_ROUNDS)
+              .lessThan(right, left);
+      Bit hasBoth = hasLeft.and(hasRight);
       Bit isRightWinner = hasRight.xor(hasBoth.and(findsLargest ? isRightLess : isRightLess.not()));
       levels.add(new Level(rowCount, isRightWinner));
       isCandidate = hasLeft.xor(hasRight).xor(hasBoth);

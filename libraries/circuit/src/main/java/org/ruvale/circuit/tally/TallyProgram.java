@@ -1,6 +1,5 @@
 package org.ruvale.circuit.tally;
 
-import org.ruvale.mpc.sum.ExactDivision;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -15,6 +14,7 @@ import org.ruvale.mpc.circuit.PlanePool;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.mpc.selftest.SelfTest;
+import org.ruvale.mpc.sum.ExactDivision;
 import org.ruvale.query.plan.CostModel;
 import org.ruvale.query.plan.Tabulation;
 import org.ruvale.query.plan.Tabulation.Histogram;

@@ -22,10 +22,10 @@ public final class SharedCircuit {
   }
 
   public int getRoundCount() {
- return program.roundCount;
- }
+    return program.roundCount;
+  }
 
- /** Returns about how many bits of memory one lane needs. It is the same for all parties. */
+  /** Returns about how many bits of memory one lane needs. It is the same for all parties. */
   public long getMemoryBitsPerLane() {
     return program.peakRowCount;
   }

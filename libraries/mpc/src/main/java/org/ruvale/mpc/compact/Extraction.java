@@ -1,13 +1,14 @@
 package org.ruvale.mpc.compact;
 
 import static org.ruvale.mpc.compact.Grouping.ROWS_PER_CALL;
-import org.ruvale.mpc.compact.Grouping.InputRow;
+
 import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.ruvale.mpc.circuit.PlaneKernels;
 import org.ruvale.mpc.circuit.PlanePool;
+import org.ruvale.mpc.compact.Grouping.InputRow;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.RowDigests;
 import org.ruvale.mpc.party.SharedPlane;
@@ -21,7 +22,7 @@ import org.ruvale.mpc.party.Syndrome;
  */
 final class Extraction {
   /** A tile of four rows' two shares stays in the first-level cache for all rounds. */
- private static final int TILE_WORDS = 512;
+  private static final int TILE_WORDS = 512;
 
   /**
    * One round's selected bundles.
@@ -31,18 +32,18 @@ final class Extraction {
   record Selector(Grouping grouping, long[] own, long[] sum) {}
 
   /** Row {@code index} of {@code plane}, and of its {@code output}. */
- private record Row(SharedPlane plane, int index, long[] output) {}
+  private record Row(SharedPlane plane, int index, long[] output) {}
 
- private final PlaneTable table;
+  private final PlaneTable table;
   private final GroupSchedule schedule;
   private final List<Selector> selectors;
   private final Syndrome syndrome;
   private final PlanePool pool;
   private final int partWordCount;
   private final int outputWordCount;
- private final int partOutputWordCount;
+  private final int partOutputWordCount;
   private final int stripeWordCount;
- private final long[] stripes;
+  private final long[] stripes;
   private final SharedPlane parity;
 
   Extraction(
@@ -58,10 +59,10 @@ final class Extraction {
     this.pool = pool;
     partWordCount = Math.ceilDiv(table.wordCount(), schedule.bundleSize());
     outputWordCount = schedule.countOutputWords();
- partOutputWordCount = schedule.countGroupWords();
+    partOutputWordCount = schedule.countGroupWords();
     stripeWordCount = selectors.stream().mapToInt(x -> x.grouping().stripeWordCount).sum();
- stripes = pool.allocate(ROWS_PER_CALL * stripeWordCount);
-parity = pool.allocatePlane(table.wordCount());
+    stripes = pool.allocate(ROWS_PER_CALL * stripeWordCount);
+    parity = pool.allocatePlane(table.wordCount());
     parity.clear(0, table.wordCount());
   }
 
@@ -69,7 +70,7 @@ parity = pool.allocatePlane(table.wordCount());
   AdditiveTable extractTable() {
     List<Integer> rowCounts = table.listRowCounts();
     List<long[]> outputs = new ArrayList<>();
- List<Row> rows = new ArrayList<>();
+    List<Row> rows = new ArrayList<>();
     for (SharedPlane plane : table.listPlanes()) {
       int rowCount = rowCounts.get(outputs.size());
       long[] output = pool.allocate(rowCount * outputWordCount);
@@ -77,7 +78,7 @@ parity = pool.allocatePlane(table.wordCount());
         rows.add(new Row(plane, row, output));
       }
       Arrays.fill(output, 0, rowCount * outputWordCount, 0);
- outputs.add(output);
+      outputs.add(output);
     }
     long[] parityRow = new long[outputWordCount];
     rows.add(new Row(parity, 0, parityRow));
@@ -118,7 +119,10 @@ parity = pool.allocatePlane(table.wordCount());
     }
     for (int index = 0; index < rows.size(); index++) {
       Row row = rows.get(index);
-      foldStripes(index * stripeWordCount, row.output(), row.index() * outputWordCount + part * partOutputWordCount);
+      foldStripes(
+          index * stripeWordCount,
+          row.output(),
+          row.index() * outputWordCount + part * partOutputWordCount);
     }
   }
 
@@ -133,16 +137,20 @@ parity = pool.allocatePlane(table.wordCount());
       selector
           .grouping()
           .addProducts(
-              rows, selector.own(),
+              rows,
+              selector.own(),
               selector.sum(),
               from,
               to,
-              stripes, stripeOffset, stripeWordCount);
+              stripes,
+              stripeOffset,
+              stripeWordCount);
       stripeOffset += selector.grouping().stripeWordCount;
     }
   }
 
-  private void foldStripes(int firstStripeWord, long[] output, int firstOutputWord) { int stripeOffset = firstStripeWord;
+  private void foldStripes(int firstStripeWord, long[] output, int firstOutputWord) {
+    int stripeOffset = firstStripeWord;
     int outputOffset = firstOutputWord;
     for (Selector selector : selectors) {
       selector.grouping().foldStripe(stripes, stripeOffset, output, outputOffset);

@@ -1,6 +1,5 @@
 package org.ruvale.mpc.compact;
 
-import org.ruvale.mpc.party.ZeroTest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -16,10 +15,12 @@ import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.ShareChecksum;
 import org.ruvale.mpc.party.SharedPlane;
 import org.ruvale.mpc.party.Syndrome;
+import org.ruvale.mpc.party.ZeroTest;
 
 /**
- * Compacts a sparse table in rounds. Each round splits the lanes into groups and selects at most one remaining member of each, for about 1.4 bits a lane. A field of the selected lane is then an XOR of
- * ANDs, whose additive shares need no communication.
+ * Compacts a sparse table in rounds. Each round splits the lanes into groups and selects at most
+ * one remaining member of each, for about 1.4 bits a lane. A field of the selected lane is then an
+ * XOR of ANDs, whose additive shares need no communication.
  *
  * <p>A very sparse table is first cut into equal parts. The lanes at one position of all parts form
  * a bundle, which is selected like one lane if it has any member.
@@ -59,14 +60,21 @@ public final class FirstMemberCompaction {
     long sentBits = laneCount - bundleCount;
     for (int groupWordCount : schedule.wordCounts()) {
       long groupCount = (long) Long.SIZE * groupWordCount;
-      sentBits += groupCount * MemberSelection.countSentRows(Math.clamp(Math.ceilDiv(bundleCount, groupCount), 1, Integer.MAX_VALUE));
+      sentBits +=
+          groupCount
+              * MemberSelection.countSentRows(
+                  Math.clamp(Math.ceilDiv(bundleCount, groupCount), 1, Integer.MAX_VALUE));
     }
     return sentBits;
   }
 
-  /** Returns the rounds of {@link #compactTables}: the bundles, the passes and the overflow test. */
+  /**
+   * Returns the rounds of {@link #compactTables}: the bundles, the passes and the overflow test.
+   */
   public static int countRounds(GroupSchedule schedule) {
-    return Integer.numberOfTrailingZeros(schedule.bundleSize()) + MemberSelection.ROUND_COUNT * schedule.wordCounts().size() + 4;
+    return Integer.numberOfTrailingZeros(schedule.bundleSize())
+        + MemberSelection.ROUND_COUNT * schedule.wordCounts().size()
+        + 4;
   }
 
   /**
@@ -92,11 +100,12 @@ public final class FirstMemberCompaction {
         runs.stream().map(run -> run.extractTable(party.getSyndrome())).toList();
     party.verify();
     for (FirstMemberCompaction run : runs) {
- ZeroTest.sendTags(party, run.remaining, run.partWordCount);
- pool.release(run.remaining);
- }
+      ZeroTest.sendTags(party, run.remaining, run.partWordCount);
+      pool.release(run.remaining);
+    }
     party.flush();
-    long[] overflows = runs.stream().mapToLong(_ -> ZeroTest.receiveResult(party) ? 0 : 1).toArray();
+    long[] overflows =
+        runs.stream().mapToLong(_ -> ZeroTest.receiveResult(party) ? 0 : 1).toArray();
     ShareChecksum.verifyPublicWords(party, overflows);
     return IntStream.range(0, runs.size())
         .mapToObj(i -> Optional.of(tables.get(i)).filter(_ -> overflows[i] == 0))
@@ -146,7 +155,7 @@ public final class FirstMemberCompaction {
     Grouping grouping = groupings.get(selectors.size());
     int length = grouping.rowCount * grouping.groupWordCount;
     SharedPlane grouped = pool.allocatePlane(length);
-    
+
     grouping.groupLanes(remaining.own(), grouped.own());
     grouping.groupLanes(remaining.previous(), grouped.previous());
     return grouped;

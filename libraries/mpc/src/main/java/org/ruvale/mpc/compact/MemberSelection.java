@@ -1,11 +1,12 @@
 package org.ruvale.mpc.compact;
 
 import static com.google.common.base.Preconditions.checkArgument;
-import java.math.RoundingMode;
-import com.google.common.math.IntMath;
+
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
+import com.google.common.math.IntMath;
+import java.math.RoundingMode;
 import java.util.List;
 import org.ruvale.mpc.circuit.Bit;
 import org.ruvale.mpc.circuit.RowTerms;
@@ -15,10 +16,10 @@ import org.ruvale.mpc.circuit.SharedCircuit;
 /**
  * The circuit that keeps at most one of the set rows of its input, by parity descent.
  *
- * <p>It takes the first of {@link #CLASS_COUNT} residue classes of rows that has odd parity, and then
- * at each level the one half of that class that has odd parity. It keeps no row if all classes are
- * even. The parities are linear, so the selection is a product of independent factors, one for each
- * level. Level l has the residue classes modulo 2^l.
+ * <p>It takes the first of {@link #CLASS_COUNT} residue classes of rows that has odd parity, and
+ * then at each level the one half of that class that has odd parity. It keeps no row if all classes
+ * are even. The parities are linear, so the selection is a product of independent factors, one for
+ * each level. Level l has the residue classes modulo 2^l.
  */
 final class MemberSelection {
   private static final int CLASS_LEVEL = 3;
@@ -29,7 +30,9 @@ final class MemberSelection {
 
   private static final long INFEASIBLE = Integer.MAX_VALUE;
 
-  /** A product tree that sends {@code sentRowCount} rows, and whose root splits at {@code level}. */
+  /**
+   * A product tree that sends {@code sentRowCount} rows, and whose root splits at {@code level}.
+   */
   private record Split(long sentRowCount, int level) {}
 
   private record Key(int partyIndex, int rowCount) {}
@@ -40,7 +43,8 @@ final class MemberSelection {
           .softValues()
           .build(CacheLoader.from(MemberSelection::compileCircuit));
 
-  private static final LoadingCache<Integer, Long> SENT_ROW_COUNTS = CacheBuilder.newBuilder().build(CacheLoader.from(MemberSelection::computeSentRows));
+  private static final LoadingCache<Integer, Long> SENT_ROW_COUNTS =
+      CacheBuilder.newBuilder().build(CacheLoader.from(MemberSelection::computeSentRows));
 
   private MemberSelection() {}
 
@@ -55,7 +59,9 @@ final class MemberSelection {
 
   private static long computeSentRows(int rowCount) {
     int lastLevel = IntMath.log2(rowCount, RoundingMode.CEILING);
-    return lastLevel <= CLASS_LEVEL ? (long) lastLevel * rowCount / 2 : findSplit(rowCount, 0, lastLevel, ROUND_COUNT).sentRowCount();
+    return lastLevel <= CLASS_LEVEL
+        ? (long) lastLevel * rowCount / 2
+        : findSplit(rowCount, 0, lastLevel, ROUND_COUNT).sentRowCount();
   }
 
   private static SharedCircuit compileCircuit(Key key) {
@@ -70,7 +76,8 @@ final class MemberSelection {
 
   /**
    * Returns a row for each class of level {@code to}. In each odd class of level {@code from}, the
-   * descent's row is set, and no other. In an even class, the rows are arbitrary, except at level 0.
+   * descent's row is set, and no other. In an even class, the rows are arbitrary, except at level
+   * 0.
    */
   private static Bit multiplyLevels(Bit candidates, int from, int to, int roundCount) {
     int rowCount = Math.min(candidates.getRowCount(), 1 << to);
@@ -88,10 +95,13 @@ final class MemberSelection {
     for (int first = classCount; first < rowCount; first += classCount) {
       products.addRun(first - classCount, 0, first, Math.min(classCount, rowCount - first));
     }
-    Bit laterRows = classes.sumProducts(multiplyLevels(candidates, level, to, roundCount - 1), products.build());
+    Bit laterRows =
+        classes.sumProducts(
+            multiplyLevels(candidates, level, to, roundCount - 1), products.build());
     // A selected class has exactly one selected row, so its first row needs no gate.
     Bit firstRows = classes.xor(sumClasses(laterRows, classCount));
-    RowTerms shift = new RowTerms.Builder(rowCount).addRun(classCount, 0, 0, rowCount - classCount).build();
+    RowTerms shift =
+        new RowTerms.Builder(rowCount).addRun(classCount, 0, 0, rowCount - classCount).build();
     return Rows.sliceWithZeros(firstRows, 0, classCount, rowCount).xor(laterRows.sumRows(shift));
   }
 
@@ -124,9 +134,9 @@ final class MemberSelection {
   }
 
   /**
-   * Keeps the first set row by a parallel prefix (Sklansky's). Before the step for a {@code stride}, at most one row is set in each residue class modulo twice
-   * the stride, so a class's OR is its XOR. The step clears the upper class of each pair whose
-   * lower class has a set row.
+   * Keeps the first set row by a parallel prefix (Sklansky's). Before the step for a {@code
+   * stride}, at most one row is set in each residue class modulo twice the stride, so a class's OR
+   * is its XOR. The step clears the upper class of each pair whose lower class has a set row.
    */
   private static Bit selectByPrefix(Bit candidates) {
     int rowCount = candidates.getRowCount();

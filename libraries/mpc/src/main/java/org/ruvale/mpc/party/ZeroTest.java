@@ -1,8 +1,8 @@
 package org.ruvale.mpc.party;
 
-import java.nio.ByteBuffer;
 import com.google.common.hash.Hashing;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
@@ -15,7 +15,7 @@ import java.util.Arrays;
 public final class ZeroTest {
   private static final int TAG_BYTES = 32;
 
- private ZeroTest() {}
+  private ZeroTest() {}
 
   /** Returns whether the XOR of the three parties' {@code shares} is zero, in two rounds. */
   static boolean isXorZero(Party party, long[] shares) {
@@ -38,8 +38,8 @@ public final class ZeroTest {
       twoShares.putLong(plane.own()[word] ^ plane.previous()[word]);
       thirdShare.putLong(plane.own()[word]);
     }
-    party.send(Peer.PREVIOUS, computeTag(party, Peer.NEXT, twoShares));
-    party.send(Peer.NEXT, computeTag(party, Peer.PREVIOUS, thirdShare));
+    party.send(Peer.PREVIOUS, computeTag(party, Peer.NEXT, twoShares.array()));
+    party.send(Peer.NEXT, computeTag(party, Peer.PREVIOUS, thirdShare.array()));
   }
 
   /** Returns whether the plane of the earliest unfinished {@link #sendTags} is zero. */
@@ -51,9 +51,9 @@ public final class ZeroTest {
     return Arrays.equals(nextTag, previousTag);
   }
 
-  private static MemorySegment computeTag(Party party, Peer keyHolder, ByteBuffer words) {
+  private static MemorySegment computeTag(Party party, Peer keyHolder, byte[] bytes) {
     byte[] key = new byte[PairKeys.KEY_BYTES];
     party.getPrg(keyHolder).fill(key, 0, key.length);
-    return MemorySegment.ofArray(Hashing.hmacSha256(key).hashBytes(words.array()).asBytes());
+    return MemorySegment.ofArray(Hashing.hmacSha256(key).hashBytes(bytes).asBytes());
   }
 }

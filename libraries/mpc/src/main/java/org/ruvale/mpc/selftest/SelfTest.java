@@ -1,6 +1,5 @@
 package org.ruvale.mpc.selftest;
 
-import org.ruvale.mpc.sum.ExactDivision;
 import com.google.common.base.Suppliers;
 import java.util.List;
 import java.util.function.Supplier;
@@ -26,6 +25,7 @@ import org.ruvale.mpc.party.PairKeys;
 import org.ruvale.mpc.party.Party;
 import org.ruvale.mpc.party.Peer;
 import org.ruvale.mpc.party.SharedPlane;
+import org.ruvale.mpc.sum.ExactDivision;
 import org.ruvale.mpc.sum.LaneSums;
 import org.ruvale.mpc.sum.ParityCounter;
 import org.ruvale.mpc.sum.ParitySet;
@@ -128,7 +128,8 @@ public enum SelfTest {
     long runProtocol(Party party, PlanePool pool) {
       PairKeys keys = party.exchangeKeys(new byte[PairKeys.KEY_BYTES]);
       long[] samples = DiscreteLaplace.sample(party, keys, new double[] {4}, 3)[0];
-      return LocalReplay.digestWords(ExactDivision.shiftRight(party, samples, 1)) ^ LocalReplay.digestPlanes(RingConversion.convertToPlanes(party, samples));
+      return LocalReplay.digestWords(ExactDivision.shiftRight(party, samples, 1))
+          ^ LocalReplay.digestPlanes(RingConversion.convertToPlanes(party, samples));
     }
   };
 

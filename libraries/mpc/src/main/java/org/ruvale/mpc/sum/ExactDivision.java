@@ -7,10 +7,10 @@ import org.ruvale.mpc.party.Peer;
 /**
  * Divides additively shared multiples of a power of two, in two rounds.
  *
- * <p>Party 2 splits its share between the others, whose shares a and b then divide locally, rounding
- * in opposite directions. A value is below 2^63, so a + b exceeds 2^64 exactly if either has its top
- * bit set. For those bits p and q, {@code pq = p(q + s) - (p + r)s + rs}, where party 2 has r in
- * common with party 0, and s with party 1.
+ * <p>Party 2 splits its share between the others, whose shares a and b then divide locally,
+ * rounding in opposite directions. A value is below 2^63, so a + b exceeds 2^64 exactly if either
+ * has its top bit set. For those bits p and q, {@code pq = p(q + s) - (p + r)s + rs}, where party 2
+ * has r in common with party 0, and s with party 1.
  */
 public final class ExactDivision {
   private ExactDivision() {}
@@ -22,7 +22,9 @@ public final class ExactDivision {
    * @param distance from 1 to 62
    */
   public static long[] shiftRight(Party party, long[] shares, int distance) {
-    return party.getIndex() == 2 ? dealShares(party, shares, distance) : divideShares(party, shares, distance);
+    return party.getIndex() == 2
+        ? dealShares(party, shares, distance)
+        : divideShares(party, shares, distance);
   }
 
   private static long[] dealShares(Party party, long[] shares, int distance) {
@@ -33,7 +35,8 @@ public final class ExactDivision {
     long[] firstMasks = drawWords(party, Peer.NEXT, shares.length);
     long[] secondMasks = drawWords(party, Peer.PREVIOUS, shares.length);
     long[] quotients = new long[shares.length];
-    Arrays.setAll(quotients, lane -> (firstMasks[lane] * secondMasks[lane]) << (Long.SIZE - distance));
+    Arrays.setAll(
+        quotients, lane -> (firstMasks[lane] * secondMasks[lane]) << (Long.SIZE - distance));
     return quotients;
   }
 
@@ -41,7 +44,8 @@ public final class ExactDivision {
     boolean isFirst = party.getIndex() == 0;
     Peer dealer = isFirst ? Peer.PREVIOUS : Peer.NEXT;
     int length = shares.length;
-    long[] values = isFirst ? drawWords(party, dealer, length) : receiveWords(party, dealer, length);
+    long[] values =
+        isFirst ? drawWords(party, dealer, length) : receiveWords(party, dealer, length);
     Arrays.setAll(values, lane -> values[lane] + shares[lane]);
     long[] masks = drawWords(party, dealer, length);
     long[] maskedBits = new long[length];
@@ -55,7 +59,8 @@ public final class ExactDivision {
       long product = otherBits[lane] * (isFirst ? topBit : -masks[lane]);
       long lowBits = values[lane] << (Long.SIZE - distance);
       long rounding = isFirst ? 0 : (lowBits | -lowBits) >>> 63;
-      quotients[lane] = (values[lane] >>> distance) + rounding - ((topBit - product) << (Long.SIZE - distance));
+      quotients[lane] =
+          (values[lane] >>> distance) + rounding - ((topBit - product) << (Long.SIZE - distance));
     }
     return quotients;
   }

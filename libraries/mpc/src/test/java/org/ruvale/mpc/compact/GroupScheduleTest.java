@@ -1,9 +1,7 @@
 package org.ruvale.mpc.compact;
 
-import org.ruvale.mpc.party.InMemoryNetwork;
-import org.ruvale.mpc.Shares;
-import static org.ruvale.mpc.compact.OverflowBound.boundOverflowProbability;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.ruvale.mpc.compact.OverflowBound.boundOverflowProbability;
 
 import java.util.Arrays;
 import java.util.BitSet;
@@ -13,6 +11,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.ruvale.mpc.Shares;
+import org.ruvale.mpc.party.InMemoryNetwork;
 
 /**
  * Bounds each schedule's overflow probability for independent uniform groups, and compares the real
@@ -24,8 +24,10 @@ class GroupScheduleTest {
   void overflowIsRarerThanTheProbabilityAskedFor(double probability) {
     for (double capacity = 500; capacity < 2e6; capacity *= 1.3) {
       List<GroupSchedule> schedules = GroupSchedule.listSchedules((int) capacity, probability);
-      for (List<Integer> wordCounts : schedules.stream().map(GroupSchedule::wordCounts).distinct().toList()) {
-        assertThat(boundOverflowProbability((int) capacity, wordCounts)) .as("%s for a capacity of %s", wordCounts, capacity)
+      for (List<Integer> wordCounts :
+          schedules.stream().map(GroupSchedule::wordCounts).distinct().toList()) {
+        assertThat(boundOverflowProbability((int) capacity, wordCounts))
+            .as("%s for a capacity of %s", wordCounts, capacity)
             .isLessThan(probability / schedules.size());
       }
     }
@@ -59,7 +61,10 @@ class GroupScheduleTest {
         Shares.reconstructPlane(
             network.runParties(party ->
                 MemberSelection.getCircuit(party.getIndex(), rowCount)
-                    .evaluate(party, Shares.sharePlanes(new long[][] {candidates}, party.getIndex(), 1), wordCount)),
+                    .evaluate(
+                        party,
+                        Shares.sharePlanes(new long[][] {candidates}, party.getIndex(), 1),
+                        wordCount)),
             0);
 
     for (int word = 0; word < wordCount; word++) {

@@ -70,11 +70,13 @@ final class OverflowBound {
     bounds[0] = 1;
     double exponent = MIN_CHERNOFF_EXPONENT;
     double logMoment = boundLogMoment(memberCount, groupCount, exponent);
-    double nextLogMoment = boundLogMoment(memberCount, groupCount, exponent * CHERNOFF_EXPONENT_RATIO);
+    double nextLogMoment =
+        boundLogMoment(memberCount, groupCount, exponent * CHERNOFF_EXPONENT_RATIO);
     for (int index = 1; index < bounds.length; index++) {
       int count = grid.get(index - 1) + 1;
       // Any exponent gives a valid bound, and the best one grows with the count.
-      while (nextLogMoment - exponent * CHERNOFF_EXPONENT_RATIO * count < logMoment - exponent * count) {
+      while (nextLogMoment - exponent * CHERNOFF_EXPONENT_RATIO * count
+          < logMoment - exponent * count) {
         exponent *= CHERNOFF_EXPONENT_RATIO;
         logMoment = nextLogMoment;
         nextLogMoment = boundLogMoment(memberCount, groupCount, exponent * CHERNOFF_EXPONENT_RATIO);
@@ -93,7 +95,9 @@ final class OverflowBound {
     double base = Math.exp(exponent);
     double evenMoment = 0;
     for (int flips = 0; flips <= CLASS_COUNT; flips++) {
-      evenMoment += getWeight(flips) * Math.pow(1 + (base * getMeanSign(flips) - 1) / groupCount, memberCount);
+      evenMoment +=
+          getWeight(flips)
+              * Math.pow(1 + (base * getMeanSign(flips) - 1) / groupCount, memberCount);
     }
     double moment = Math.pow(1 + (base - 1) / groupCount, memberCount);
     return groupCount * Math.log(moment / base + (1 - 1 / base) * evenMoment);

@@ -24,13 +24,20 @@ class ExactDivisionTest {
     long[] first = random.longs(expected.length).toArray();
     long[] second = random.longs(expected.length).toArray();
     long[] third =
-        IntStream.range(0, expected.length).mapToLong(lane -> (expected[lane] << distance) - first[lane] - second[lane]).toArray();
+        IntStream.range(0, expected.length)
+            .mapToLong(lane -> (expected[lane] << distance) - first[lane] - second[lane])
+            .toArray();
     InMemoryNetwork network = new InMemoryNetwork();
 
     List<long[]> quotients =
-        network.runParties(party -> ExactDivision.shiftRight(party, List.of(first, second, third).get(party.getIndex()), distance));
+        network.runParties(party ->
+            ExactDivision.shiftRight(
+                party, List.of(first, second, third).get(party.getIndex()), distance));
 
-    assertThat(IntStream.range(0, expected.length).mapToLong(lane -> quotients.stream().mapToLong(x -> x[lane]).sum()).toArray())
+    assertThat(
+            IntStream.range(0, expected.length)
+                .mapToLong(lane -> quotients.stream().mapToLong(x -> x[lane]).sum())
+                .toArray())
         .isEqualTo(expected);
     assertThat(network.countRounds(0)).as("with the exchange of keys").isEqualTo(3);
   }
