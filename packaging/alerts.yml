@@ -56,15 +56,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The linkage is implausible; see /health of {{ $labels.instance }}"
-      - alert: RuvaleEpochPostponed
+      - alert: RuvaleBatchDeferred
         expr: ruvale_site_overdue_seconds > 14 * 86400
         labels: {severity: warning}
         annotations:
-          summary: "A batch of {{ $labels.instance }} is 14 days overdue; see postponement in /v1/status"
+          summary: "A batch of {{ $labels.instance }} is 14 days overdue; its receipt has the remedy"
       - alert: RuvaleBatchOverdue
-        expr: >-
-          ruvale_site_overdue_seconds > 900
-          unless on () (ruvale_shuffler_postponed + ruvale_shuffler_deferred_sites > 0)
+        expr: ruvale_site_overdue_seconds > 900 unless ruvale_site_deferred_batches > 0
         labels: {severity: warning}
         annotations:
           summary: "A batch of {{ $labels.instance }} is overdue"

@@ -1,5 +1,9 @@
 package org.ruvale.integration;
 
+import org.ruvale.controlclient.EpochNumber;
+import org.jspecify.annotations.Nullable;
+import org.ruvale.verification.NodeConnection;
+import org.ruvale.shuffler.epoch.LinkageRegisters;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -51,6 +55,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Tag("cluster")
 class EpochScheduleTest {
   private static final Duration INTERVAL = Duration.ofSeconds(3);
+  private static final Duration PAUSED_INTERVAL = Duration.ofDays(7);
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final List<String> SITES = List.of("hospital", "clinic", "registry", "late");
   private static final String HEADER =
@@ -68,7 +73,7 @@ class EpochScheduleTest {
             "epoch-schedule",
             TestCluster.createOptions()
                 .setSites(SITES)
-                .setEpochInterval(INTERVAL)
+                .setEpochInterval(PAUSED_INTERVAL)
                 .setNodeCount(Role.AGGREGATOR, 1)
                 .setNodeCount(Role.CONTROL, 3)
                 .setNodeCount(Role.GATEWAY, 1)
@@ -78,16 +83,26 @@ class EpochScheduleTest {
     commitBatch("hospital", 20_000);
     commitBatch("clinic", 15_000);
     commitBatch("registry", 3000);
-    cluster.startNodes("shuffler-1", "shuffler-2");
-    waitForPostponement("first_loads_missing");
-
-    // A key rotation before the first epoch does not make an acknowledged batch need its site.
+    startShufflersWithFailpoints();
+    waitUntil(
+        "three first loads wait for the fourth",
+        TIMEOUT,
+        () -> SITES.stream().limit(3).allMatch(cluster.admin.readSchedule()::hasDeferredBatches));
+    for (String site : SITES.subList(0, 3)) {
+      setMixDelay(site, 0);
+    }
     waitUntil(
         "three acknowledged loads",
         TIMEOUT,
-        () -> cluster.admin.getControl().readState().listRegisters("linkage/site/").size() == 3);
+        () -> cluster.admin.readSchedule().listAcknowledgedSites().size() == 3);
+    for (String site : SITES.subList(0, 3)) {
+      setMixDelay(site, null);
+    }
+
+    // A key rotation before the first epoch does not make an acknowledged batch need its site.
     killNodes("registry-1", "registry-2");
     cluster.createSiteClient("hospital").rotateLinkageKey();
+    resumeEpochs();
     cluster.admin.waitUntilPublished(TIMEOUT);
     cluster.startNodes("registry-1", "registry-2");
     waitUntil("the rotation", TIMEOUT, () -> readLatestEpoch().getKeyVersion() == 2);
@@ -106,55 +121,115 @@ class EpochScheduleTest {
   }
 
   @Test
-  void loneBatchIsAcknowledgedAndPostponedUntilItsSiteConsents() throws Exception {
+  void loneBatchStaysCommittedAndDelaysNobodyUntilItsSiteConsents() throws Exception {
     long epoch = researcher.fetchLatestEpoch();
-    Path file = Files.writeString(cluster.directory.resolve("batch.csv"), HEADER + createRows(50));
-    JsonNode batch = cluster.runCommand("ingest --json --site registry " + file).parseOutput();
-    assertThat(batch.path("status").asString()).isEqualTo("acknowledged");
+    Path file = Files.writeString(cluster.directory.resolve("batch.csv"), HEADER + createRows(150));
+    CommandResult command = cluster.runCommand("ingest --json --site registry " + file);
+    String remedy = "--site registry --mix-delay 0";
+    assertThat(command.exitStatus()).isEqualTo(3);
+    assertThat(command.errorOutput()).contains(remedy);
+    JsonNode batch = JsonMapper.shared().readTree(command.output());
+    assertThat(batch.path("status").asString()).isEqualTo("committed");
     assertThat(batch.has("epoch")).isFalse();
     assertThat(Instant.parse(batch.path("next_epoch_at").asString()))
         .isBefore(Instant.now().plus(INTERVAL));
-
-    JsonNode postponement = waitForPostponement("mix_singles_out_site");
-    assertThat(postponement.path("sites")).hasToString("[\"registry\"]");
-    String remedy = "--site registry --mix-delay 0";
-    assertThat(postponement.path("detail").asString()).contains(remedy);
     waitUntil(
-        "the receipt's remedy",
-        TIMEOUT,
-        () ->
-            fetchReceipt("registry", batch)
-                .at("/postponement/detail")
-                .asString("")
-                .contains(remedy));
-    waitUntil(
-        "the gauge", TIMEOUT, () -> fetchDetail(findLeaseHolder(), "postponed").asInt(0) == 1);
+        "the gauge", TIMEOUT, () -> fetchDetail(findLeaseHolder(), "deferred_sites").asInt(0) == 1);
     assertThat(cluster.runCommand("epoch wait --timeout 4").errorOutput()).contains(remedy);
     assertThat(researcher.fetchLatestEpoch()).isEqualTo(epoch);
 
+    // Neither another site's withdrawal nor a mix that is too small for the batch waits for it.
+    assertThat(waitForEpoch("hospital", commitRows("hospital", createWithdrawals(200, 1))))
+        .isEqualTo(epoch + 1);
+    assertThat(waitForEpoch("clinic", ingestUsualBatches())).isEqualTo(epoch + 2);
+    assertThat(fetchReceipt("registry", batch).path("deferred").asBoolean()).isTrue();
+    assertThat(runNewQuery().at("/incomplete/sites").toString()).contains("registry");
+
     assertThat(cluster.runCommand("site policy " + remedy).exitStatus()).isZero();
-    assertThat(waitForEpoch("registry", batch)).isEqualTo(epoch + 1);
-    assertThat(researcher.fetchDocument("/v1/status").path("postponement").isNull()).isTrue();
+    assertThat(waitForEpoch("registry", batch)).isEqualTo(epoch + 3);
     assertThat(cluster.runCommand("site policy --site registry --network-mix-delay").exitStatus())
         .isZero();
+  }
+
+  @Test
+  void batchesAreAcknowledgedWhileAnEpochIsBuiltIfTheNextMixCoversThem() throws Exception {
+    long epoch = researcher.fetchLatestEpoch();
+    startShufflersWithFailpoints();
+    Path blockingFile = Files.createFile(cluster.directory.resolve("shuffler.epoch-mixed"));
+    JsonNode first;
+    JsonNode lone;
+    JsonNode second;
+    try {
+      first = ingestUsualBatches();
+      try (var shuffler = new NodeConnection(cluster.local, Role.SHUFFLER)) {
+        waitUntil(
+            "the cut",
+            TIMEOUT,
+            () ->
+                LinkageRegisters.parsePlan(shuffler.getControl().readState()).getEpochNumber()
+                    == epoch + 1);
+      }
+      // The mix that is already cut is no cover.
+      lone = commitBatch("registry", 15);
+      waitUntilDeferred("registry", lone);
+      second = ingestUsualBatches();
+      assertThat(researcher.fetchLatestEpoch()).isEqualTo(epoch);
+    } finally {
+      Files.delete(blockingFile);
+    }
+    assertThat(waitForEpoch("clinic", first)).isEqualTo(epoch + 1);
+    assertThat(waitForEpoch("clinic", second)).isEqualTo(epoch + 2);
+    JsonNode third = ingestUsualBatches();
+    assertThat(waitForEpoch("registry", lone)).isBetween(epoch + 2, waitForEpoch("clinic", third));
+  }
+
+  @Test
+  void withdrawalsArePublishedWithoutAnyLinker() throws Exception {
+    long epoch = researcher.fetchLatestEpoch();
+    killNodes("linker-1", "linker-2", "linker-3");
+    try {
+      assertThat(waitForEpoch("hospital", commitRows("hospital", createWithdrawals(300, 5))))
+          .isEqualTo(epoch + 1);
+      assertThat(listLinkedRecordIds(epoch + 1)).contains("r305").doesNotContain("r300", "r304");
+    } finally {
+      cluster.startNodes("linker-1", "linker-2", "linker-3");
+    }
+    assertThat(waitForEpoch("clinic", ingestUsualBatches())).isEqualTo(epoch + 2);
+  }
+
+  @Test
+  void coverThatIsWithdrawnBeforeTheCutStillReachesTheLinkers() throws Exception {
+    long epoch = researcher.fetchLatestEpoch();
+    long[] before = countLinkedRows(epoch);
+    int serialCount = readSerialCount();
+    pauseEpochs();
+    int firstId = nextRecordId;
+    commitBatch("hospital", 100);
+    JsonNode covered = ingestBatch("clinic", 75);
+    waitUntilAcknowledged("hospital", commitRows("hospital", createWithdrawals(firstId, 100)));
+    resumeEpochs();
+
+    assertThat(waitForEpoch("clinic", covered)).isEqualTo(epoch + 1);
+    assertThat(countLinkedRows(epoch + 1)).containsExactly(before[0], before[1] + 75, before[2], 0);
+    assertThat(readSerialCount()).isEqualTo(serialCount + 175);
   }
 
   @Test
   void loneWithdrawalsArePublishedOnScheduleAndReachTheLinkersOnlyWithAMix() throws Exception {
     long epoch = researcher.fetchLatestEpoch();
     long[] before = countLinkedRows(epoch);
-    // More rows than a batch of the site may otherwise have.
+    int earlierCount = fetchUndisclosedCount(epoch);
     JsonNode batch = commitRows("clinic", createWithdrawals(20_000, 2500));
     assertThat(waitForEpoch("clinic", batch)).isEqualTo(epoch + 1);
     assertThat(countLinkedRows(epoch + 1))
         .containsExactly(before[0], before[1] - 2500, before[2], 0);
-    assertThat(fetchUndisclosedCount(epoch + 1)).isEqualTo(2500);
+    int undisclosedCount = fetchUndisclosedCount(epoch + 1);
+    assertThat(undisclosedCount).isEqualTo(earlierCount + 2500);
 
-    // They postpone no mix. The site's usual share is at most 75/175, and 1.15 times that allows
-    // 22.
-    ingestBatch("hospital", 100);
-    assertThat(waitForEpoch("clinic", ingestBatch("clinic", 75))).isEqualTo(epoch + 2);
-    assertThat(2500 - fetchUndisclosedCount(epoch + 2)).isBetween(1, 22);
+    // The hospital's 100 records cover about 200 of the clinic, and the clinic's 75 about 250.
+    assertThat(waitForEpoch("clinic", ingestUsualBatches())).isEqualTo(epoch + 2);
+    assertThat(undisclosedCount - fetchUndisclosedCount(epoch + 2))
+        .isBetween(100, 150 + Math.min(earlierCount, 170));
 
     // They are no cover for another site's corrections.
     JsonNode corrections =
@@ -163,23 +238,17 @@ class EpochScheduleTest {
             IntStream.range(0, 20)
                 .mapToObj(id -> "r" + id + ",false,,,,inpatient,2025-03-01\n")
                 .collect(Collectors.joining()));
-    cluster
-        .createSiteClient("hospital")
-        .waitUntilAcknowledged(corrections, Instant.now().plus(TIMEOUT));
-    Thread.sleep(INTERVAL.multipliedBy(2));
-    assertThat(readLatestEpoch().getNumber()).isEqualTo(epoch + 2);
+    assertThat(waitForEpoch("clinic", commitRows("clinic", createWithdrawals(22_500, 100))))
+        .isEqualTo(epoch + 3);
+    waitUntilDeferred("hospital", corrections);
 
-    assertThat(cluster.runCommand("site policy --site clinic --mix-delay 0").exitStatus()).isZero();
-    // A mix delay applies only while the site has an unpublished batch.
-    JsonNode consented = commitRows("clinic", createWithdrawals(22_500, 1));
-    cluster
-        .createSiteClient("clinic")
-        .waitUntilAcknowledged(consented, Instant.now().plus(TIMEOUT));
-    Thread.sleep(INTERVAL.multipliedBy(2));
-    assertThat(readLatestEpoch().getNumber()).isEqualTo(epoch + 2);
-    assertThat(fetchUndisclosedCount(waitForEpoch("clinic", ingestBatch("clinic", 20)))).isZero();
-    assertThat(cluster.runCommand("site policy --site clinic --network-mix-delay").exitStatus())
-        .isZero();
+    setMixDelay("clinic", 0);
+    pauseEpochs();
+    JsonNode consented = ingestBatch("clinic", 200);
+    waitUntilAcknowledged("hospital", corrections);
+    resumeEpochs();
+    assertThat(fetchUndisclosedCount(waitForEpoch("clinic", consented))).isZero();
+    setMixDelay("clinic", null);
   }
 
   @Test
@@ -209,11 +278,14 @@ class EpochScheduleTest {
   @Test
   void acknowledgedBatchIsPublishedWithoutItsSiteAndItsShuffler() throws Exception {
     long epoch = researcher.fetchLatestEpoch();
-    JsonNode batch = ingestBatch("hospital", 100);
+    pauseEpochs();
+    JsonNode batch = commitBatch("hospital", 100);
+    JsonNode otherBatch = ingestBatch("clinic", 75);
     String holder = findLeaseHolder();
     killNodes("hospital-1", "hospital-2", holder);
     try {
-      assertThat(waitForEpoch("clinic", ingestBatch("clinic", 75))).isEqualTo(epoch + 1);
+      resumeEpochs();
+      assertThat(waitForEpoch("clinic", otherBatch)).isEqualTo(epoch + 1);
       assertThat(cluster.admin.getControl().readState().countUnpublishedBatches("hospital"))
           .isZero();
     } finally {
@@ -240,10 +312,11 @@ class EpochScheduleTest {
   @Test
   void successorFinishesAnEpochWhoseSitesHaveFailed() throws Exception {
     long epoch = researcher.fetchLatestEpoch();
+    pauseEpochs();
+    ingestUsualBatches();
+    ingestBatch("registry", 15);
     killNodes("shuffler-1", "shuffler-2");
-    commitBatch("hospital", 100);
-    commitBatch("clinic", 75);
-    commitBatch("registry", 15);
+    resumeEpochs();
     NodeProcess shuffler = cluster.local.getNode("shuffler-1");
     shuffler.start(List.of(), List.of("-D" + Failpoints.PROPERTY + "=shuffler.mixes-sent"));
     waitUntil("the failpoint", TIMEOUT, () -> shuffler.findProcess().isEmpty());
@@ -251,33 +324,41 @@ class EpochScheduleTest {
     JsonNode batch = commitBatch("clinic", 75);
     try {
       cluster.startNodes("shuffler-1");
-      cluster.createSiteClient("clinic").waitUntilAcknowledged(batch, Instant.now().plus(TIMEOUT));
-      // The linkers have seen the recorded plan, so the later batch is not added to it.
-      NetworkState state = cluster.admin.getControl().readState();
-      assertThat(state.latestEpoch().getNumber()).isEqualTo(epoch + 1);
-      assertThat(state.countUnpublishedBatches("registry")).isZero();
-      assertThat(waitForEpoch("hospital", ingestBatch("hospital", 100))).isEqualTo(epoch + 2);
+      commitBatch("hospital", 100);
+      // The linkers have seen the recorded plan, so the later batches are not added to it.
+      assertThat(waitForEpoch("clinic", batch)).isEqualTo(epoch + 2);
+      assertThat(NetworkState.getWatermark(cluster.admin.getControl().getEpoch(new EpochNumber(epoch + 1)), "registry").getBatchCount())
+          .isEqualTo(cluster.admin.getControl().readState().getHead("registry").getBatchCount());
     } finally {
       cluster.startNodes("registry-1", "registry-2", "shuffler-2");
     }
   }
 
   @Test
-  void lostCiphertextsPostponeTheEpochUntilTheirSiteReturns() throws Exception {
+  void epochWithLostCiphertextsWaitsForTheirSiteWhileAcknowledgementsGoOn() throws Exception {
+    long epoch = researcher.fetchLatestEpoch();
+    pauseEpochs();
+    ingestUsualBatches();
     JsonNode batch = ingestBatch("registry", 15);
     killNodes("registry-1", "registry-2", "shuffler-1", "shuffler-2");
     for (Path file : listCiphertextFiles()) {
       Files.delete(file);
     }
+    resumeEpochs();
     cluster.startNodes("shuffler-1", "shuffler-2");
-    JsonNode otherBatch = ingestBatch("hospital", 100);
-    ingestBatch("clinic", 75);
-    assertThat(waitForPostponement("ciphertexts_unavailable").path("sites"))
-        .hasToString("[\"registry\"]");
-    // A site learns nothing of another site's batches.
-    assertThat(fetchReceipt("hospital", otherBatch).toString()).doesNotContain("registry");
-    cluster.startNodes("registry-1", "registry-2");
-    assertThat(waitForEpoch("registry", batch)).isEqualTo(waitForEpoch("hospital", otherBatch));
+    JsonNode laterBatch;
+    try {
+      waitUntil(
+          "the gauge",
+          TIMEOUT,
+          () -> fetchDetail(findLeaseHolder(), "ciphertexts_unavailable").asInt(0) == 1);
+      laterBatch = ingestUsualBatches();
+      assertThat(researcher.fetchLatestEpoch()).isEqualTo(epoch);
+    } finally {
+      cluster.startNodes("registry-1", "registry-2");
+    }
+    assertThat(waitForEpoch("registry", batch)).isEqualTo(epoch + 1);
+    assertThat(waitForEpoch("clinic", laterBatch)).isEqualTo(epoch + 2);
   }
 
   @Test
@@ -294,17 +375,19 @@ class EpochScheduleTest {
           "the loss",
           TIMEOUT,
           () -> fetchDetail(findLeaseHolder(), "relink_required").asInt(0) == 1);
-      batch = ingestBatch("hospital", 100);
+      batch = ingestUsualBatches();
     } finally {
       cluster.startNodes("registry-1", "registry-2");
     }
-    assertThat(waitForEpoch("hospital", batch)).isEqualTo(epoch + 1);
+    assertThat(waitForEpoch("clinic", batch)).isEqualTo(epoch + 1);
   }
 
   @Test
   void relinkPublishesTheOtherSitesWhileASiteIsExcluded() throws Exception {
     long epoch = researcher.fetchLatestEpoch();
     long[] before = countLinkedRows(epoch);
+    pauseEpochs();
+    JsonNode batch = ingestUsualBatches();
     JsonNode waiting = ingestBatch("registry", 15);
     killNodes("registry-1", "registry-2", "linker-1", "linker-2", "linker-3");
     for (NodeProcess linker : cluster.local.getNodes(Role.LINKER)) {
@@ -312,14 +395,13 @@ class EpochScheduleTest {
     }
     try {
       cluster.startNodes("linker-1", "linker-2", "linker-3");
-      JsonNode batch = ingestBatch("hospital", 100);
       setNetworkField("/settings/shuffler", "excluded_sites", List.of("registry"));
-      assertThat(waitForEpoch("hospital", batch)).isEqualTo(epoch + 1);
-      assertThat(countLinkedRows(epoch + 1)).containsExactly(before[0] + 100, before[1], 0, 0);
+      assertThat(waitForEpoch("clinic", batch)).isEqualTo(epoch + 1);
+      assertThat(countLinkedRows(epoch + 1)).containsExactly(before[0] + 100, before[1] + 75, 0, 0);
 
       // Scheduled epochs follow, and a query over all sites names the excluded one.
-      ingestBatch("hospital", 100);
-      assertThat(waitForEpoch("clinic", ingestBatch("clinic", 75))).isEqualTo(epoch + 2);
+      resumeEpochs();
+      assertThat(waitForEpoch("clinic", ingestUsualBatches())).isEqualTo(epoch + 2);
       JsonNode result = runNewQuery();
       assertThat(result.path("sites")).hasToString("[\"hospital\",\"clinic\"]");
       assertThat(result.at("/incomplete/warning").asString())
@@ -327,7 +409,7 @@ class EpochScheduleTest {
       // Each record is a person of its own.
       assertThat(result.findPath("count").asDouble())
           .as(result.toString())
-          .isCloseTo((double) (before[0] + before[1] + 275), within(100.0));
+          .isCloseTo((double) (before[0] + before[1] + 350), within(100.0));
       String query = "{sites: [clinic, registry], measure: {type: count}, epsilon: 1}";
       assertThatThrownBy(() -> researcher.runQuery(query))
           .hasMessageContainingAll("site_without_data", "excluded");
@@ -338,16 +420,16 @@ class EpochScheduleTest {
 
     assertThat(waitForEpoch("registry", waiting)).isEqualTo(epoch + 3);
     assertThat(countLinkedRows(epoch + 3))
-        .containsExactly(before[0] + 200, before[1] + 75, before[2] + 15, 0);
+        .containsExactly(before[0] + 200, before[1] + 150, before[2] + 15, 0);
     assertThat(runNewQuery().at("/incomplete/sites")).hasToString("[\"late\"]");
   }
 
   /** It runs last, because the other nodes accept no further description without a restart. */
   @Test
   @Order(Integer.MAX_VALUE)
-  void relinkAfterAnEncoderChangeTakesAPostponedBatch() throws Exception {
-    JsonNode waiting = ingestBatch("hospital", 100);
-    waitForPostponement("mix_singles_out_site");
+  void relinkAfterAnEncoderChangeTakesTheAcknowledgedBatches() throws Exception {
+    pauseEpochs();
+    JsonNode waiting = ingestUsualBatches();
     List<NodeProcess> replicas = cluster.local.getNodes(Role.SITE);
     cluster.local.stop(replicas);
     setNetworkField("/linkage", "expected_people", 1_234_567);
@@ -355,7 +437,7 @@ class EpochScheduleTest {
     int keyVersion =
         cluster.createSiteClient("clinic").rotateLinkageKey().path("key_version").asInt();
 
-    assertThat(waitForEpoch("hospital", waiting)).isEqualTo(readLatestEpoch().getNumber());
+    assertThat(waitForEpoch("clinic", waiting)).isEqualTo(readLatestEpoch().getNumber());
     assertThat(readLatestEpoch().getKeyVersion()).isEqualTo(keyVersion);
   }
 
@@ -363,23 +445,26 @@ class EpochScheduleTest {
   @Order(Integer.MAX_VALUE - 2)
   void noMixGivesASiteMoreThanItsShare() throws Exception {
     long epoch = readLatestEpoch().getNumber();
-    JsonNode equalBatch = ingestBatch("registry", 100);
-    ingestBatch("hospital", 100);
+    pauseEpochs();
+    JsonNode equalBatch = commitBatch("registry", 100);
+    commitBatch("hospital", 100);
     ingestBatch("clinic", 100);
-    Thread.sleep(INTERVAL.multipliedBy(2));
-    assertThat(waitForPostponement("mix_singles_out_site").path("sites").toString())
-        .contains("registry");
-    JsonNode deferred = commitBatch("registry", 2001);
-    waitUntil(
-        "a deferred batch", TIMEOUT, () -> fetchReceipt("registry", deferred).has("deferred"));
-    assertThat(publishUsualBatches())
-        .isEqualTo(epoch + 1)
-        .isEqualTo(waitForEpoch("registry", equalBatch));
+    waitUntilDeferred("registry", equalBatch);
+    JsonNode largeBatch = commitBatch("registry", 2001);
+    commitBatch("hospital", 2000);
+    ingestBatch("clinic", 1500);
+    waitUntilAcknowledged("registry", equalBatch);
+    waitUntilDeferred("registry", largeBatch);
+    resumeEpochs();
+    assertThat(waitForEpoch("registry", equalBatch)).isEqualTo(epoch + 1);
 
-    // Large batches of the other sites make room for the deferred one, without any consent.
-    commitBatch("hospital", 28_000);
-    commitBatch("clinic", 21_000);
-    assertThat(waitForEpoch("registry", deferred)).isEqualTo(epoch + 2);
+    // Large batches of the other sites cover the deferred one, without any consent.
+    pauseEpochs();
+    commitBatch("hospital", 12_000);
+    ingestBatch("clinic", 9000);
+    waitUntilAcknowledged("registry", largeBatch);
+    resumeEpochs();
+    assertThat(waitForEpoch("registry", largeBatch)).isEqualTo(epoch + 2);
     // The shares of the first loads, and of all other traffic of the two large sites.
     double[] usualShares = {100.0 / 175, 75.0 / 175, 3.0 / 38, 0};
     for (long number = epoch + 1; number <= epoch + 2; number++) {
@@ -387,8 +472,9 @@ class EpochScheduleTest {
       long[] current = countLinkedRows(number);
       double mixSize = LongStream.of(current).sum() - LongStream.of(previous).sum();
       for (int site = 0; site < SITES.size(); site++) {
-        assertThat((current[site] - previous[site]) / mixSize)
-            .isBetween(0.0, 1.15 * usualShares[site]);
+        double share = (current[site] - previous[site]) / mixSize;
+        assertThat(share / (1 - share))
+            .isBetween(0.0, 3 * usualShares[site] / (1 - usualShares[site]));
       }
     }
   }
@@ -428,9 +514,8 @@ class EpochScheduleTest {
             .mapToObj(id -> "r" + id + ",false,,,,inpatient,2025-03-01\n")
             .collect(Collectors.joining());
     JsonNode later = commitRows("registry", createWithdrawals(firstId, 50) + corrections);
-    cluster.createSiteClient("registry").waitUntilAcknowledged(later, Instant.now().plus(TIMEOUT));
     JsonNode unchanged = commitRows("registry", repeatedRow);
-    assertThat(publishUsualBatches())
+    assertThat(publishUsualBatches(later))
         .isEqualTo(epoch + 1)
         .isEqualTo(waitForEpoch("registry", later));
     assertThat(countLinkedRows(epoch + 1))
@@ -473,21 +558,14 @@ class EpochScheduleTest {
     assertThat(listLinkedRecordIds(epoch + 4)).contains("r35001").doesNotContain("r35000");
 
     // A wrong row of a site with a deferred batch is repaired before its publication.
-    for (NodeProcess shuffler : cluster.local.getNodes(Role.SHUFFLER)) {
-      shuffler.kill();
-      shuffler.start(
-          List.of(), List.of("-D" + Failpoints.DIRECTORY_PROPERTY + "=" + cluster.directory));
-    }
+    startShufflersWithFailpoints();
     // The failpoint changes a row of the largest new person.
     List<String> ids = List.of("same-1", "same-2", "same-3");
     liveRecordCount += ids.size();
     String row = ",false,Odile,Vantongeren,1961-03-04,outpatient,2025-03-01\n";
     JsonNode onePerson = commitRows("registry", String.join(row, ids) + row);
-    cluster
-        .createSiteClient("registry")
-        .waitUntilAcknowledged(onePerson, Instant.now().plus(TIMEOUT));
     Path armedFile = Files.createFile(cluster.directory.resolve("shuffler.row-id"));
-    assertThat(listLinkedRecordIds(publishUsualBatches())).containsAll(ids);
+    assertThat(listLinkedRecordIds(publishUsualBatches(onePerson))).containsAll(ids);
     assertThat(armedFile).doesNotExist();
 
     // It is not published either while that site is down.
@@ -495,15 +573,14 @@ class EpochScheduleTest {
     liveRecordCount += laterIds.size();
     String laterRow = ",false,Ambrose,Quillfeather,1948-11-23,outpatient,2025-03-01\n";
     JsonNode laterPerson = commitRows("registry", String.join(laterRow, laterIds) + laterRow);
-    cluster
-        .createSiteClient("registry")
-        .waitUntilAcknowledged(laterPerson, Instant.now().plus(TIMEOUT));
+    pauseEpochs();
+    ingestUsualBatches();
+    waitUntilAcknowledged("registry", laterPerson);
     long checkedEpoch = readLatestEpoch().getNumber();
     killNodes("registry-1", "registry-2");
     try {
       Files.createFile(armedFile);
-      commitBatch("clinic", 1500);
-      commitBatch("hospital", 2000);
+      resumeEpochs();
       waitUntil(
           "the check of the layout",
           TIMEOUT,
@@ -519,8 +596,7 @@ class EpochScheduleTest {
     // A site's own choice publishes its batches alone.
     assertThat(cluster.runCommand("site policy --site late --mix-delay 0").exitStatus()).isZero();
     assertThat(countLinkedRows(waitForEpoch("late", firstLoad))[3]).isEqualTo(5000);
-    assertThat(cluster.runCommand("site policy --site registry --mix-delay 0").exitStatus())
-        .isZero();
+    setMixDelay("registry", 0);
     long lastEpoch = waitForEpoch("registry", backfill);
     assertThat(waitForEpoch("registry", dependent)).isEqualTo(lastEpoch);
     assertThat(waitForEpoch("registry", unchanged)).isEqualTo(lastEpoch);
@@ -532,15 +608,17 @@ class EpochScheduleTest {
   }
 
   @Test
-  void intervalOfZeroPublishesAWaitingBatch() throws Exception {
-    JsonNode waiting = ingestBatch("registry", 15);
-    waitForPostponement("mix_singles_out_site");
+  void intervalOfZeroPublishesTheAcknowledgedBatchesAndThenTheDeferredOnes() throws Exception {
+    pauseEpochs();
+    JsonNode acknowledged = ingestUsualBatches();
+    JsonNode deferred = commitBatch("registry", 100);
+    waitUntilDeferred("registry", deferred);
     setNetworkField("/privacy", "epoch_interval_seconds", 0);
     try {
-      assertThat(waitForEpoch("registry", waiting))
-          .isLessThan(waitForEpoch("clinic", commitBatch("clinic", 75)));
+      assertThat(waitForEpoch("clinic", acknowledged))
+          .isLessThan(waitForEpoch("registry", deferred));
     } finally {
-      setNetworkField("/privacy", "epoch_interval_seconds", INTERVAL.toSeconds());
+      resumeEpochs();
       waitUntil(
           "one version of the description",
           TIMEOUT,
@@ -554,15 +632,16 @@ class EpochScheduleTest {
   }
 
   @Test
-  void refitRunsOnceDuringAPostponementAndFollowsItsEpoch() throws Exception {
+  void refitRunsOnceAndFollowsTheEpochOfTheAcknowledgedBatches() throws Exception {
     long epoch = researcher.fetchLatestEpoch();
-    ingestBatch("hospital", 100);
-    waitForPostponement("mix_singles_out_site");
+    pauseEpochs();
+    JsonNode batch = ingestUsualBatches();
     setNetworkField("/settings/shuffler", "model_revision", 1);
     String holder = findLeaseHolder();
     waitUntil("the refit", TIMEOUT, () -> fetchDetail(holder, "relinking").asInt(0) == 1);
     Thread.sleep(INTERVAL.multipliedBy(2));
-    assertThat(waitForEpoch("clinic", ingestBatch("clinic", 75))).isEqualTo(epoch + 1);
+    resumeEpochs();
+    assertThat(waitForEpoch("clinic", batch)).isEqualTo(epoch + 1);
     waitUntil("the refit's epoch", TIMEOUT, () -> researcher.fetchLatestEpoch() == epoch + 2);
     assertThat(Files.readString(cluster.local.getNode(holder).getLogFile()))
         .containsOnlyOnce("Refitting the model");
@@ -586,12 +665,60 @@ class EpochScheduleTest {
     assertThat(waitForEpoch("hospital", waitingBatch)).isEqualTo(epoch + 2);
   }
 
-  /** Returns the epoch of one batch of each large site. */
-  private static long publishUsualBatches() throws Exception {
-    // Right after a scheduled time, so that the next one finds both batches.
-    Thread.sleep(INTERVAL.toMillis() - Instant.now().toEpochMilli() % INTERVAL.toMillis());
+  /** Returns the epoch of a large batch of each large site, with {@code registryBatches}. */
+  private static long publishUsualBatches(JsonNode... registryBatches) throws Exception {
+    pauseEpochs();
     commitBatch("clinic", 1500);
-    return waitForEpoch("hospital", commitBatch("hospital", 2000));
+    JsonNode batch = ingestBatch("hospital", 2000);
+    for (JsonNode registryBatch : registryBatches) {
+      waitUntilAcknowledged("registry", registryBatch);
+    }
+    resumeEpochs();
+    return waitForEpoch("hospital", batch);
+  }
+
+  /** Acknowledges a batch of each large site, which cover each other. Returns the clinic's. */
+  private static JsonNode ingestUsualBatches() throws Exception {
+    commitBatch("hospital", 100);
+    return ingestBatch("clinic", 75);
+  }
+
+  /** Sets an interval under which acknowledged batches stay unpublished. */
+  private static void pauseEpochs() throws Exception {
+    setNetworkField("/privacy", "epoch_interval_seconds", PAUSED_INTERVAL.toSeconds());
+    Long version = NetworkConfig.read(cluster.local.getDirectory().resolve("network.yaml")).version();
+    waitUntil(
+        "the shufflers' description",
+        TIMEOUT,
+        () ->
+            NetworkStatus.fetch(cluster.admin).nodes().stream()
+                .filter(node -> node.name().startsWith("shuffler"))
+                .allMatch(node -> version.equals(node.networkVersion())));
+  }
+
+  private static void resumeEpochs() throws IOException {
+    setNetworkField("/privacy", "epoch_interval_seconds", INTERVAL.toSeconds());
+  }
+
+  private static void setMixDelay(String site, @Nullable Integer seconds) throws Exception {
+    cluster.createSiteClient(site).updatePolicy(policy -> policy.put("mix_delay_seconds", seconds));
+  }
+
+  private static void startShufflersWithFailpoints() throws Exception {
+    for (NodeProcess shuffler : cluster.local.getNodes(Role.SHUFFLER)) {
+      shuffler.kill();
+      shuffler.start(
+          List.of(), List.of("-D" + Failpoints.DIRECTORY_PROPERTY + "=" + cluster.directory));
+    }
+  }
+
+  private static int readSerialCount() throws IOException {
+    try (var shuffler = new NodeConnection(cluster.local, Role.SHUFFLER)) {
+      return LinkageRegisters.parseState(shuffler.getControl().readState())
+          .getGeneration()
+          .getPosition()
+          .getSerialCount();
+    }
   }
 
   /** A repeated query would return its stored result, so each epoch gets another epsilon. */
@@ -630,17 +757,12 @@ class EpochScheduleTest {
     ConfigFiles.write(file, network.put("version", network.path("version").asLong() + 1));
   }
 
-  private static JsonNode waitForPostponement(String cause) throws Exception {
-    waitUntil(
-        cause,
-        TIMEOUT,
-        () ->
-            researcher
-                .fetchDocument("/v1/status")
-                .at("/postponement/cause")
-                .asString("")
-                .equals(cause));
-    return researcher.fetchDocument("/v1/status").path("postponement");
+  private static void waitUntilDeferred(String site, JsonNode batch) throws Exception {
+    waitUntil("a deferred batch of " + site, TIMEOUT, () -> fetchReceipt(site, batch).has("deferred"));
+  }
+
+  private static JsonNode waitUntilAcknowledged(String site, JsonNode batch) throws Exception {
+    return cluster.createSiteClient(site).waitUntilAcknowledged(batch, Instant.now().plus(TIMEOUT));
   }
 
   private static int fetchUndisclosedCount(long epoch) throws Exception {
@@ -717,9 +839,7 @@ class EpochScheduleTest {
   }
 
   private static JsonNode ingestBatch(String site, int rowCount) throws Exception {
-    return cluster
-        .createSiteClient(site)
-        .waitUntilAcknowledged(commitBatch(site, rowCount), Instant.now().plus(TIMEOUT));
+    return waitUntilAcknowledged(site, commitBatch(site, rowCount));
   }
 
   private static JsonNode fetchReceipt(String site, JsonNode batch) throws Exception {

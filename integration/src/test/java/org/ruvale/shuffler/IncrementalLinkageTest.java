@@ -570,27 +570,27 @@ class IncrementalLinkageTest {
   }
 
   @Test
-  void countsNeitherRepeatedRowsNorKnownRecordsAsAdded() throws Exception {
+  void mixesARecordThatIsWithdrawnBeforeTheCutAsCoverAndPublishesNoRowOfIt() throws Exception {
     try (TestLinkage linkage = new TestLinkage(directory, sites, 2, 300)) {
       appendRows(new Random(17), 30, 1_000_000, 0);
-      byte[] encoding = sites.getLiveEncodings().values().iterator().next();
-      for (int recordId : List.of(0, 3)) {
-        sites.appendRow(recordId, encoding);
-      }
       linkage.publishDraft(linkage.linkNewRows());
-      // The first site corrects and withdraws, the second repeats a row, the third takes one back.
-      for (int recordId : List.of(0, 1, 1, 1, 2)) {
+      Generation base = linkage.generation;
+      byte[] encoding = sites.getLiveEncodings().values().iterator().next();
+      // Record 0 is withdrawn, 1 is withdrawn and added again, and 2 is only added.
+      for (int recordId : List.of(0, 1, 2)) {
         sites.appendRow(recordId, encoding);
       }
-      sites.appendRow(3, null);
-      sites.appendRow(2, null);
-      assertThat(
-              sites
-                  .getRange(linkage.generation)
-                  .countRecords(sites, linkage.builder.mixer().pool()))
-          .isEqualTo(
-              new RowRange.Composition(
-                  List.of(0L, 1L, 0L), List.of(1L, 1L, 0L), List.of(1L, 0L, 0L)));
+      sites.appendRow(0, null);
+      sites.appendRow(1, null);
+      sites.appendRow(1, encoding);
+
+      Generation mixed = linkage.builder.mixer().remixRows(sites.getRange(base), true);
+
+      assertThat(mixed.getPosition().getSerialCount() - base.getPosition().getSerialCount())
+          .isEqualTo(3);
+      assertThat(mixed.getUndisclosedWithdrawals().listSerials(mixed.ledger()).cardinality())
+          .isOne();
+      assertThat(mixed.countLiveRecords()).isEqualTo(base.countLiveRecords() + 2);
     }
   }
 

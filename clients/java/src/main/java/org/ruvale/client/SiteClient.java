@@ -32,7 +32,7 @@ public final class SiteClient {
   private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
   private static final Pattern NON_ASCII = Pattern.compile("\\P{ASCII}+");
   private static final List<String> PROGRESS_FIELDS =
-      List.of("status", "epoch", "next_epoch_at", "deferred", "postponement", "detail");
+      List.of("status", "epoch", "next_epoch_at", "deferred", "detail");
 
   private final FailoverTransport transport;
   private final String token;

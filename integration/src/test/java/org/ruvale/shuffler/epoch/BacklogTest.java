@@ -1,5 +1,7 @@
 package org.ruvale.shuffler.epoch;
 
+import java.util.ArrayList;
+import org.ruvale.controlclient.BatchStates;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -49,29 +51,36 @@ class BacklogTest {
   }
 
   @Test
-  void withdrawalsDoNotChangeTheUsualVolumes() throws Exception {
-    var state = ShufflerState.newBuilder().addAllRecentRowCounts(List.of(28_000.0, 28_000.0));
-    var generation = ShufflerGeneration.newBuilder().addAllRowCounts(List.of(500_000, 500_000));
-    // Each site adds its usual 1,000 records, and the second also withdraws 200,000.
-    List<ControlWatermark> heads =
-        List.of(
-            createWatermark("north", 501_000),
-            createWatermark("south", 701_000).toBuilder().setReplacingRowCount(200_000).build());
-    Backlog backlog =
-        createBacklog(
-            ControlUpdate.newBuilder()
-                .addAllHeads(heads)
-                .setLatestEpoch(ControlEpoch.newBuilder().setNumber(5))
-                .addRegisters(createRegister(LinkageRegisters.STATE_KEY, state.build())));
+  void onlyAddedRecordsThatNoPublishedBatchCanHaveReplacedAreCover() {
+    // Batch 1 adds 100 records. The published batch 2 replaces 30, and batch 3 withdraws 20 and
+    // corrects 10.
+    List<ControlBatch> batches = new ArrayList<>();
+    for (long replacingRowCount : List.of(0L, 0L, 30L, 60L)) {
+      batches.add(
+          ControlBatch.newBuilder()
+              .setSequence(batches.size())
+              .setFirstRow(100L * batches.size())
+              .setRowCount(100)
+              .setReplacingRowCount(replacingRowCount)
+              .setWithdrawalCount(batches.size() == 3 ? 20 : 0)
+              .build());
+    }
+    var published = createWatermark("south", 300).toBuilder().setBatchCount(3).setReplacingRowCount(30);
+    published.addDeferredBuilder().setSequence(1).setFirstRow(100).setEndRow(200);
+    var state =
+        ControlUpdate.newBuilder()
+            .addHeads(createWatermark("south", 400).toBuilder().setBatchCount(4))
+            .setLatestEpoch(ControlEpoch.newBuilder().setNumber(1).addWatermarks(published));
+    var backlog =
+        new Backlog(
+            new EpochSchedule(network, NetworkState.EMPTY.applyUpdate(state.build())),
+            new UnpublishedBatches((_, first) -> batches.subList((int) first, batches.size())),
+            0,
+            0);
 
-    List<Double> rowCounts =
-        backlog.computeRecentRowCounts(
-            new RowRange(new Generation(generation.build(), new RecordLedger()), heads),
-            ShufflerPlan.newBuilder().addAllMixedRecordCounts(List.of(1000L, 1000L)).build());
-
-    assertThat(rowCounts)
-        .hasSize(2)
-        .allSatisfy(rowCount -> assertThat(rowCount).isCloseTo(28_000, within(1.0)));
+    assertThat(new PendingMix(backlog, List.of()).listCandidates("south"))
+        .extracting(MixPolicy.Candidate::counts)
+        .containsExactly(new MixCounts(100, 70, 0), new MixCounts(80, 70, 20));
   }
 
   @Test
@@ -180,10 +189,10 @@ class BacklogTest {
       String site, long timeMillis, long latestEpoch) {
     var status =
         ShufflerSiteStatus.newBuilder()
-            .setAcknowledgedBatchCount(1)
-            .setAcknowledgedAtMillis(timeMillis)
-            .setAcknowledgedAfterEpoch(latestEpoch);
-    return createRegister(EpochSchedule.REGISTER_PREFIX + site, status.build());
+            .setLegacyBatchCount(1)
+            .setLegacyAcknowledgedAtMillis(timeMillis)
+            .setLegacyLatestEpoch(latestEpoch);
+    return createRegister(BatchStates.REGISTER_PREFIX + site, status.build());
   }
 
   private static ControlUpdate.Builder createRestoredState(ControlWatermark... heads) {

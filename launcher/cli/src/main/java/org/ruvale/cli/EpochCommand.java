@@ -18,9 +18,6 @@ final class EpochCommand {
       throws IOException {
     try (AdminClient admin = profile.connectAdmin()) {
       EpochSchedule schedule = admin.readSchedule();
-      schedule
-          .findPostponement()
-          .ifPresent(postponement -> System.err.println(postponement.detail()));
       schedule.network().sites().stream()
           .filter(schedule::hasDeferredBatches)
           .map(EpochSchedule::explainDeferral)

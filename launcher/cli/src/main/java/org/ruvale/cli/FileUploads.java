@@ -48,7 +48,7 @@ final class FileUploads {
           client.fetchBatch(refusal.getProblem().path("batch_id").asString()).asObject();
       if (isDryRun) {
         receipt.put("status", "valid");
-        receipt.remove(List.of("epoch", "next_epoch_at", "deferred", "postponement", "detail"));
+        receipt.remove(List.of("epoch", "next_epoch_at", "deferred", "detail"));
       }
       return receipt.put("replayed", true);
     }

@@ -100,13 +100,7 @@ public final class AdminClient implements AutoCloseable {
         .awaitState(state -> containsBatches(state, batchCountsBySite), timeout)
         .orElseThrow(() ->
             new IOException(
-                "committed batches are unpublished after "
-                    + timeout.toSeconds()
-                    + " s"
-                    + readSchedule()
-                        .findPostponement()
-                        .map(cause -> ". " + cause.detail())
-                        .orElse("")))
+                "committed batches are unpublished after " + timeout.toSeconds() + " s"))
         .latestEpoch()
         .getNumber();
   }

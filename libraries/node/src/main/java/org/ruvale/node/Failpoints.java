@@ -35,6 +35,13 @@ public final class Failpoints {
     }
   }
 
+  /** Blocks while {@code DIR/name} exists. */
+  public static void blockThread(String name) throws InterruptedException {
+    while (!DIRECTORY.isEmpty() && new File(DIRECTORY, name).exists()) {
+      Thread.sleep(Duration.ofMillis(50));
+    }
+  }
+
   /** Like {@link #hit}, but inverts the first of {@code words} instead of halting. */
   public static void corruptWord(String name, long[] words) {
     if (words.length > 0 && isArmed(name)) {

@@ -167,6 +167,9 @@ public final class SiteNode implements RoleServer {
             "ruvale.site.unpublished.batches",
             () -> getSchedule().state().countUnpublishedBatches(site))
         .register(context.metrics());
+    Gauge.builder(
+            "ruvale.site.deferred.batches", () -> getSchedule().listDeferredSequences(site).size())
+        .register(context.metrics());
     Gauge.builder("ruvale.site.overdue.seconds", this::getOverdueSeconds)
         .register(context.metrics());
     tasks.startTask("follow-log", Duration.ZERO, follower::applyNextBatches);
@@ -224,9 +227,9 @@ public final class SiteNode implements RoleServer {
         "unpublished_batch_count",
         schedule.state().countUnpublishedBatches(site),
         "acknowledged_batch_count",
-        schedule.countWaitingBatches(site),
-        "postponement",
-        schedule.findPostponement().map(EpochSchedule.Postponement::detail).orElse(""),
+        schedule.countAcknowledgedBatches(site),
+        "deferred_batch_count",
+        schedule.listDeferredSequences(site).size(),
         "overdue_seconds",
         getOverdueSeconds(),
         "row_count",

@@ -7,8 +7,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
+import org.ruvale.controlclient.BatchStates;
 import org.ruvale.controlclient.ControlDigests;
-import org.ruvale.controlclient.EpochSchedule;
 import org.ruvale.controlclient.NetworkState;
 import org.ruvale.error.ErrorCode;
 import org.ruvale.wire.ControlEpoch;
@@ -16,7 +16,6 @@ import org.ruvale.wire.ControlLogEntry;
 import org.ruvale.wire.ControlRegister;
 import org.ruvale.wire.ControlUpdate;
 import org.ruvale.wire.ControlWatermark;
-import org.ruvale.wire.ShufflerSiteStatus;
 
 /**
  * Published epochs. Admission accepts those from the start of the retention window on. An older one
@@ -210,22 +209,17 @@ record Epochs(Transaction transaction) {
 
   private void checkAcknowledgedBatches(ControlEpoch previous, ControlEpoch proposal) {
     for (ControlRegister register :
-        new Registers(transaction).listRegisters(EpochSchedule.REGISTER_PREFIX)) {
-      String site = register.getKey().substring(EpochSchedule.REGISTER_PREFIX.length());
+        new Registers(transaction).listRegisters(BatchStates.REGISTER_PREFIX)) {
+      String site = register.getKey().substring(BatchStates.REGISTER_PREFIX.length());
       ControlWatermark proposed = NetworkState.getWatermark(proposal, site);
-      ShufflerSiteStatus status = EpochSchedule.parseStatus(register);
-      for (long sequence = NetworkState.getWatermark(previous, site).getBatchCount();
-          sequence < status.getAcknowledgedBatchCount();
-          sequence++) {
-        Checks.checkState(
-            NetworkState.containsBatch(proposed, sequence)
-                || proposed.getExcluded()
-                || status.getDeferredSequencesList().contains(sequence),
-            ErrorCode.CONFLICT,
-            "The epoch lacks rows of batch %d of %s, which is acknowledged",
-            sequence,
-            site);
-      }
+      Checks.checkState(
+          proposed.getExcluded()
+              || BatchStates.parseRegister(NetworkState.getWatermark(previous, site), register)
+                  .hasDueBatches(proposed, proposal.getNumber()),
+          ErrorCode.CONFLICT,
+          "Epoch %d lacks rows of a batch of %s that was acknowledged before its cut",
+          proposal.getNumber(),
+          site);
     }
   }
 

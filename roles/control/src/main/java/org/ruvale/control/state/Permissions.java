@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.ruvale.config.Role;
-import org.ruvale.controlclient.EpochSchedule;
+import org.ruvale.controlclient.BatchStates;
 import org.ruvale.controlclient.Restores;
 import org.ruvale.security.Principal;
 import org.ruvale.wire.ControlRegister;
@@ -97,10 +97,10 @@ public final class Permissions {
   }
 
   private static boolean mayReadSiteStatus(Principal caller, String key) {
-    return key.startsWith(EpochSchedule.REGISTER_PREFIX)
+    return key.startsWith(BatchStates.REGISTER_PREFIX)
         && (caller.role() == Role.GATEWAY
             || caller.role() == Role.ADMIN
-            || isReplicaOf(caller, key.substring(EpochSchedule.REGISTER_PREFIX.length())));
+            || isReplicaOf(caller, key.substring(BatchStates.REGISTER_PREFIX.length())));
   }
 
   static boolean isReplicaOf(Principal caller, String site) {

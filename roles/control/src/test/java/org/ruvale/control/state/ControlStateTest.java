@@ -86,7 +86,7 @@ class ControlStateTest {
     ControlLease lease = driver.acquireLease("shuffler-1");
     var write = ControlWriteRegisters.newBuilder().setLeaseToken(lease.getToken());
     ByteString status =
-        ShufflerSiteStatus.newBuilder().setAcknowledgedBatchCount(1).build().toByteString();
+        ShufflerSiteStatus.newBuilder().setLegacyBatchCount(1).build().toByteString();
     write.addWritesBuilder().setKey("linkage/site/a").setValue(status);
     write.addWritesBuilder().setKey("linkage/site/b").setValue(status);
     driver.executeRequest("shuffler-1", createRequest().setWriteRegisters(write));
@@ -102,13 +102,30 @@ class ControlStateTest {
   }
 
   @Test
+  void batchThatIsAcknowledgedAfterACutIsDueInTheFollowingEpoch() {
+    driver.commitBatch("a", 0, "before");
+    driver.commitBatch("a", 1, "after");
+    ControlLease lease = driver.acquireLease("shuffler-1");
+    var status = ShufflerSiteStatus.newBuilder();
+    status.addAcknowledgementsBuilder().setEndSequence(1).setDueEpoch(1);
+    status.addAcknowledgementsBuilder().setFirstSequence(1).setEndSequence(2).setDueEpoch(2);
+    var write = ControlWriteRegisters.newBuilder().setLeaseToken(lease.getToken());
+    write.addWritesBuilder().setKey("linkage/site/a").setValue(status.build().toByteString());
+    driver.executeRequest("shuffler-1", createRequest().setWriteRegisters(write));
+
+    assertRefused(ErrorCode.CONFLICT, () -> driver.publishEpoch(lease, 1, Map.of("a", 0)));
+    driver.publishEpoch(lease, 1, Map.of("a", 1));
+    assertRefused(ErrorCode.CONFLICT, () -> driver.publishEpoch(lease, 2, Map.of("a", 1)));
+    assertThat(driver.publishEpoch(lease, 2, Map.of("a", 2)).getNumber()).isEqualTo(2);
+  }
+
+  @Test
   void epochLacksOnlyUnpublishedRowsOfADeferredBatch() {
     driver.commitBatch("a", 0, "deferred");
     driver.commitBatch("a", 1, "acknowledged");
     ControlLease lease = driver.acquireLease("shuffler-1");
     var write = ControlWriteRegisters.newBuilder().setLeaseToken(lease.getToken());
-    var status =
-        ShufflerSiteStatus.newBuilder().setAcknowledgedBatchCount(2).addDeferredSequences(0);
+    var status = ShufflerSiteStatus.newBuilder().setLegacyBatchCount(2).addDeferredSequences(0);
     write.addWritesBuilder().setKey("linkage/site/a").setValue(status.build().toByteString());
     driver.executeRequest("shuffler-1", createRequest().setWriteRegisters(write));
 

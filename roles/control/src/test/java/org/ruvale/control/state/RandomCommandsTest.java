@@ -256,7 +256,7 @@ class RandomCommandsTest {
       case "token_hash" -> ByteString.copyFromUtf8("%32s".formatted(project));
       case "value" ->
           ShufflerSiteStatus.newBuilder()
-              .setAcknowledgedBatchCount(
+              .setLegacyBatchCount(
                   random.nextLong(driver.getNetwork().getHead(site).getBatchCount() + 1))
               .build()
               .toByteString();

@@ -80,7 +80,7 @@ public record NetworkStatus(
           .put("replicas", network.getNodes(Role.SITE, site).size())
           .put("ready_replicas", readyReplicas.count(site))
           .put("unpublished_batches", state.countUnpublishedBatches(site))
-          .put("acknowledged_batches", schedule.countWaitingBatches(site))
+          .put("acknowledged_batches", schedule.countAcknowledgedBatches(site))
           .put("deferred", schedule.hasDeferredBatches(site))
           .put("waiting_queries", waitingCount);
     }
@@ -100,21 +100,7 @@ public record NetworkStatus(
         .put("epoch_interval_seconds", schedule.network().getEpochInterval().toSeconds())
         .put(
             "next_epoch_at",
-            schedule.findNextCut(context.clock().instant()).map(Instant::toString).orElse(null))
-        .putNull("postponement");
-    schedule
-        .findPostponement()
-        .ifPresent(postponement ->
-            postponement
-                .sites()
-                .forEach(
-                    document
-                            .putObject("postponement")
-                            .put("cause", postponement.cause())
-                            .put("since", postponement.since().toString())
-                            .put("detail", postponement.detail())
-                            .putArray("sites")
-                        ::add));
+            schedule.findNextCut(context.clock().instant()).map(Instant::toString).orElse(null));
   }
 
   /** Returns the age of the oldest batch that the latest epoch lacks. */

@@ -1,233 +1,186 @@
 package org.ruvale.shuffler.epoch;
 
-import com.google.common.collect.Maps;
-import com.google.protobuf.ByteString;
+import com.google.common.collect.Lists;
 import java.io.IOException;
-import java.util.Collections;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.concurrent.Future;
-import org.jspecify.annotations.Nullable;
-import org.ruvale.controlclient.EpochSchedule;
+import java.util.Set;
+import org.ruvale.controlclient.BatchStates;
+import org.ruvale.controlclient.NetworkState;
 import org.ruvale.node.Failpoints;
-import org.ruvale.node.TaskGroup;
-import org.ruvale.shuffler.mix.SiteUnavailableException;
-import org.ruvale.shuffler.mix.StoredCiphertexts;
-import org.ruvale.wire.ControlBatch;
+import org.ruvale.shuffler.epoch.CiphertextTransfers.StoredBatches;
+import org.ruvale.shuffler.epoch.MixPolicy.Candidate;
 import org.ruvale.wire.ControlRegister;
-import org.ruvale.wire.ControlWatermark;
 import org.ruvale.wire.ShufflerGeneration;
-import org.ruvale.wire.ShufflerPostponement;
 import org.ruvale.wire.ShufflerSiteStatus;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Acknowledges batches once their ciphertexts are stored. Each site has its own task, so none waits
- * for another. Only the publisher's thread calls it, so nothing is acknowledged during an epoch.
+ * Acknowledges the batches that the pending mix covers, once their ciphertexts are stored. Batches
+ * that cover each other are acknowledged in one control entry. One thread calls it at a time, and
+ * none while an epoch is cut.
  */
 final class Acknowledger implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Acknowledger.class);
-
-  /**
-   * A task that stores a site's batches under a key and salt.
-   *
-   * @param end the site's watermark with those batches
-   * @param task returns the digest of the live rows of {@code end}, if the site has recorded one
-   */
-  private record Transfer(
-      ControlWatermark end, int keyVersion, ByteString salt, Future<OptionalLong> task) {}
-
-  private record StoredBatches(ControlWatermark end, OptionalLong liveRowDigest) {}
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+  private static final Duration TRANSFER_POLL_INTERVAL = Duration.ofMillis(20);
 
   private final ShufflerContext context;
   private final long leaseToken;
-  private final TaskGroup tasks = new TaskGroup();
-  private final Map<String, Transfer> transfers = new HashMap<>();
-
-  /** Why this node stored no file at its last attempt. While that lasts, each step fails. */
-  private @Nullable IOException storageFailure;
+  private final CiphertextTransfers transfers;
 
   Acknowledger(ShufflerContext context, long leaseToken) {
     this.context = context;
     this.leaseToken = leaseToken;
+    transfers = new CiphertextTransfers(context);
   }
 
-  boolean isTransferring() {
-    return !transfers.isEmpty();
+  /** Waits until control's state is newer than {@code state}, or a transfer may have ended. */
+  void awaitChange(NetworkState state) throws InterruptedException {
+    context
+        .control()
+        .awaitState(
+            newer -> newer.index() > state.index(),
+            transfers.isRunning() ? TRANSFER_POLL_INTERVAL : POLL_INTERVAL);
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
+  }
+
+  /** Acknowledges batches for the epoch after the one that is being built, until interrupted. */
+  Void acknowledgeDuringEpoch() throws InterruptedException {
+    while (true) {
+      NetworkState state = context.control().getState();
+      try {
+        acknowledgeBatches(context.createBacklog(state));
+      } catch (IOException | RuntimeException e) {
+        LOGGER.warn("Acknowledging batches during an epoch failed: {}", e.toString());
+      }
+      awaitChange(state);
+    }
   }
 
   /**
-   * Records the finished transfers in control, and transfers or defers each site's next batches.
+   * Starts the transfers of the covered batches, notes the others as deferred, and acknowledges the
+   * stored batches that are covered without those still in transfer.
    */
-  void acknowledgeBatches(Backlog backlog, ShufflerGeneration generation)
-      throws IOException, InterruptedException {
-    MixPolicy policy = backlog.createPolicy();
+  void acknowledgeBatches(Backlog backlog) throws IOException, InterruptedException {
+    List<String> sites = backlog.listSites();
+    ShufflerGeneration generation = context.getPublishedGeneration(backlog);
+    if (generation.getKeyVersion() == 0) {
+      return;
+    }
+    PendingMix mix = new PendingMix(backlog, backlog.listCutWatermarks());
+    List<List<Candidate>> candidates =
+        sites.stream()
+            .map(site ->
+                context.sites().isAvailable(site) ? mix.listCandidates(site) : List.<Candidate>of())
+            .toList();
+    List<List<Candidate>> covered = selectBatches(mix, candidates);
+
+    List<Optional<StoredBatches>> stored = new ArrayList<>();
+    List<List<Candidate>> storedCandidates = new ArrayList<>();
+    boolean hasAllSites = true;
+    for (int site = 0; site < sites.size(); site++) {
+      stored.add(
+          transfers.updateTransfer(
+              backlog, generation, sites.get(site), listSequences(covered.get(site))));
+      Set<Long> sequences =
+          Set.copyOf(stored.getLast().map(StoredBatches::sequences).orElse(List.of()));
+      storedCandidates.add(
+          candidates.get(site).stream()
+              .filter(batch -> sequences.contains(batch.sequence()))
+              .toList());
+      hasAllSites &= covered.get(site).isEmpty() || stored.getLast().isPresent();
+    }
+    // A scheduled time between the first loads would make the later ones late.
+    List<List<Candidate>> acknowledged =
+        hasAllSites || mix.getDueEpoch() > 1
+            ? selectWholeTransfers(mix, storedCandidates)
+            : Lists.transform(sites, _ -> List.of());
 
     Map<String, ShufflerSiteStatus> statuses = new HashMap<>();
-    for (String site : backlog.listSites()) {
-      ShufflerSiteStatus.Builder status = backlog.schedule().getStatus(site).toBuilder();
-      ControlWatermark acknowledged = backlog.getAcknowledged(site);
-      long nextSequence = acknowledged.getBatchCount();
-      List<ControlBatch> batches =
-          backlog.listBatches(site, nextSequence, backlog.getHead(site).getBatchCount());
-      int usualCount = countUsualBatches(backlog, policy, site, batches);
-      // An epoch that is cut during a transfer can defer its batches, or take deferred ones.
-      Optional<StoredBatches> stored =
-          takeStoredBatches(site, generation)
-              .filter(result ->
-                  result.end().getBatchCount() > nextSequence
-                      && result.end().getBatchCount() <= nextSequence + usualCount
-                      && result.end().getDeferredList().equals(acknowledged.getDeferredList()));
-      if (stored.isPresent()) {
-        if (backlog.schedule().countWaitingBatches(site) == 0) {
-          status
-              .setAcknowledgedAtMillis(backlog.nowMillis())
-              .setAcknowledgedAfterEpoch(backlog.getState().latestEpoch().getNumber());
-          backlog.schedule().findStoredPostponement().ifPresent(status::setPostponement);
-        }
-        status
-            .setAcknowledgedBatchCount(stored.get().end().getBatchCount())
-            .setKeyVersion(generation.getKeyVersion())
-            .clearLiveRowDigest();
-        stored.get().liveRowDigest().ifPresent(status::setLiveRowDigest);
-      } else if (usualCount > 0) {
-        startTransfer(backlog, generation, site, batches.subList(0, usualCount));
-      } else if (!batches.isEmpty()
-          && status.getDeferredSequencesCount() < EpochSchedule.MAX_DEFERRED_COUNT) {
-        status.addDeferredSequences(nextSequence);
+    for (int site = 0; site < sites.size(); site++) {
+      BatchStates before = backlog.schedule().getBatchStates(sites.get(site));
+      List<Long> deferred = new ArrayList<>(listSequences(candidates.get(site)));
+      deferred.removeAll(Set.copyOf(listSequences(covered.get(site))));
+      List<Long> sequences = listSequences(acknowledged.get(site));
+      Optional<StoredBatches> transfer =
+          stored.get(site).filter(batches -> batches.sequences().equals(sequences));
+      BatchStates after = before.deferBatches(deferred);
+      ShufflerSiteStatus.Builder status = after.getStatus().toBuilder();
+      if (transfer.isPresent()) {
+        status =
+            after
+                .acknowledgeBatches(sequences, mix.getDueEpoch(), backlog.nowMillis())
+                .getStatus()
+                .toBuilder()
+                .setKeyVersion(generation.getKeyVersion())
+                .clearLiveRowDigest();
+        transfer.get().liveRowDigest().ifPresent(status::setLiveRowDigest);
       }
-      statuses.put(site, status.build());
+      if (!status.build().equals(before.getStatus())) {
+        statuses.put(sites.get(site), status.build());
+      }
     }
-    writeStatuses(backlog, statuses);
-    if (storageFailure != null && isTransferring()) {
-      throw storageFailure;
-    }
-  }
-
-  /** Records that the epoch of the acknowledged batches was not cut now. */
-  void recordPostponement(Backlog backlog, EpochPlanner.Postpone decision) {
-    EpochSchedule schedule = backlog.schedule();
-    ShufflerPostponement postponement =
-        ShufflerPostponement.newBuilder()
-            .setCause(decision.cause())
-            .setSinceMillis(
-                schedule
-                    .findStoredPostponement()
-                    .map(ShufflerPostponement::getSinceMillis)
-                    .orElse(backlog.nowMillis()))
-            // The attempt's end: if the next were due at once, no batch would be acknowledged.
-            .setAttemptedAtMillis(context.node().clock().millis())
-            .build();
-    LOGGER.warn("Postponing the epoch: {} of {}", decision.cause(), decision.sites());
-    writeStatuses(
-        backlog,
-        Maps.toMap(
-            schedule.listWaitingSites(),
-            site ->
-                schedule.getStatus(site).toBuilder()
-                    .setPostponement(postponement)
-                    .setCausesPostponement(decision.sites().contains(site))
-                    .build()));
+    writeStatuses(backlog.getState(), statuses);
+    transfers.checkStorage();
   }
 
   @Override
   public void close() {
-    tasks.close();
+    transfers.close();
   }
 
-  /**
-   * Returns how many of {@code batches} precede the first that is too large for the next mix, or
-   * that requires a deferred batch.
-   */
-  private static int countUsualBatches(
-      Backlog backlog, MixPolicy policy, String site, List<ControlBatch> batches) {
-    if (batches.isEmpty()) {
-      return 0;
+  private List<List<Candidate>> selectBatches(PendingMix mix, List<List<Candidate>> candidates)
+      throws IOException {
+    if (candidates.stream().allMatch(List::isEmpty)) {
+      return candidates;
     }
-    boolean acceptsAnySize = backlog.isFirstEpoch() || backlog.hasConsented(site);
-    List<Long> deferred = backlog.schedule().getStatus(site).getDeferredSequencesList();
-    int siteIndex = backlog.listSites().indexOf(site);
-    long waitingRowCount = backlog.countWaitingRows(site);
-    int count = 0;
-    while (count < batches.size()
-        && Collections.disjoint(deferred, batches.get(count).getRequiredSequencesList())
-        && (acceptsAnySize
-            || policy.isUsualBatch(
-                siteIndex, Backlog.countMixedRows(batches.get(count)), waitingRowCount))) {
-      waitingRowCount += Backlog.countMixedRows(batches.get(count++));
-    }
-    return count;
+    boolean awaitsFirstLoads = mix.awaitsFirstLoads(context.sites()::isAvailable);
+    return mix.createPolicy()
+        .selectCoveredBatches(
+            mix.countRecords(),
+            candidates.stream()
+                .map(batches ->
+                    batches.stream()
+                        .filter(batch -> batch.isExempt() || !awaitsFirstLoads)
+                        .toList())
+                .toList());
   }
 
-  private void startTransfer(
-      Backlog backlog, ShufflerGeneration generation, String site, List<ControlBatch> batches) {
-    if (transfers.containsKey(site) || !context.sites().isAvailable(site)) {
-      return;
+  /** A transfer has one digest of live rows, so its batches are acknowledged together or not. */
+  private List<List<Candidate>> selectWholeTransfers(PendingMix mix, List<List<Candidate>> stored)
+      throws IOException {
+    List<List<Candidate>> remaining = new ArrayList<>(stored);
+    while (true) {
+      List<List<Candidate>> selection = selectBatches(mix, remaining);
+      if (selection.equals(remaining)) {
+        return selection;
+      }
+      for (int site = 0; site < remaining.size(); site++) {
+        if (!selection.get(site).equals(remaining.get(site))) {
+          remaining.set(site, List.of());
+        }
+      }
     }
-    ControlBatch last = batches.getLast();
-    ControlWatermark end =
-        backlog.getAcknowledged(site).toBuilder()
-            .setBatchCount(last.getSequence() + 1)
-            .setRowCount(StoredCiphertexts.getBatchEnd(last))
-            .build();
-    StoredCiphertexts ciphertexts =
-        context.openCiphertexts(generation, name -> name.equals(site) ? batches : List.of());
-    Future<OptionalLong> task =
-        tasks.startTask(() -> {
-          if (!ciphertexts.storeFiles(backlog.listSites().indexOf(site))) {
-            LOGGER.warn("No other shuffler has a copy of the ciphertexts of {}", site);
-          }
-          Failpoints.hit("shuffler.ciphertexts-stored");
-          // The site may be down when the epoch's layout is compared with this digest.
-          if (end.getDeferredCount() > 0) {
-            return OptionalLong.of(context.sites().computeLiveRowDigest(end));
-          }
-          return last.hasLiveRowDigest()
-              ? OptionalLong.of(last.getLiveRowDigest())
-              : OptionalLong.empty();
-        });
-    transfers.put(site, new Transfer(end, generation.getKeyVersion(), generation.getSalt(), task));
   }
 
-  /** Returns what a finished transfer has stored for {@code generation}. */
-  private Optional<StoredBatches> takeStoredBatches(String site, ShufflerGeneration generation)
-      throws InterruptedException {
-    Transfer transfer = transfers.get(site);
-    if (transfer == null || !transfer.task().isDone()) {
-      return Optional.empty();
-    }
-    transfers.remove(site);
-    OptionalLong liveRowDigest;
-    try {
-      liveRowDigest = TaskGroup.awaitResult(transfer.task());
-    } catch (SiteUnavailableException e) {
-      LOGGER.warn("Continuing without a site: {}", e.getMessage());
-      return Optional.empty();
-    } catch (IOException e) {
-      storageFailure = e;
-      return Optional.empty();
-    }
-    storageFailure = null;
-    return transfer.keyVersion() == generation.getKeyVersion()
-            && transfer.salt().equals(generation.getSalt())
-        ? Optional.of(new StoredBatches(transfer.end(), liveRowDigest))
-        : Optional.empty();
+  private static List<Long> listSequences(List<Candidate> batches) {
+    return batches.stream().map(Candidate::sequence).toList();
   }
 
-  private void writeStatuses(Backlog backlog, Map<String, ShufflerSiteStatus> statuses) {
+  private void writeStatuses(NetworkState state, Map<String, ShufflerSiteStatus> statuses) {
     List<ControlRegister> writes =
         statuses.entrySet().stream()
-            .filter(
-                status -> !status.getValue().equals(backlog.schedule().getStatus(status.getKey())))
             .map(status ->
                 LinkageRegisters.createWrite(
-                    backlog.getState(),
-                    EpochSchedule.REGISTER_PREFIX + status.getKey(),
-                    status.getValue()))
+                    state, BatchStates.REGISTER_PREFIX + status.getKey(), status.getValue()))
             .toList();
     if (!writes.isEmpty()) {
       context.control().writeRegisters(leaseToken, writes);

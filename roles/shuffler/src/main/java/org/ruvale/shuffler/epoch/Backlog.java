@@ -1,23 +1,21 @@
 package org.ruvale.shuffler.epoch;
 
-import com.google.common.collect.Streams;
-import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import org.ruvale.controlclient.BatchState;
+import org.ruvale.controlclient.BatchStates;
 import org.ruvale.controlclient.EpochSchedule;
 import org.ruvale.controlclient.NetworkState;
 import org.ruvale.controlclient.Restores;
 import org.ruvale.controlclient.SitePolicies;
 import org.ruvale.controlclient.StandbySites;
-import org.ruvale.shuffler.mix.RowRange;
 import org.ruvale.shuffler.mix.StoredCiphertexts;
 import org.ruvale.wire.ControlBatch;
 import org.ruvale.wire.ControlDeferredRows;
@@ -85,11 +83,10 @@ record Backlog(
 
   /** Returns whether the latest epoch has excluded batches that were acknowledged before it. */
   private boolean omitsAcknowledgedBatches(ControlWatermark published) {
-    String site = published.getSite();
     return published.getExcluded()
-        && schedule.countWaitingBatches(site) > 0
-        && schedule.getStatus(site).getAcknowledgedAfterEpoch()
-            < getState().latestEpoch().getNumber();
+        && !schedule
+            .getBatchStates(published.getSite())
+            .hasDueBatches(published, getState().latestEpoch().getNumber());
   }
 
   /** Returns whether each of {@code watermarks} is excluded exactly if the next epoch's is. */
@@ -98,24 +95,44 @@ record Backlog(
         .allMatch(end -> end.getExcluded() == schedule.isExcluded(end.getSite()));
   }
 
-  /** Returns the watermark with all acknowledged batches, and no further row of a deferred one. */
+  /** Returns the watermark with all acknowledged batches, and no further row of another. */
   ControlWatermark getAcknowledged(String site) {
-    ShufflerSiteStatus status = schedule.getStatus(site);
-    List<Long> deferred = status.getDeferredSequencesList();
+    return extendAcknowledged(site, Set.of());
+  }
+
+  /**
+   * Returns the watermark with the acknowledged batches and the committed ones in {@code taken}. It
+   * lists the deferred batches as skipped, so that results can name them, unless it has no batch.
+   */
+  ControlWatermark extendAcknowledged(String site, Set<Long> taken) {
+    ControlWatermark published = getPublished(site);
+    BatchStates states = schedule.getBatchStates(site);
     long endSequence =
-        Math.max(
-            status.getAcknowledgedBatchCount(), deferred.isEmpty() ? 0 : deferred.getLast() + 1);
-    ControlWatermark.Builder end = getPublished(site).toBuilder();
-    for (ControlBatch batch : listBatches(site, end.getBatchCount(), endSequence)) {
-      addBatch(end, batch);
-      if (deferred.contains(batch.getSequence())) {
+        taken.stream()
+            .mapToLong(sequence -> sequence + 1)
+            .reduce(states.getExaminedBatchCount(), Math::max);
+    ControlWatermark.Builder end = published.toBuilder().clearDeferred();
+    for (ControlBatch batch : listBatches(site, 0, endSequence)) {
+      if (batch.getSequence() >= published.getBatchCount()) {
+        addBatch(end, batch);
+      }
+      if (states.getState(batch.getSequence()) == BatchState.COMMITTED
+          && !taken.contains(batch.getSequence())) {
         end.addDeferredBuilder()
             .setSequence(batch.getSequence())
-            .setFirstRow(batch.getFirstRow())
-            .setEndRow(end.getRowCount());
+            .setFirstRow(batch.getFirstRow() + countPublishedRows(site, batch))
+            .setEndRow(StoredCiphertexts.getBatchEnd(batch));
       }
     }
-    return end.build();
+    return published.getExcluded() || end.getDeferredCount() == end.getBatchCount()
+        ? published
+        : end.build();
+  }
+
+  /** Returns the published rows of an unpublished batch, which only release 0.2.0 has left. */
+  long countPublishedRows(String site, ControlBatch batch) {
+    return findDeferredRow(schedule.getPublished(site), batch).orElse(batch.getFirstRow())
+        - batch.getFirstRow();
   }
 
   /** Returns the end of the site's log, as far as it has the standby shares that it needs. */
@@ -126,41 +143,6 @@ record Backlog(
             .clearDeferred()
             .clearExcluded()
             .build();
-  }
-
-  /** Returns the rows of the acknowledged batches that are in no epoch, and that need a mix. */
-  long countWaitingRows(String site) {
-    return listNewParts(getAcknowledged(site)).stream().mapToLong(Backlog::countMixedRows).sum();
-  }
-
-  /** Returns the rows of {@code batch} that count towards its site's volume. */
-  static long countMixedRows(ControlBatch batch) {
-    return batch.getHasOnlyWithdrawals() ? 0 : batch.getRowCount();
-  }
-
-  /** Returns the deferred batches; of one that release 0.2.0 has partly published, the rest. */
-  List<ControlBatch> listDeferredBatches(String site) {
-    ControlWatermark end = getAcknowledged(site);
-    return listNewParts(end.toBuilder().clearDeferred().build()).stream()
-        .filter(
-            batch -> !end.getExcluded() && !NetworkState.containsBatch(end, batch.getSequence()))
-        .toList();
-  }
-
-  /**
-   * Returns an epoch's watermark with the acknowledged batches and the deferred ones in {@code
-   * taken}. A site of which the epoch has no batch keeps its empty watermark.
-   */
-  ControlWatermark takeDeferredBatches(String site, List<ControlBatch> taken) {
-    ControlWatermark end = getAcknowledged(site);
-    Set<Long> sequences = taken.stream().map(ControlBatch::getSequence).collect(Collectors.toSet());
-    List<ControlDeferredRows> remaining =
-        end.getDeferredList().stream()
-            .filter(rows -> !sequences.contains(rows.getSequence()))
-            .toList();
-    return remaining.size() == end.getBatchCount() && getPublished(site).getBatchCount() == 0
-        ? getPublished(site)
-        : end.toBuilder().clearDeferred().addAllDeferred(remaining).build();
   }
 
   /**
@@ -209,17 +191,14 @@ record Backlog(
   /**
    * Returns whether the latest epoch lacks a batch that a restore has recovered, and that may have
    * been published. One site alone without consent waits until a first epoch is possible: until
-   * another site has an acknowledged or deferred batch, or a plan is recorded.
+   * another site has an acknowledged batch, or a plan is recorded.
    */
   boolean isBelowRestoreFloor() {
     if (!addsBatches(listWatermarks(this::getRestoreFloor))) {
       return false;
     }
     List<String> sites =
-        listSites().stream()
-            .filter(
-                site -> getRequired(site).getBatchCount() > 0 || schedule.hasDeferredBatches(site))
-            .toList();
+        listSites().stream().filter(site -> getRequired(site).getBatchCount() > 0).toList();
     return !isFirstEpoch()
         || sites.size() > 1
         || hasConsented(sites.getFirst())
@@ -236,11 +215,11 @@ record Backlog(
     ControlWatermark floor = getRestoreFloor(site);
     return floor.getBatchCount() > getAcknowledged(site).getBatchCount()
         ? floor
-        : takeDeferredBatches(
+        : extendAcknowledged(
             site,
-            listDeferredBatches(site).stream()
-                .filter(batch -> batch.getSequence() < floor.getBatchCount())
-                .toList());
+            listBatches(site, 0, floor.getBatchCount()).stream()
+                .map(ControlBatch::getSequence)
+                .collect(Collectors.toSet()));
   }
 
   /** Returns the rows of each batch that {@code end} adds to the epoch, which can be none. */
@@ -252,9 +231,9 @@ record Backlog(
       long endRow = findDeferredRow(end, batch).orElse(StoredCiphertexts.getBatchEnd(batch));
       ControlBatch.Builder part =
           batch.toBuilder().setFirstRow(firstRow).setRowCount(endRow - firstRow);
-      if (!schedule.isAcknowledged(end.getSite(), batch.getSequence())) {
-        // The digest names the part's files, whose outdated rows depend on the latest epoch.
-        String suffix = getState().latestEpoch().getNumber() + "/" + endRow;
+      if (batch.getSequence() < published.getBatchCount()) {
+        // The digest names the part's files, whose outdated rows depend on the published batches.
+        String suffix = "published " + countContainedBatches(published);
         part.setChainedDigest(batch.getChainedDigest().concat(ByteString.copyFromUtf8(suffix)));
       }
       parts.add(part.build());
@@ -262,16 +241,26 @@ record Backlog(
     return parts;
   }
 
-  /** Returns whether the site's mix delay is over, or no rule for mixes applies to the network. */
+  /** Returns whether an unpublished batch of {@code site} is {@linkplain #isExempt exempt}. */
   boolean hasConsented(String site) {
+    return !hasMixRule()
+        || listBatches(site, 0, getState().getHead(site).getBatchCount()).stream()
+            .limit(1)
+            .anyMatch(oldest -> isExempt(site, oldest));
+  }
+
+  /** Returns whether {@code batch} needs no cover, as after its site's mix delay. */
+  boolean isExempt(String site, ControlBatch batch) {
     SitePolicy policy = SitePolicies.getPolicy(getState(), site);
-    return listIncludedSites().size() == 1
-        || !isScheduled()
+    return !hasMixRule()
         || (policy.hasMixDelayMillis()
-            && listBatches(site, 0, getState().getHead(site).getBatchCount()).stream()
-                .anyMatch(batch ->
-                    Math.max(0, controlTimeMillis - batch.getCommittedAtMillis())
-                        >= policy.getMixDelayMillis()));
+            && Math.max(0, controlTimeMillis - batch.getCommittedAtMillis())
+                >= policy.getMixDelayMillis());
+  }
+
+  private boolean hasMixRule() {
+    return isScheduled()
+        && listSites().stream().filter(site -> !schedule.isExcluded(site)).limit(2).count() > 1;
   }
 
   /** Returns the batches in a range of sequences of which the latest epoch lacks a row. */
@@ -279,58 +268,6 @@ record Backlog(
     return batches.listBatches(getPublished(site), endSequence).stream()
         .filter(batch -> batch.getSequence() >= firstSequence)
         .toList();
-  }
-
-  MixPolicy createPolicy() throws IOException {
-    long[] recordCounts = mapSites(site -> countAddedRecords(getHead(site)));
-    List<Double> recentRowCounts =
-        Streams.zip(
-                listSites().stream(),
-                LinkageRegisters.parseState(getState()).getRecentRowCountsList().stream(),
-                (site, rowCount) -> schedule.isExcluded(site) ? 0.0 : rowCount)
-            .toList();
-    return isFirstEpoch()
-        ? new MixPolicy(recordCounts, recentRowCounts, MixPolicy.WINDOW_INTERVAL_COUNT)
-        : new MixPolicy(
-            recordCounts,
-            mapSites(this::countPublishedRecords),
-            recentRowCounts,
-            Math.max(1, countIntervalsSince(getState().latestEpoch().getCutAtMillis())));
-  }
-
-  /** Returns the published rows that have added a record; too few if deferred rows replace some. */
-  private long countPublishedRecords(String site) {
-    ControlWatermark published = getPublished(site);
-    long deferredCount =
-        published.getDeferredList().stream()
-            .mapToLong(rows -> rows.getEndRow() - rows.getFirstRow())
-            .sum();
-    return Math.max(0, countAddedRecords(published) - deferredCount);
-  }
-
-  private static long countAddedRecords(ControlWatermark watermark) {
-    return watermark.getExcluded() ? 0 : watermark.getRowCount() - watermark.getReplacingRowCount();
-  }
-
-  /**
-   * Returns the policy's state after {@code plan}, which has the rows of {@code range}. It ignores
-   * first loads, relinks, lone sites and withdrawals.
-   */
-  List<Double> computeRecentRowCounts(RowRange range, ShufflerPlan plan) throws IOException {
-    List<Long> recordCounts = plan.getMixedRecordCountsList();
-    if (isFirstEpoch()
-        || !isScheduled()
-        || recordCounts.stream().filter(count -> count > 0).count() < 2) {
-      return LinkageRegisters.parseState(getState()).getRecentRowCountsList();
-    }
-    long[] mix = Arrays.copyOf(Longs.toArray(recordCounts), listSites().size());
-    long[] committed = new long[mix.length];
-    for (int site = 0; site < range.endRows().size(); site++) {
-      long unmixedCount = range.countRows(site) - mix[site];
-      committed[site] =
-          Math.max(0, range.endRows().get(site) - range.base().getRowCount(site) - unmixedCount);
-    }
-    return createPolicy().addMix(committed, mix);
   }
 
   /**
@@ -346,7 +283,7 @@ record Backlog(
               .get(listSites().indexOf(site));
       return digest == null ? OptionalLong.empty() : OptionalLong.of(digest);
     }
-    ShufflerSiteStatus status = schedule.getStatus(site);
+    ShufflerSiteStatus status = schedule.getBatchStates(site).getStatus();
     return status.hasLiveRowDigest()
             && countContainedBatches(end) == countContainedBatches(getAcknowledged(site))
         ? OptionalLong.of(status.getLiveRowDigest())
@@ -376,10 +313,46 @@ record Backlog(
 
   /** Returns whether {@code watermarks} have all acknowledged and all published batches. */
   boolean hasAllAcknowledged(List<ControlWatermark> watermarks) {
+    return hasDueBatches(watermarks, Long.MAX_VALUE);
+  }
+
+  /** Returns whether linkers may have the mixes of a recorded plan that is still the next epoch. */
+  boolean hasUnfinishedPlan() throws IOException {
+    ShufflerPlan plan = LinkageRegisters.parsePlan(getState());
+    long nextEpoch = getState().latestEpoch().getNumber() + 1;
+    return (plan.getEpochNumber() >= nextEpoch || hasNewBatches(plan.getWatermarksList()))
+        && hasDueBatches(plan.getWatermarksList(), nextEpoch)
+        && hasCurrentExclusions(plan.getWatermarksList());
+  }
+
+  /**
+   * Returns the watermarks of an unfinished plan whose batches are all acknowledged, or else none.
+   * Further acknowledgements are due in the epoch after such a plan's, and replace any other plan.
+   */
+  List<ControlWatermark> listCutWatermarks() throws IOException {
+    if (!hasUnfinishedPlan()) {
+      return List.of();
+    }
+    List<ControlWatermark> watermarks = LinkageRegisters.parsePlan(getState()).getWatermarksList();
+    return watermarks.stream().allMatch(this::hasNoCommittedBatch) ? watermarks : List.of();
+  }
+
+  private boolean hasNoCommittedBatch(ControlWatermark end) {
+    BatchStates states = schedule.getBatchStates(end.getSite());
+    return listBatches(end.getSite(), 0, end.getBatchCount()).stream()
+        .map(ControlBatch::getSequence)
+        .noneMatch(sequence ->
+            states.getState(sequence) == BatchState.COMMITTED
+                && NetworkState.containsBatch(end, sequence));
+  }
+
+  private boolean hasDueBatches(List<ControlWatermark> watermarks, long epochNumber) {
     return listSites().stream()
-        .allMatch(site ->
-            findWatermark(watermarks, site).getBatchCount()
-                >= schedule.getStatus(site).getAcknowledgedBatchCount());
+        .allMatch(site -> {
+          ControlWatermark end = findWatermark(watermarks, site);
+          return end.getBatchCount() >= getPublished(site).getBatchCount()
+              && schedule.getBatchStates(site).hasDueBatches(end, epochNumber);
+        });
   }
 
   static ControlWatermark findWatermark(List<ControlWatermark> watermarks, String site) {

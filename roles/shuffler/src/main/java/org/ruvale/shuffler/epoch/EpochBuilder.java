@@ -92,6 +92,15 @@ public record EpochBuilder(
   }
 
   /**
+   * Returns the draft of {@code mixed}, which only adds undisclosed withdrawals to {@code base}.
+   */
+  static Draft removeWithdrawnRows(Generation base, long baseViewId, Generation mixed) {
+    int[] removedSerials =
+        mixed.ledger().getRemovals(base.state().getRemovalCount(), mixed.state().getRemovalCount());
+    return new Draft(mixed, new ClusterSet(), removedSerials, baseViewId);
+  }
+
+  /**
    * Links the rows of {@code range} from scratch, in its empty generation. That keeps its model
    * unless a refit is due, so recovering lost state changes no person. Only the sites' rows decide
    * which records are live, so it also repairs a wrong layout.

@@ -9,7 +9,6 @@ import org.ruvale.shuffler.layout.LayoutEditor;
 import org.ruvale.shuffler.layout.StoredRows;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.mix.SiteUnavailableException;
-import org.ruvale.wire.ControlBatch;
 import org.ruvale.wire.ControlEpoch;
 import org.ruvale.wire.ControlWatermark;
 import org.ruvale.wire.LayoutManifest;
@@ -120,19 +119,8 @@ final class EpochCommitter {
       return OptionalLong.of(plan.getLiveRowDigestsOrThrow(siteIndex));
     }
     return end.getDeferredCount() == 0
-        ? findRecordedDigest(end)
+        ? context.findRecordedDigest(end)
         : findDigestWithoutDeferredRows(end);
-  }
-
-  private OptionalLong findRecordedDigest(ControlWatermark end) {
-    if (end.getBatchCount() == 0) {
-      return OptionalLong.empty();
-    }
-    ControlBatch last =
-        context.control().listBatches(end.getSite(), end.getBatchCount() - 1).getFirst();
-    return last.hasLiveRowDigest()
-        ? OptionalLong.of(last.getLiveRowDigest())
-        : OptionalLong.empty();
   }
 
   /**

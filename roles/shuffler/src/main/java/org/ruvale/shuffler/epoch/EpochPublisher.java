@@ -14,6 +14,7 @@ import org.ruvale.controlclient.ControlException;
 import org.ruvale.controlclient.NetworkState;
 import org.ruvale.error.ErrorCode;
 import org.ruvale.node.Failpoints;
+import org.ruvale.node.TaskGroup;
 import org.ruvale.shuffler.epoch.EpochBuilder.Draft;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.UndisclosedWithdrawals;
@@ -37,7 +38,6 @@ import org.slf4j.LoggerFactory;
 public final class EpochPublisher {
   private static final Logger LOGGER = LoggerFactory.getLogger(EpochPublisher.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
-  private static final Duration TRANSFER_POLL_INTERVAL = Duration.ofMillis(20);
   private static final Duration REPAIR_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RELOAD_INTERVAL = Duration.ofSeconds(5);
 
@@ -56,8 +56,11 @@ public final class EpochPublisher {
   private final PeerReports peers;
 
   private @Nullable PublishedState published;
-  private long previousPlanMillis;
   private long loadedAtNanos;
+
+  /** The next attempt at an epoch whose ciphertexts no shuffler or site has supplied. */
+  private long nextCutNanos = System.nanoTime();
+
   private boolean resigning;
   private boolean clustersInconsistent;
   private boolean shardsAvailable = true;
@@ -69,7 +72,6 @@ public final class EpochPublisher {
     this.leaseToken = leaseToken;
     control = context.control();
     sites = context.sites();
-    previousPlanMillis = context.node().clock().millis();
     acknowledger = new Acknowledger(context, leaseToken);
     LinkerClient linkers =
         new LinkerClient(() -> context.listNodes(Role.LINKER), context.health(), leaseToken);
@@ -149,7 +151,8 @@ public final class EpochPublisher {
     Generation base =
         current.generation().withInitialKey(context.selectInitialKey(backlog.schedule()));
     EpochPlanner planner = new EpochPlanner(context, backlog, base);
-    context.status().reportSchedule(backlog.schedule(), context.node().clock().instant());
+    context.status().reportSchedule(backlog.schedule());
+    context.status().setValue("uncovered_sites", planner.listUncoveredSites().size());
 
     Optional<BackgroundLinkage.Result> result = background.takeResult(planner, usable);
     if (result.isPresent()) {
@@ -159,30 +162,32 @@ public final class EpochPublisher {
     if (!usable || (shardsAvailable && base.getPosition().getMixCount() > 0)) {
       background.startDueTask(current, backlog, usable);
     }
-    EpochPlanner.Decision decision =
-        usable && shardsAvailable ? planner.planEpoch(previousPlanMillis) : new EpochPlanner.Wait();
-    previousPlanMillis = backlog.nowMillis();
-    switch (decision) {
-      case EpochPlanner.Cut cut -> buildEpoch(current, planner, cut);
-      case EpochPlanner.Postpone postponement ->
-          acknowledger.recordPostponement(backlog, postponement);
-      case EpochPlanner.Wait _ -> {
-        // Without linkers, an unfinished epoch is still the next one, and takes no more batches.
-        // So is a running relink of lost state, but not one that waits for a site.
-        if (backlog.isScheduled()
-            && (usable || !background.hasTask())
-            && base.state().getKeyVersion() > 0
-            && ((usable && shardsAvailable) || !planner.hasUnfinishedPlan())) {
-          acknowledger.acknowledgeBatches(backlog, base.state());
-        }
-        control.awaitState(
-            newer -> newer.index() > state.index(),
-            acknowledger.isTransferring() ? TRANSFER_POLL_INTERVAL : POLL_INTERVAL);
-        if (Thread.interrupted()) {
-          throw new InterruptedException();
-        }
-      }
+    Optional<EpochPlanner.Cut> cut = usable ? planner.planEpoch() : Optional.empty();
+    if (cut.isPresent()
+        && (shardsAvailable || hasOnlyWithdrawals(planner, cut.get()))
+        && System.nanoTime() - nextCutNanos >= 0) {
+      buildEpoch(current, planner, cut.get());
+      return;
     }
+    // A running relink of lost state is the next epoch, and takes no more batches. So is a plan
+    // with
+    // unacknowledged batches, unless only its sites are missing.
+    boolean canReplacePlan = usable && cut.isEmpty();
+    if (backlog.isScheduled()
+        && (usable || !background.hasTask())
+        && (canReplacePlan
+            || !backlog.hasUnfinishedPlan()
+            || !backlog.listCutWatermarks().isEmpty())) {
+      acknowledger.acknowledgeBatches(backlog);
+    }
+    acknowledger.awaitChange(state);
+  }
+
+  /** Returns whether {@code cut} only takes records out of the layout, which needs no linker. */
+  private static boolean hasOnlyWithdrawals(EpochPlanner planner, EpochPlanner.Cut cut) {
+    List<MixCounts> mix =
+        new PendingMix(planner.backlog(), List.of()).countRecords(cut.plan().getWatermarksList());
+    return MixCounts.sumCounts(mix).recordCount() == 0;
   }
 
   /** Loads the latest epoch if it is new or its files have returned, and notices their loss. */
@@ -220,7 +225,7 @@ public final class EpochPublisher {
                 !sites.isLive(site)
                     && (needsAllSites
                         || backlog.getState().countUnpublishedBatches(site)
-                            > backlog.schedule().countWaitingBatches(site)))
+                            > backlog.schedule().countAcknowledgedBatches(site)))
             .flatMap(site -> context.node().network().getNodes(Role.SITE, site).stream())
             .map(NodeDescriptor::name);
     Stream<String> linkers =
@@ -229,25 +234,60 @@ public final class EpochPublisher {
     return Stream.concat(replicas, linkers).toList();
   }
 
-  /** Runs the steps after the plan: mix, link, layout and publish. */
+  /** Builds an epoch. If its batches are acknowledged, it is cut first, and later ones go on. */
   private void buildEpoch(PublishedState current, EpochPlanner planner, EpochPlanner.Cut cut)
       throws IOException, InterruptedException {
+    if (!cut.isAcknowledged()) {
+      runPlan(current, planner, cut);
+      return;
+    }
+    recordPlan(cut.plan(), planner.backlog().getState());
+    try (TaskGroup tasks = new TaskGroup()) {
+      // A relink or refit can be published only while no batch is acknowledged.
+      if (planner.backlog().isScheduled() && !background.hasTask()) {
+        var _ = tasks.startTask(acknowledger::acknowledgeDuringEpoch);
+      }
+      runPlan(current, planner, cut);
+      context.status().setValue("ciphertexts_unavailable", 0);
+    } catch (SiteUnavailableException e) {
+      context.status().setValue("ciphertexts_unavailable", 1);
+      nextCutNanos = System.nanoTime() + RELOAD_INTERVAL.toNanos();
+      throw e;
+    }
+    // The next step must see the last acknowledgement in the watched state.
+    control.readState();
+  }
+
+  /** Runs the steps after the plan: mix, link, layout and publish. */
+  private void runPlan(PublishedState current, EpochPlanner planner, EpochPlanner.Cut cut)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    Generation base = prepareEncodings(current, planner, cut);
+    Generation base = shardsAvailable ? prepareEncodings(current, planner, cut) : planner.base();
     ShufflerPlan plan = cut.plan().toBuilder().setBlocks(base.state().getBlocks()).build();
 
     long mixStartNanos = System.nanoTime();
     Mixer mixer =
         builder
             .mixer()
-            .withSource(cut.source(), () -> recordPlan(plan, planner.backlog().getState()));
+            .withSource(
+                cut.source(),
+                () -> {
+                  recordPlan(plan, control.getState());
+                  Failpoints.hit("shuffler.plan-recorded");
+                });
     RowRange range = new RowRange(base, plan.getWatermarksList());
     Generation mixed =
-        (plan.getShufflesAllRows() ? mixer.remixRows(range) : mixer.mixRows(range, plan.getNonce()))
-            .discloseWithdrawals(plan.getMaxDisclosedCountsMap());
+        plan.getShufflesAllRows()
+            ? mixer.remixRows(range, plan.getMixesWithdrawnRecords())
+            : mixer.mixRows(range, plan.getNonce());
     context.status().recordPhase("mix", mixStartNanos);
+    Failpoints.blockThread("shuffler.epoch-mixed");
 
-    Draft draft = builder.linkMixedRows(base, current.viewId(), mixed);
+    Draft draft =
+        shardsAvailable
+            ? builder.linkMixedRows(
+                base, current.viewId(), mixed.discloseWithdrawals(plan.getMaxDisclosedCountsMap()))
+            : EpochBuilder.removeWithdrawnRows(base, current.viewId(), mixed);
 
     publishDraft(current, draft, plan, planner.backlog());
     LOGGER.info(
@@ -278,13 +318,12 @@ public final class EpochPublisher {
     return base;
   }
 
-  /** Records that linkers may know the mixes of {@code plan}; until then it is freely replaced. */
+  /** Records {@code plan}, which is then repeated until it is published. */
   private void recordPlan(ShufflerPlan plan, NetworkState state) {
     control.writeRegisters(
         leaseToken, List.of(LinkageRegisters.createWrite(state, LinkageRegisters.PLAN_KEY, plan)));
     // A repetition of this epoch must see the plan in the watched state.
     control.readState();
-    Failpoints.hit("shuffler.plan-recorded");
   }
 
   private void publishRelink(
@@ -308,11 +347,16 @@ public final class EpochPublisher {
   private void publishDraft(PublishedState current, Draft draft, ShufflerPlan plan, Backlog backlog)
       throws IOException, InterruptedException {
     Draft assessed =
-        QualityMonitor.assessDraft(draft, current.generation().state(), builder.models());
+        draft.generation().getPosition().equals(current.generation().getPosition())
+                && !shardsAvailable
+            ? draft
+            : QualityMonitor.assessDraft(draft, current.generation().state(), builder.models());
     published = null;
+    PendingMix mix = new PendingMix(backlog, List.of());
     List<Double> recentRowCounts =
-        backlog.computeRecentRowCounts(
-            new RowRange(current.generation(), plan.getWatermarksList()), plan);
+        backlog.isScheduled()
+            ? mix.createPolicy().addMix(mix.countRecords(plan.getWatermarksList()))
+            : LinkageRegisters.parseState(backlog.getState()).getRecentRowCountsList();
     try {
       setPublished(committer.publishDraft(current, assessed, plan, recentRowCounts));
     } catch (EpochCommitter.InconsistentClustersException e) {

@@ -14,8 +14,6 @@ import org.ruvale.controlclient.ControlException;
 import org.ruvale.controlclient.NetworkState;
 import org.ruvale.layout.RetainedManifests;
 import org.ruvale.shuffler.files.ShufflerFiles;
-import org.ruvale.shuffler.ledger.Generation;
-import org.ruvale.shuffler.ledger.RecordLedger;
 import org.ruvale.shuffler.mix.CiphertextTasks;
 import org.ruvale.shuffler.mix.StoredCiphertexts;
 import org.ruvale.wire.ControlLease;
@@ -112,12 +110,10 @@ public final class FileReconciler {
     }
     StoredCiphertexts.deletePublishedFiles(
         context.files().getStore().getLocalStore(), state.latestEpoch());
-    Generation published =
-        new Generation(LinkageRegisters.parseState(state).getGeneration(), new RecordLedger());
     Backlog backlog = context.createBacklog(state);
     StoredCiphertexts ciphertexts =
         context.openCiphertexts(
-            published.withInitialKey(context.selectInitialKey(backlog.schedule())).state(),
+            context.getPublishedGeneration(backlog),
             site -> backlog.listNewParts(backlog.getAcknowledged(site)));
     missingFileCount =
         reconcileFiles(digests) + ciphertexts.fetchMissingFiles(ciphertextTasks, this::isOwned);

@@ -13,7 +13,7 @@ import org.ruvale.wire.ShufflerState;
 
 /** The registers in which the lease holder keeps what a successor needs. */
 public final class LinkageRegisters {
-  public static final int FORMAT_VERSION = 4;
+  public static final int FORMAT_VERSION = 5;
   static final String STATE_KEY = "linkage/state";
   static final String PLAN_KEY = "linkage/plan";
   static final String RESTORE_FLOOR_KEY = "linkage/restore-floor";
@@ -28,7 +28,7 @@ public final class LinkageRegisters {
     return state;
   }
 
-  static ShufflerPlan parsePlan(NetworkState network) throws IOException {
+  public static ShufflerPlan parsePlan(NetworkState network) throws IOException {
     return ShufflerPlan.parseFrom(getValue(network, PLAN_KEY));
   }
 

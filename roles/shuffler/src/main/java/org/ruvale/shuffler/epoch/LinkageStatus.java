@@ -2,11 +2,9 @@ package org.ruvale.shuffler.epoch;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,7 +25,6 @@ public final class LinkageStatus {
   private final MeterRegistry metrics;
   private final Map<String, Number> values = new ConcurrentHashMap<>();
   private final Set<String> gaugeNames = ConcurrentHashMap.newKeySet();
-  private volatile String postponement = "";
   private volatile List<String> alarmCauses = List.of();
 
   public LinkageStatus(MeterRegistry metrics) {
@@ -36,7 +33,6 @@ public final class LinkageStatus {
 
   public Map<String, Object> getDetails() {
     Map<String, Object> details = new TreeMap<>(values);
-    details.put("postponement", postponement);
     details.put("linkage_alarm_causes", alarmCauses);
     return details;
   }
@@ -54,19 +50,13 @@ public final class LinkageStatus {
   void clearValues() {
     values.clear();
     alarmCauses = List.of();
-    postponement = "";
   }
 
-  /** Reports the batches that wait for an epoch, and why. */
-  void reportSchedule(EpochSchedule schedule, Instant now) {
-    Optional<EpochSchedule.Postponement> current = schedule.findPostponement();
-    postponement = current.map(EpochSchedule.Postponement::detail).orElse("");
+  /** Reports the batches that wait for an epoch. */
+  void reportSchedule(EpochSchedule schedule) {
     List<String> sites = schedule.network().sites();
-    setValue("postponed", current.isPresent() ? 1 : 0);
     setValue(
-        "postponed_seconds",
-        current.map(cause -> Duration.between(cause.since(), now).toSeconds()).orElse(0L));
-    setValue("acknowledged_batches", sites.stream().mapToLong(schedule::countWaitingBatches).sum());
+        "acknowledged_batches", sites.stream().mapToLong(schedule::countAcknowledgedBatches).sum());
     setValue("deferred_sites", sites.stream().filter(schedule::hasDeferredBatches).count());
   }
 

@@ -1,8 +1,10 @@
 package org.ruvale.shuffler.epoch;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
@@ -12,10 +14,13 @@ import org.ruvale.controlclient.NetworkState;
 import org.ruvale.node.NodeContext;
 import org.ruvale.shuffler.files.ShufflerFiles;
 import org.ruvale.shuffler.files.UnpublishedFiles;
+import org.ruvale.shuffler.ledger.Generation;
+import org.ruvale.shuffler.ledger.RecordLedger;
 import org.ruvale.shuffler.mix.SiteClient;
 import org.ruvale.shuffler.mix.StoredCiphertexts;
 import org.ruvale.shuffler.runtime.HealthMonitor;
 import org.ruvale.wire.ControlBatch;
+import org.ruvale.wire.ControlWatermark;
 import org.ruvale.wire.ShufflerGeneration;
 
 /** The parts of a shuffler that outlive its leases. */
@@ -75,11 +80,32 @@ public record ShufflerContext(
    * which then need no site, or else the newest.
    */
   int selectInitialKey(EpochSchedule schedule) {
-    return schedule.listWaitingSites().stream()
-        .mapToInt(site -> schedule.getStatus(site).getKeyVersion())
+    return schedule.listAcknowledgedSites().stream()
+        .mapToInt(site -> schedule.getBatchStates(site).getStatus().getKeyVersion())
         .filter(sites::hasNewestEncoder)
         .max()
         .orElseGet(sites::getNewestKeyVersion);
+  }
+
+  /**
+   * Returns the generation of the latest epoch in {@code backlog}, with a key even if it is empty.
+   */
+  ShufflerGeneration getPublishedGeneration(Backlog backlog) throws IOException {
+    return new Generation(
+            LinkageRegisters.parseState(backlog.getState()).getGeneration(), new RecordLedger())
+        .withInitialKey(selectInitialKey(backlog.schedule()))
+        .state();
+  }
+
+  /** Returns the digest of live rows that the last batch of {@code end} records, if it has one. */
+  OptionalLong findRecordedDigest(ControlWatermark end) {
+    if (end.getBatchCount() == 0) {
+      return OptionalLong.empty();
+    }
+    ControlBatch last = control.listBatches(end.getSite(), end.getBatchCount() - 1).getFirst();
+    return last.hasLiveRowDigest()
+        ? OptionalLong.of(last.getLiveRowDigest())
+        : OptionalLong.empty();
   }
 
   /** Returns whether state that the nodes of a role have lacked for so long counts as lost. */

@@ -31,8 +31,9 @@ public final class UnpublishedBatches {
     }
     NavigableMap<Long, ControlBatch> batches =
         batchesBySite.computeIfAbsent(published.getSite(), _ -> new TreeMap<>());
-    batches.headMap(firstSequence).clear();
-    long nextSequence = batches.containsKey(firstSequence) ? batches.lastKey() + 1 : firstSequence;
+    long firstCached = Math.max(0, firstSequence - 1);
+    batches.headMap(firstCached).clear();
+    long nextSequence = batches.containsKey(firstCached) ? batches.lastKey() + 1 : firstCached;
     if (nextSequence < endSequence) {
       lister
           .listBatches(published.getSite(), nextSequence)
@@ -41,5 +42,19 @@ public final class UnpublishedBatches {
     return batches.headMap(endSequence).values().stream()
         .filter(batch -> !NetworkState.containsBatch(published, batch.getSequence()))
         .toList();
+  }
+
+  /** Returns the rows of {@code batch} that correct or withdraw a record. */
+  synchronized long countReplacingRows(String site, ControlBatch batch) {
+    if (batch.getSequence() == 0) {
+      return batch.getReplacingRowCount();
+    }
+    // A caller with a newer epoch can have removed the predecessor from the cache.
+    ControlBatch previous =
+        batchesBySite.getOrDefault(site, new TreeMap<>()).get(batch.getSequence() - 1);
+    if (previous == null) {
+      previous = lister.listBatches(site, batch.getSequence() - 1).getFirst();
+    }
+    return batch.getReplacingRowCount() - previous.getReplacingRowCount();
   }
 }

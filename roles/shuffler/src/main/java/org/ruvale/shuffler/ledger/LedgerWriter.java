@@ -47,7 +47,7 @@ public final class LedgerWriter implements AutoCloseable {
   private final List<Replacements> replacements = new ArrayList<>();
   private final int storedSerialCount;
 
-  /** The serials of earlier epochs that the mixes withdraw. */
+  /** The serials whose withdrawal the linkers do not receive with these mixes. */
   private final BitSet withdrawnSerials = new BitSet();
 
   private final List<ShufflerRemovalRange> withdrawalRanges = new ArrayList<>();
@@ -74,6 +74,7 @@ public final class LedgerWriter implements AutoCloseable {
     if (mix.getReplacements().getSerialsCount() > 0) {
       replacements.add(new Replacements(serialCount, mix.getReplacements()));
     }
+    mix.getWithdrawnIndexesList().forEach(index -> withdrawnSerials.set(serialCount + index));
     if (mix.getRowCount() == 0) {
       return;
     }
@@ -127,7 +128,7 @@ public final class LedgerWriter implements AutoCloseable {
     return files;
   }
 
-  /** Returns the removals of {@link #finishLedger} that withdraw a record of an earlier epoch. */
+  /** Returns the removals of {@link #finishLedger} that the linkers have not received. */
   public List<ShufflerRemovalRange> listWithdrawalRanges() {
     return List.copyOf(withdrawalRanges);
   }

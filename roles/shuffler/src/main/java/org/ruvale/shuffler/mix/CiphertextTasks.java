@@ -122,7 +122,7 @@ public final class CiphertextTasks {
       long start = Math.max(0, request.getFirstRow() - run.getFirstRow());
       long end = Math.min(run.getRowCount(), request.getEndRow() - run.getFirstRow());
       if (start < end) {
-        rows.addRuns(sliceRun(run, (int) start, (int) end, request.getTokensOnly()));
+        rows.addRuns(sliceRun(run, (int) start, (int) end));
       }
     }
     if (isSmallNetwork(file, request.getNetworkRowCount())) {
@@ -218,15 +218,13 @@ public final class CiphertextTasks {
     return sizeClass == null ? file.getLargeBlocksList() : sizeClass.getValue();
   }
 
-  private static SiteCiphertextRun sliceRun(
-      SiteCiphertextRun run, int start, int end, boolean tokensOnly) {
+  private static SiteCiphertextRun sliceRun(SiteCiphertextRun run, int start, int end) {
     int tokenBytes = TransportCipher.RECORD_TOKEN_BYTES;
-    int size = tokensOnly ? 0 : run.getCiphertextSize();
+    int size = run.getCiphertextSize();
     BitSet withdrawals = BitSet.valueOf(run.getWithdrawals().asReadOnlyByteBuffer());
     return run.toBuilder()
         .setFirstRow(run.getFirstRow() + start)
         .setRowCount(end - start)
-        .setCiphertextSize(size)
         .clearOrderKeys()
         .addAllOrderKeys(
             run.getOrderKeysCount() == 0 ? List.of() : run.getOrderKeysList().subList(start, end))

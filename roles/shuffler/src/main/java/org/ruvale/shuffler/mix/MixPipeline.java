@@ -48,22 +48,25 @@ final class MixPipeline {
   /** For each mix in flight and each linker, the shards that have the mix once it is committed. */
   private final Queue<Map<String, Future<Long>>> inFlightCommits = new ArrayDeque<>();
 
-  private final Map<String, Long> initialMasks;
+  /** Empty until the first mix, since an epoch of withdrawals alone needs no linker. */
+  private Map<String, Long> initialMasks = Map.of();
+
   private final Set<String> failedLinkers = ConcurrentHashMap.newKeySet();
   private Map<String, Future<Long>> lastCommits = Map.of();
 
-  MixPipeline(LinkerClient linkers, LinkerPosition position, TaskGroup tasks)
-      throws IOException, InterruptedException {
+  MixPipeline(LinkerClient linkers, TaskGroup tasks) {
     this.linkers = linkers;
     this.tasks = tasks;
-    initialMasks =
-        position.getMixCount() == 0
-            ? Shards.assignShards(linkers.listLiveLinkers())
-            : linkers.locateShards(position);
-    Shards.requireAllShards(initialMasks.values());
   }
 
   void sendMix(LinkerMix header, Sender sender) throws IOException, InterruptedException {
+    if (initialMasks.isEmpty()) {
+      LinkerPosition position = header.getPreviousPosition();
+      initialMasks =
+          position.getMixCount() == 0
+              ? Shards.assignShards(linkers.listLiveLinkers())
+              : linkers.locateShards(position);
+    }
     if (inFlightCommits.size()
         == Math.max(MIN_IN_FLIGHT_MIX_COUNT, IN_FLIGHT_MIXES_PER_LINKER * initialMasks.size())) {
       awaitOldestMix();

@@ -79,7 +79,8 @@ public final class MixTasks {
             .setShuffler(pool.getSelfName())
             .setDigest(mix.digest())
             .setRowCount(mix.rowIds().length)
-            .setReplacements(mix.replacements());
+            .setReplacements(mix.replacements())
+            .addAllWithdrawnIndexes(mix.withdrawnIndexes());
     if (mix.rowIds().length > 0) {
       response.setLedgerDigest(
           files.writeFile(LedgerFile.encodeSerials(mix.recordTokens(), mix.rowIds())));
@@ -137,6 +138,7 @@ public final class MixTasks {
     rows.sort(Comparator.comparingLong(MixRow::rowId));
     return Mix.shuffleRows(
         rows,
+        request.getMixesWithdrawnRecords(),
         SecretKeys.createKey(
             SecretKeys.createHmac(mixKey).hashBytes(request.getNonce().toByteArray())));
   }

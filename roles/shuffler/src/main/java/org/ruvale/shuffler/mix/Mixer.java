@@ -82,6 +82,17 @@ public record Mixer(
    * followed the sites' logs would let a linker match records with those of earlier mixes.
    */
   public Generation remixRows(RowRange range) throws IOException, InterruptedException {
+    return remixRows(range, false);
+  }
+
+  /**
+   * Mixes likewise.
+   *
+   * @param mixesWithdrawnRecords whether a record that {@code range} adds and withdraws is mixed,
+   *     as cover for other sites. Its withdrawal is then undisclosed
+   */
+  public Generation remixRows(RowRange range, boolean mixesWithdrawnRecords)
+      throws IOException, InterruptedException {
     int mixCount = range.countParts((int) Math.ceil(maxMixRows * MEAN_BUCKET_FRACTION));
     ByteString nonce = createNonce();
     try (var shuffle =
@@ -97,6 +108,7 @@ public record Mixer(
                   .setNonce(nonce)
                   .addAllRuns(shuffle.listRuns())
                   .setBucket(index)
+                  .setMixesWithdrawnRecords(mixesWithdrawnRecords)
                   .setStartsGeneration(range.base().getPosition().getSerialCount() == 0)
                   .build();
             }
@@ -122,7 +134,7 @@ public record Mixer(
     ShufflerGeneration.Builder state = base.state().toBuilder();
     try (TaskGroup tasks = new TaskGroup();
         LedgerWriter ledger = new LedgerWriter(pool, base)) {
-      MixPipeline pipeline = new MixPipeline(linkers, base.getPosition(), tasks);
+      MixPipeline pipeline = new MixPipeline(linkers, tasks);
       OrderedTasks.Sink<PreparedMix> sink =
           mix -> {
             if (mix.index() == 0) {

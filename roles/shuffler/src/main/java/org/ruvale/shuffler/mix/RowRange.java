@@ -3,16 +3,8 @@ package org.ruvale.shuffler.mix;
 import com.google.common.collect.DiscreteDomain;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
@@ -20,16 +12,11 @@ import java.util.stream.IntStream;
 import org.ruvale.mix.CollisionEstimate;
 import org.ruvale.node.TaskGroup;
 import org.ruvale.shuffler.ledger.Generation;
-import org.ruvale.shuffler.ledger.LedgerFiles;
-import org.ruvale.shuffler.ledger.LedgerWriter;
-import org.ruvale.shuffler.ledger.RecordToken;
-import org.ruvale.shuffler.runtime.ShufflerPool;
 import org.ruvale.wire.ControlDeferredRows;
 import org.ruvale.wire.ControlWatermark;
 import org.ruvale.wire.ShufflerDeferredRows;
 import org.ruvale.wire.ShufflerGeneration;
 import org.ruvale.wire.ShufflerPart;
-import org.ruvale.wire.SiteCiphertextRun;
 import org.ruvale.wire.SiteCollisionCounts;
 import org.ruvale.wire.SiteCollisionRequest;
 import org.ruvale.wire.SiteEncodingRequest;
@@ -45,18 +32,6 @@ public record RowRange(
     List<Integer> endRows,
     long networkRowCount,
     List<ShufflerDeferredRows> deferredRows) {
-  private static final int MAX_COUNTED_PART_ROWS = 1 << 18;
-
-  /**
-   * What linkers would see of each site: its distinct records, by their last row.
-   *
-   * @param addedCounts encodings with a record token that the linkers have not seen
-   * @param changedCounts those, and the replaced records, which linkers recognize
-   * @param withdrawnCounts the live records that are withdrawn, which linkers need not see yet
-   */
-  public record Composition(
-      List<Long> addedCounts, List<Long> changedCounts, List<Long> withdrawnCounts) {}
-
   public RowRange(Generation base, List<ControlWatermark> end) {
     this(
         base,
@@ -83,55 +58,6 @@ public record RowRange(
         .filter(index -> !getRows(index).isEmpty())
         .mapToObj(sites::get)
         .toList();
-  }
-
-  /** Reads the record tokens of all rows, and looks them up in the ledger of {@code base}. */
-  public Composition countRecords(EncodingSource source, ShufflerPool pool)
-      throws IOException, InterruptedException {
-    LedgerFiles ledger = new LedgerFiles(pool, base.state().getLedgerFilesList());
-    base.rollBackLedger();
-    var composition = new Composition(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-    // 64 bits of each token. A collision only changes a count by one.
-    List<Long2ObjectMap<Boolean>> tokensBySite = new ArrayList<>();
-    LongArrayList tokenLows = new LongArrayList();
-    for (int site = 0; site < endRows.size(); site++) {
-      tokensBySite.add(readTokens(source, site));
-      tokenLows.addAll(tokensBySite.getLast().keySet());
-      if (tokenLows.size() >= LedgerWriter.MAX_LOOKUP_TOKENS || site == endRows.size() - 1) {
-        LongSet knownTokens = new LongOpenHashSet();
-        LongSet liveTokens = new LongOpenHashSet();
-        ledger
-            .findSerials(tokenLows)
-            .forEach((token, serial) -> {
-              knownTokens.add(token.low());
-              if (!base.ledger().isRemoved(serial)) {
-                liveTokens.add(token.low());
-              }
-            });
-        for (Long2ObjectMap<Boolean> tokens : tokensBySite) {
-          long[] encodedTokens =
-              tokens.keySet().longStream().filter(token -> !tokens.get(token)).toArray();
-          composition
-              .addedCounts()
-              .add(
-                  Arrays.stream(encodedTokens)
-                      .filter(token -> !knownTokens.contains(token))
-                      .count());
-          composition.changedCounts().add((long) encodedTokens.length);
-          composition
-              .withdrawnCounts()
-              .add(
-                  tokens
-                      .keySet()
-                      .longStream()
-                      .filter(token -> tokens.get(token) && liveTokens.contains(token))
-                      .count());
-        }
-        tokensBySite.clear();
-        tokenLows.clear();
-      }
-    }
-    return composition;
   }
 
   /**
@@ -168,28 +94,6 @@ public record RowRange(
       }
     }
     return part.build();
-  }
-
-  /** Returns for the low half of each of a site's tokens whether its last row is a withdrawal. */
-  private Long2ObjectMap<Boolean> readTokens(EncodingSource source, int site)
-      throws IOException, InterruptedException {
-    Long2ObjectMap<Boolean> withdrawalsByToken = new Long2ObjectOpenHashMap<>();
-    int partCount = Math.ceilDiv((int) countRows(site), MAX_COUNTED_PART_ROWS);
-    for (int index = 0; index < partCount; index++) {
-      List<SiteCiphertextRun> runs = new ArrayList<>();
-      for (SiteEncodingRequest.Builder request : createRequests(site, index, partCount)) {
-        runs.addAll(source.pullRows(site, request.setTokensOnly(true).build()));
-      }
-      for (SiteCiphertextRun run : runs) {
-        BitSet withdrawals = BitSet.valueOf(run.getWithdrawals().asReadOnlyByteBuffer());
-        ByteBuffer tokens = run.getRecordTokens().asReadOnlyByteBuffer();
-        for (int row = 0; row < run.getRowCount(); row++) {
-          withdrawalsByToken.put(
-              RecordToken.readToken(tokens).low(), Boolean.valueOf(withdrawals.get(row)));
-        }
-      }
-    }
-    return withdrawalsByToken;
   }
 
   private SiteCollisionCounts countCollisions(EncodingSource source, int site)

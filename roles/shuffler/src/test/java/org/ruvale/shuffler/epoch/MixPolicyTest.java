@@ -4,175 +4,171 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
-import com.google.common.base.Strings;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.ruvale.shuffler.epoch.MixPolicy.Candidate;
 
 class MixPolicyTest {
-  /** 1,000 rows an interval, in the proportions 60, 38 and 2. */
-  private static final List<Double> RECENT_ROW_COUNTS = List.of(16_800.0, 10_640.0, 560.0);
+  private static final long[] PUBLISHED = {600_000, 380_000, 20_000};
 
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       textBlock =
           """
-          # all records         | records in the mix   | intervals | dead site | singled out
-          600000 380000 20000   | 60000 38000 2300     | 1  | -1 |
-          600000 380000 20000   | 60000 38000 2400     | 1  | -1 | 2
-          600000 380000 20000   | 0 0 1                | 1  | -1 | 2
-          600000 380000 20000   | 5000 0 0             | 1  | -1 | 0
-          # The rule is the same at any volume.
-          600000 380000 20000   | 60 38 2              | 1  | -1 |
-          600000 380000 20000   | 60 38 4              | 1  | -1 | 2
-          # A lasting composition becomes the usual one, unless a site is nearly alone.
-          600000 380000 20000   | 60000 38000 4000     | 14 | -1 | 2
-          600000 380000 20000   | 60000 38000 4000     | 22 | -1 |
-          600000 380000 20000   | 1000 0 1000          | 28 | -1 |
-          600000 380000 20000   | 100 0 1000           | 99 | -1 | 2
-          # A dead site's share is not expected; an idle one's is.
-          600000 380000 20000   | 0 38000 2100         | 1  | 0  |
-          600000 380000 20000   | 0 38000 2100         | 1  | -1 | 1 2
-          600000 380000 20000   | 10000 38000 2100     | 1  | 0  |
-          600000 380000 20000   | 60000 38000 4000     | 1  | 0  | 2
-          # Small sites do not hide each other.
-          960000 20000 20000    | 0 100 100            | 1  | -1 | 1 2
-          960000 20000 20000    | 0 100 100            | 1  | 0  | 1 2
+          # published records   | one batch of each site | acknowledged
+          600000 380000 20000   | 600 380 20             | 600 380 20
+          600000 380000 20000   | 600 380 55             | 600 380 55
+          600000 380000 20000   | 600 380 65             | 600 380 0
+          # No site is alone, at any volume.
+          600000 380000 20000   | 0 0 1                  | 0 0 0
+          600000 380000 20000   | 5000 0 0               | 0 0 0
+          # A batch that is not covered is no cover either.
+          600000 380000 20000   | 600 0 200              | 0 0 0
+          # Small sites do not hide each other, but the backfills of all sites do.
+          960000 20000 20000    | 0 100 100              | 0 0 0
+          600000 380000 20000   | 310000 180000 11000    | 310000 180000 11000
+          # A late first load holds nobody else.
+          3000 3000 0           | 100 100 4500           | 100 100 0
           # Two very unequal sites.
-          990000 10000          | 99000 1000           | 1  | -1 |
-          990000 10000          | 99000 100            | 1  | -1 | 0
-          990000 10000          | 99000 0              | 1  | 1  | 0
-          # A first epoch.
-          950000 30000 20000    | 950000 30000 20000   | 28 | -1 |
-          750000 100 100        | 750000 100 100       | 28 | -1 | 0
-          60000 40000 0         | 60000 40000 0        | 28 | -1 |
+          990000 10000          | 99000 1000             | 99000 1000
+          990000 10000          | 99000 100              | 0 0
+          # First loads.
+          0 0 0                 | 950000 30000 20000     | 950000 30000 20000
+          0 0 0                 | 750000 100 100         | 0 100 100
           """)
-  void listsTheSitesThatAMixSinglesOut(
-      String records, String mix, int intervalCount, int deadSite, @Nullable String expected) {
-    MixPolicy policy = new MixPolicy(parseNumbers(records), List.of(), intervalCount);
-    List<Integer> sites =
-        policy.listSingledOutSites(parseNumbers(mix), parseNumbers(mix), site -> site != deadSite);
-    assertThat(Joiner.on(' ').join(sites)).isEqualTo(Strings.nullToEmpty(expected));
-  }
+  void acknowledgesTheBatchesThatCoverEachOther(String published, String batches, String expected) {
+    long[] publishedCounts = parseNumbers(published);
+    long[] sizes = parseNumbers(batches);
+    long[] committedCounts = new long[sizes.length];
+    Arrays.setAll(committedCounts, site -> publishedCounts[site] + sizes[site]);
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          # all records             | acknowledged    | with the deferred     | mix
-          # A backlog's limit follows the recent share; a backfill's or late site's, its final share.
-          600000 380000 20000       | 6000 3800 200   | 6000 3800 2000        | 6000 3800 230
-          600000 380000 40000       | 6000 3800 200   | 6000 3800 20200       | 6000 3800 343
-          600000 380000 20000 50050 | 6000 3800 200 0 | 6000 3800 200 50050   | 6000 3800 200 428
-          # Nothing is mixed alone, but the batches of all sites hide each other.
-          600000 380000 40000       | 0 0 0           | 0 0 20000             | 0 0 0
-          600000 380000 20000       | 0 0 0           | 310000 180000 11000   | 310000 180000 11000
-          """)
-  void fillsAMixWithDeferredRowsUpToTheLimit(
-      String records, String required, String available, String expected) {
-    MixPolicy policy = new MixPolicy(parseNumbers(records), RECENT_ROW_COUNTS, 1);
-    assertThat(policy.fillMix(parseNumbers(required), parseNumbers(available)))
-        .isEqualTo(parseNumbers(expected));
-  }
+    List<List<Candidate>> selection =
+        new MixPolicy(committedCounts, publishedCounts, List.of())
+            .selectCoveredBatches(
+                Collections.nCopies(sizes.length, MixCounts.ZERO),
+                Arrays.stream(sizes).mapToObj(size -> List.of(createBatch(0, size))).toList());
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          # other records | withdrawals | disclosed
-          0 0 0           | 0 0 1       | 0 0 0
-          0 0 0           | 90000 0 0   | 0 0 0
-          6000 3800 200   | 60 38 2     | 60 38 2
-          6000 3800 200   | 0 0 5000    | 0 0 30
-          """)
-  void disclosesWithdrawalsOnlyUpToTheLimit(String mix, String withdrawn, String expected) {
-    MixPolicy policy = new MixPolicy(parseNumbers("600000 380000 20000"), RECENT_ROW_COUNTS, 1);
-    assertThat(policy.fitWithdrawals(parseNumbers(mix), parseNumbers(mix), parseNumbers(withdrawn)))
-        .isEqualTo(parseNumbers(expected));
+    assertThat(
+            Joiner.on(' ')
+                .join(
+                    selection.stream()
+                        .map(selected -> MixPolicy.sumBatches(selected).recordCount())
+                        .toList()))
+        .isEqualTo(expected);
   }
 
   @Test
-  @ExpectedToFail("A lone site's additions wait without bound, unless it sets a mix delay")
-  void publishesALoneSitesBatchWithinAYear() {
-    long[] mix = {0, 0, 1};
-    MixPolicy policy = new MixPolicy(parseNumbers("600000 380000 20000"), RECENT_ROW_COUNTS, 365);
-    assertThat(policy.listSingledOutSites(mix, mix, _ -> true)).isEmpty();
+  void backfillHoldsOnlyTheBatchesThatRequireIt() {
+    var withdrawals = new Candidate(3, new MixCounts(0, 0, 90_000), List.of(), false);
+    List<Candidate> batches =
+        List.of(
+            createBatch(0, 10_000),
+            new Candidate(1, createCounts(5), List.of(0L), false),
+            createBatch(2, 20),
+            withdrawals);
+    assertThat(selectThirdSite(createMix(600, 380, 0), batches))
+        .containsExactly(batches.get(2), withdrawals);
+    assertThat(selectThirdSite(createMix(0, 0, 0), batches)).containsExactly(withdrawals);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Small files are always acknowledged, so the next epoch must have them",
-      withExceptions = AssertionError.class)
-  void backfillInSmallFilesPostponesNoEpoch() {
-    MixPolicy policy =
-        new MixPolicy(parseNumbers("9000000 1000000"), List.of(2_520_000.0, 280_000.0), 1);
-    long[] mix = {4 * 90_000, 0};
-    for (int file = 0; file < 100 && policy.isUsualBatch(1, 2000, mix[1]); file++) {
-      mix[1] += 2000;
+  void backfillInSmallFilesJoinsAMixOnlyUpToTheLimit() {
+    List<Candidate> files = IntStream.range(0, 100).mapToObj(n -> createBatch(n, 25)).toList();
+    assertThat(selectThirdSite(createMix(600, 380, 0), files)).isEqualTo(files.subList(0, 2));
+    assertThat(selectThirdSite(createMix(600, 380, 50), files)).isEmpty();
+  }
+
+  @Test
+  void mixDelayAcknowledgesOnlyTheBatchWhoseWaitIsOver() {
+    var exempt = new Candidate(0, createCounts(10_000), List.of(), true);
+    assertThat(selectThirdSite(createMix(0, 0, 0), List.of(exempt, createBatch(1, 1))))
+        .containsExactly(exempt);
+  }
+
+  @Test
+  void correctionsAndWithdrawalsAreNoCover() {
+    List<MixCounts> mix =
+        List.of(new MixCounts(6000, 0, 0), new MixCounts(0, 0, 3800), MixCounts.ZERO);
+    assertThat(selectThirdSite(mix, List.of(createBatch(0, 1)))).isEmpty();
+  }
+
+  @Test
+  void everySiteStaysWithinThreeTimesItsUsualOddsWhateverTheOrderOfUploads() {
+    Random random = new Random(40);
+    int coveredCount = 0;
+    for (int run = 0; run < 300; run++) {
+      long[] published = random.longs(random.nextInt(2, 8), 1_000_000, 50_000_000).toArray();
+      var policy = new MixPolicy(published, published, List.of());
+      List<MixCounts> mix = new ArrayList<>(Collections.nCopies(published.length, MixCounts.ZERO));
+      List<List<Candidate>> waiting = new ArrayList<>();
+      mix.forEach(_ -> waiting.add(new ArrayList<>()));
+      for (int sequence = 0; sequence < 20; sequence++) {
+        waiting
+            .get(random.nextInt(published.length))
+            .add(createBatch(sequence, 1L << random.nextInt(12)));
+        List<List<Candidate>> selection = policy.selectCoveredBatches(mix, waiting);
+        for (int site = 0; site < published.length; site++) {
+          waiting.get(site).removeAll(selection.get(site));
+          mix.set(site, mix.get(site).addCounts(MixPolicy.sumBatches(selection.get(site))));
+          coveredCount += selection.get(site).size();
+        }
+        long mixSize = MixCounts.sumCounts(mix).recordCount();
+        for (int site = 0; site < published.length; site++) {
+          long ownCount = mix.get(site).recordCount();
+          long otherPublishedCount = Arrays.stream(published).sum() - published[site];
+          assertThat(ownCount * otherPublishedCount)
+              .isLessThanOrEqualTo(3 * published[site] * (mixSize - ownCount));
+        }
+      }
     }
-    assertThat(policy.listSingledOutSites(mix, mix, _ -> true)).doesNotContain(1);
+    assertThat(coveredCount).isGreaterThan(3000);
   }
 
   @Test
-  void deferredFirstLoadDoesNotDiluteTheOtherSitesShares() {
-    MixPolicy policy =
-        new MixPolicy(parseNumbers("3100 3100 4500"), parseNumbers("3000 3000 0"), List.of(), 1);
-    long[] usual = {100, 100, 0};
-    assertThat(policy.listSingledOutSites(usual, usual, _ -> true)).isEmpty();
-    long[] uneven = {150, 100, 0};
-    assertThat(policy.listSingledOutSites(uneven, uneven, _ -> true)).containsExactly(0);
-    long[] withLateSite = {100, 100, 145};
-    assertThat(policy.listSingledOutSites(withLateSite, withLateSite, _ -> true)).isEmpty();
-    assertThat(policy.addMix(usual, usual).get(2)).isZero();
-  }
+  void learnsALastingRiseOfASitesVolumeButNeitherABackfillNorALoneMix() {
+    List<MixCounts> usual = createMix(600, 380, 20);
+    List<Double> recent = createPolicy(List.of()).addMix(usual);
+    long usualLimit = createPolicy(recent).computeLimits(usual)[2];
 
-  @Test
-  void defersALateFirstLoadHoweverLateTheSecondEpochIs() {
-    MixPolicy policy =
-        new MixPolicy(parseNumbers("98000 5000"), parseNumbers("98000 0"), List.of(), 40);
-    assertThat(policy.isUsualBatch(1, 5000, 0)).isFalse();
-    assertThat(policy.isUsualBatch(0, 24_000, 0)).isTrue();
-  }
+    assertThat(createPolicy(recent).addMix(createMix(0, 0, 500))).isEqualTo(recent);
+    List<Double> afterBackfill = createPolicy(recent).addMix(createMix(600, 380, 10_000));
+    assertThat(createPolicy(afterBackfill).computeLimits(usual)[2])
+        .isLessThan(usualLimit * 11 / 10);
 
-  @Test
-  void defersABacklogEvenInSeveralBatchesButNoSmallBatch() {
-    MixPolicy policy =
-        new MixPolicy(parseNumbers("9000000 1000000"), List.of(2_520_000.0, 280_000.0), 1);
-    assertThat(policy.isUsualBatch(1, 25_000, 0)).isTrue();
-    assertThat(policy.isUsualBatch(1, 70_000, 0)).isFalse();
-    assertThat(policy.isUsualBatch(1, 10_000, 40_000)).isFalse();
-    assertThat(policy.isUsualBatch(1, 2000, 40_000)).isTrue();
-  }
-
-  @Test
-  void acknowledgesThreeDaysOfTheStandardNetworkAtItsLargestSiteAfterTheFirstEpoch() {
-    MixPolicy policy = new MixPolicy(parseNumbers("7450000 750000 34550000"), List.of(), 1);
-    assertThat(policy.isUsualBatch(0, 250_000, 510_000)).isTrue();
-    assertThat(policy.isUsualBatch(1, 250_000, 0)).isFalse();
-  }
-
-  @Test
-  void learnsALastingRiseOfASitesVolumeButNotOneBackfill() {
-    long[] records = parseNumbers("9000000 1000000");
-    List<Double> recent = List.of(2_520_000.0, 280_000.0);
-    assertThat(addDeferredRows(records, recent, 900_000).get(1)).isLessThan(1.05 * recent.get(1));
-    assertThat(new MixPolicy(records, recent, 1).isUsualBatch(1, 60_000, 0)).isFalse();
-    for (int epoch = 0; epoch < 42; epoch++) {
-      recent = addDeferredRows(records, recent, 60_000);
+    for (int epoch = 0; epoch < 28; epoch++) {
+      recent = createPolicy(recent).addMix(createMix(600, 380, 200));
     }
-    assertThat(new MixPolicy(records, recent, 1).isUsualBatch(1, 60_000, 0)).isTrue();
+    assertThat(createPolicy(recent).computeLimits(usual)[2]).isGreaterThan(200);
   }
 
-  private static List<Double> addDeferredRows(long[] records, List<Double> recent, long rowCount) {
-    MixPolicy policy = new MixPolicy(records, recent, 1);
-    long[] committed = {90_000, rowCount};
-    return policy.addMix(committed, policy.fillMix(new long[] {90_000, 0}, committed));
+  private static List<Candidate> selectThirdSite(List<MixCounts> mix, List<Candidate> batches) {
+    return createPolicy(List.of())
+        .selectCoveredBatches(mix, List.of(List.of(), List.of(), batches))
+        .getLast();
+  }
+
+  private static MixPolicy createPolicy(List<Double> recentCounts) {
+    return new MixPolicy(PUBLISHED, PUBLISHED, recentCounts);
+  }
+
+  private static Candidate createBatch(long sequence, long addedCount) {
+    return new Candidate(sequence, createCounts(addedCount), List.of(), false);
+  }
+
+  private static List<MixCounts> createMix(long... addedCounts) {
+    return Arrays.stream(addedCounts).mapToObj(MixPolicyTest::createCounts).toList();
+  }
+
+  private static MixCounts createCounts(long addedCount) {
+    return new MixCounts(addedCount, addedCount, 0);
   }
 
   private static long[] parseNumbers(String text) {

@@ -27,7 +27,7 @@ class MixTest {
     List<MixRow> rows = new ArrayList<>();
     MixRow.unpackRuns(0, List.of(createRun(0, 1, 2, 3), withdrawsRecord2), rows);
     MixRow.unpackRuns(1, List.of(createRun(7, 4)), rows);
-    Mix mix = Mix.shuffleRows(rows, KEY);
+    Mix mix = Mix.shuffleRows(rows, false, KEY);
 
     assertThat(mix.rowIds())
         .containsExactlyInAnyOrder(packRowId(0, 2), packRowId(0, 4), packRowId(1, 7));
@@ -47,7 +47,7 @@ class MixTest {
     List<MixRow> rows = new ArrayList<>();
     MixRow.unpackRuns(0, List.of(withdrawal, additions), rows);
 
-    Mix mix = Mix.shuffleRows(rows, KEY);
+    Mix mix = Mix.shuffleRows(rows, false, KEY);
 
     assertThat(mix.replacements().getTokenLowsList()).containsExactly(1L);
     assertThat(mix.rowIds()[mix.replacements().getSerials(0)]).isEqualTo(packRowId(0, 1));
@@ -57,11 +57,11 @@ class MixTest {
   void ordersRowsByTheKeyAlone() {
     List<MixRow> rows = new ArrayList<>();
     MixRow.unpackRuns(0, List.of(createRun(0, IntStream.range(0, 100).toArray())), rows);
-    long[] order = Mix.shuffleRows(rows, KEY).rowIds();
+    long[] order = Mix.shuffleRows(rows, false, KEY).rowIds();
 
-    assertThat(Mix.shuffleRows(rows, KEY).rowIds()).isEqualTo(order);
+    assertThat(Mix.shuffleRows(rows, false, KEY).rowIds()).isEqualTo(order);
     assertThat(
-            Mix.shuffleRows(rows, SecretKeys.createKey(HashCode.fromBytes(new byte[] {2})))
+            Mix.shuffleRows(rows, false, SecretKeys.createKey(HashCode.fromBytes(new byte[] {2})))
                 .rowIds())
         .containsExactlyInAnyOrder(order)
         .isNotEqualTo(order);

@@ -30,6 +30,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.config.NetworkConfig;
+import org.ruvale.controlclient.BatchState;
 import org.ruvale.controlclient.ControlClient;
 import org.ruvale.controlclient.SitePolicies;
 import org.ruvale.error.RefusedException;
@@ -37,7 +38,6 @@ import org.ruvale.node.ConnectionLimit;
 import org.ruvale.node.QueryParameters;
 import org.ruvale.node.RequestBodies;
 import org.ruvale.site.PeerHistoryCheck;
-import org.ruvale.site.ingest.BatchProgress;
 import org.ruvale.site.ingest.BatchReceipt;
 import org.ruvale.site.ingest.Ingester;
 import org.ruvale.site.input.Header;
@@ -243,7 +243,7 @@ public record SiteApi(
   }
 
   private static void sendReceipt(Context request, BatchReceipt receipt) {
-    if (receipt.progress().status() == BatchProgress.Status.COMMITTED) {
+    if (receipt.progress().hasState(BatchState.COMMITTED)) {
       request.status(202).header("Location", "/v1/batches/" + receipt.batchId());
     }
     sendJson(request, receipt);

@@ -22,6 +22,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.config.NetworkConfig;
+import org.ruvale.controlclient.BatchState;
+import org.ruvale.controlclient.BatchStates;
 import org.ruvale.controlclient.ControlClient;
 import org.ruvale.controlclient.ControlException;
 import org.ruvale.controlclient.EpochSchedule;
@@ -207,7 +209,7 @@ public final class BatchCommitter {
         .setDigest(secrets.computeBatchDigest(file.digest()))
         .setRowCount(changes.getRowCount())
         .addAllRequiredSequences(changes.listRequiredSequences(published))
-        .setHasOnlyWithdrawals(changes.hasOnlyWithdrawals())
+        .setWithdrawalCount(changes.countChanges().withdrawn())
         .addAllOvertakenSequences(changes.listOvertakenSequences())
         .setMetadata(uploadDigest);
   }
@@ -456,15 +458,16 @@ public final class BatchCommitter {
 
   private List<Long> listWaitingSequences(long endRow) {
     EpochSchedule schedule = new EpochSchedule(network.get(), control.getState());
-    List<Long> sequences = new ArrayList<>(schedule.getStatus(site).getDeferredSequencesList());
+    List<Long> sequences = new ArrayList<>(schedule.listDeferredSequences(site));
     if (hasSchedule()) {
+      BatchStates states = schedule.getBatchStates(site);
       // These may still be deferred; withdrawals alone only with a batch that they require.
       for (var stored : log.listBatches(schedule.getPublished(site).getRowCount(), endRow)) {
         ControlBatch entry = stored.entry();
         boolean isDeferrable =
-            !entry.getHasOnlyWithdrawals()
+            entry.getWithdrawalCount() < entry.getRowCount()
                 || !Collections.disjoint(sequences, entry.getRequiredSequencesList());
-        if (isDeferrable && !schedule.isAcknowledged(site, entry.getSequence())) {
+        if (isDeferrable && states.getState(entry.getSequence()) == BatchState.COMMITTED) {
           sequences.add(entry.getSequence());
         }
       }

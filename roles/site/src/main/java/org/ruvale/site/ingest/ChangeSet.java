@@ -224,10 +224,6 @@ final class ChangeSet {
     return overtakenSequences;
   }
 
-  boolean hasOnlyWithdrawals() {
-    return effects.count(Effect.WITHDRAWN) == getRowCount();
-  }
-
   DefaultBirthDates getDefaultBirthDates() {
     return defaultBirthDates;
   }

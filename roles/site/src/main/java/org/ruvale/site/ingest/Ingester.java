@@ -8,9 +8,13 @@ import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.config.NetworkConfig;
+import org.ruvale.controlclient.BatchState;
+import org.ruvale.controlclient.BatchStates;
 import org.ruvale.controlclient.ControlClient;
 import org.ruvale.controlclient.EpochSchedule;
 import org.ruvale.controlclient.NetworkState;
@@ -148,8 +152,8 @@ public final class Ingester {
                       newer.index() >= current.index()
                           && (isDeferred(outcome, newer)
                               ? !wasDeferred
-                              : new EpochSchedule(network, newer)
-                                  .isAcknowledged(entry.getSite(), entry.getSequence())),
+                              : getState(outcome, entry, new EpochSchedule(network, newer))
+                                  != BatchState.COMMITTED),
                   timeout)
               .orElseGet(control::getState);
       progress = describeProgress(outcome, entry, new EpochSchedule(network, state));
@@ -163,10 +167,23 @@ public final class Ingester {
     if (isDeferred(outcome, schedule.state())) {
       return BatchProgress.createDeferred(entry.getSite(), schedule, now);
     }
-    if (!NetworkState.containsBatch(schedule.getPublished(entry.getSite()), entry.getSequence())) {
-      return BatchProgress.createUnpublished(entry, schedule, now);
-    }
-    return describePublished(outcome);
+    BatchState state = getState(outcome, entry, schedule);
+    return state == BatchState.PUBLISHED
+        ? describePublished(outcome)
+        : BatchProgress.createUnpublished(state, schedule, now);
+  }
+
+  /** An upload without changes has the lowest state of the batches up to {@code entry}. */
+  private static BatchState getState(Outcome outcome, ControlBatch entry, EpochSchedule schedule) {
+    BatchStates states = schedule.getBatchStates(entry.getSite());
+    long firstSequence =
+        isOwnBatch(outcome)
+            ? entry.getSequence()
+            : NetworkState.findFirstIncompleteBatch(schedule.getPublished(entry.getSite()));
+    return LongStream.rangeClosed(firstSequence, entry.getSequence())
+        .mapToObj(states::getState)
+        .min(Comparator.naturalOrder())
+        .orElse(BatchState.PUBLISHED);
   }
 
   private BatchProgress describePublished(Outcome outcome) {
@@ -184,7 +201,7 @@ public final class Ingester {
     return entry != null
         && (schedule.isDeferred(entry.getSite(), entry.getSequence())
             || (!isOwnBatch(outcome)
-                && schedule.getStatus(entry.getSite()).getDeferredSequencesList().stream()
+                && schedule.listDeferredSequences(entry.getSite()).stream()
                     .anyMatch(sequence -> sequence <= entry.getSequence())));
   }
 

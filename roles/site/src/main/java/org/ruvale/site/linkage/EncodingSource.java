@@ -104,14 +104,6 @@ public final class EncodingSource {
             Gatherers.mapConcurrent(
                 parameters.threadCount(),
                 rowGroup -> {
-                  if (request.getTokensOnly()) {
-                    return createTokenRowGroup(
-                            rowGroup,
-                            request,
-                            Identities.readRecordIds(log.readRowGroup(rowGroup)),
-                            outdatedIds)
-                        .build();
-                  }
                   Worker worker =
                       acquireWorker(idleWorkers, rowGroup, versionKeys, settings, request);
                   SiteCiphertextRun encoded =

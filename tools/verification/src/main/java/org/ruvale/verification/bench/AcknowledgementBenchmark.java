@@ -1,5 +1,6 @@
 package org.ruvale.verification.bench;
 
+import org.ruvale.client.SiteClient;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
@@ -65,6 +66,11 @@ record AcknowledgementBenchmark(LocalCluster cluster, Workspace workspace) {
     }
     double loadPublished = BenchReport.roundFigure(BenchReport.getSecondsSince(startNanos));
 
+    // The times are those of the transfers. A wait for cover depends only on other sites' uploads.
+    for (String site : sites) {
+      SiteClient.create(cluster.getProfile(), site)
+          .updatePolicy(policy -> policy.put("mix_delay_seconds", 0));
+    }
     for (NodeDescriptor replica : cluster.getNetwork().getNodes(Role.SITE, sites.getLast())) {
       cluster.getNode(replica.name()).kill();
     }

@@ -15,7 +15,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
- * Checks that epochs have each uploaded batch whole or not at all, that the next epoch has every
+ * Checks that epochs have each uploaded batch whole or not at all, that the next epoch to be cut has every
  * acknowledged one, and that no site is mixed alone.
  */
 final class BatchCheck {

@@ -1,5 +1,6 @@
 package org.ruvale.verification.history;
 
+import org.ruvale.controlclient.ControlClient;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import org.ruvale.client.GatewayClient;
@@ -10,7 +11,7 @@ import org.ruvale.cluster.AdminClient;
 
 /** What the recorded clients share. Each request gets a new client, which starts at any server. */
 record Clients(
-    Profile profile, HttpClient http, AdminClient admin, HistoryWriter history, ClientTasks tasks) {
+    Profile profile, HttpClient http, AdminClient admin, ControlClient shufflerControl, HistoryWriter history, ClientTasks tasks) {
   SiteClient connectSite(String site) throws IOException {
     return SiteClient.create(http, profile, site);
   }

@@ -50,7 +50,7 @@ sealed interface Event {
   /**
    * A batch that its site reported as acknowledged, and not yet as published.
    *
-   * @param latestEpoch from a linearizable read after that report
+   * @param latestEpoch the latest that was cut, from a linearizable read after that report
    */
   record Acknowledgement(String site, int index, long latestEpoch) implements Event {}
 

@@ -1,5 +1,7 @@
 package org.ruvale.verification.history;
 
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.shuffler.epoch.LinkageRegisters;
 import com.google.common.base.Splitter;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
@@ -159,7 +161,10 @@ final class SiteUploader {
 
   private void recordAcknowledgement(Event.Upload upload) throws InterruptedException {
     Retries.testOnce(() -> {
-      long latestEpoch = clients.admin().getControl().readState().latestEpoch().getNumber();
+      NetworkState state = clients.shufflerControl().readState();
+      long latestEpoch =
+          Math.max(
+              state.latestEpoch().getNumber(), LinkageRegisters.parsePlan(state).getEpochNumber());
       history.appendEvent(new Event.Acknowledgement(site, upload.index(), latestEpoch));
       return true;
     });

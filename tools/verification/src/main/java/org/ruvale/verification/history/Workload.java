@@ -1,5 +1,7 @@
 package org.ruvale.verification.history;
 
+import org.ruvale.config.Role;
+import org.ruvale.verification.NodeConnection;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,10 +40,11 @@ record Workload(
       throws IOException, InterruptedException {
     Profile profile = cluster.getProfile();
     try (AdminClient admin = new AdminClient(profile);
+        NodeConnection shuffler = new NodeConnection(cluster, Role.SHUFFLER);
         EpochObserver observer = new EpochObserver(cluster, history);
         ClientTasks observerTask = new ClientTasks(history);
         ClientTasks tasks = new ClientTasks(history)) {
-      Clients clients = new Clients(profile, HttpsClients.create(profile), admin, history, tasks);
+      Clients clients = new Clients(profile, HttpsClients.create(profile), admin, shuffler.getControl(), history, tasks);
       List<SiteUploader> staff = loadPopulation(clients);
       Researchers researchers = new Researchers(clients, population);
       researchers.createProjects(

@@ -12,15 +12,13 @@ import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.ruvale.verification.privacy.MixSimulation.Mix;
 import org.ruvale.verification.privacy.MixSimulation.Outcome;
 import org.ruvale.verification.privacy.MixSimulation.Scenario;
 
 /** What the schedule of epochs discloses about the sites of a population's records. */
 final class MixEvaluation {
-  /** The standard network, with daily and weekly epochs, and one of a hundredth of its size. */
-  private static final List<Scenario> SCENARIOS =
-      List.of(new Scenario(250_000, 1), new Scenario(250_000, 7), new Scenario(2_500, 1));
+  private static final long STANDARD_DAILY_ROW_COUNT = 250_000;
+  private static final int LARGE_SITE_COUNT = 200;
 
   private final List<String> sites;
   private final Plaintext truth;
@@ -28,6 +26,7 @@ final class MixEvaluation {
   private final int[] blocks;
   private final double[] shares;
   private final List<Integer> registries;
+  private final List<IntArrayList> blockSizes;
   private final MixInference inference;
 
   /**
@@ -47,17 +46,15 @@ final class MixEvaluation {
   /**
    * One simulated year.
    *
-   * @param meanPostponedDays how long a day's acknowledged batches waited beyond their scheduled
-   *     time
-   * @param deferredPercent of the batches with one day's rows
-   * @param maxDeferredDays the longest wait of those
+   * @param ordinaryPromptPercent the daily batches outside an outage's backlog that were in the
+   *     first epoch after their upload
+   * @param promptPercent the same of all daily batches
+   * @param maxDeferredDays the longest wait of those for an acknowledgement
    */
   record YearReport(
       Scenario scenario,
       int epochCount,
-      double meanPostponedDays,
-      int maxPostponedDays,
-      double deferredPercent,
+      double ordinaryPromptPercent, double promptPercent,
       int maxDeferredDays,
       Map<String, MixInference.Result> registries) {}
 
@@ -78,7 +75,7 @@ final class MixEvaluation {
       sizes[blocks[record]]++;
       shares[truth.getSiteIndex(record)] += 1.0 / blocks.length;
     }
-    List<IntArrayList> blockSizes = Stream.generate(IntArrayList::new).limit(sites.size()).toList();
+    blockSizes = Stream.generate(IntArrayList::new).limit(sites.size()).toList();
     IntStream.range(0, sizes.length)
         .filter(record -> sizes[record] > 0)
         .forEach(record -> blockSizes.get(truth.getSiteIndex(record)).add(sizes[record]));
@@ -104,40 +101,52 @@ final class MixEvaluation {
       lateFirstLoads.put(sites.get(site), new LateLoadReport(results));
     }
     return new Report(
-        SCENARIOS.parallelStream().map(scenario -> evaluateYear(scenario, seed)).toList(),
+        listScenarios().parallelStream().map(scenario -> evaluateYear(scenario, seed)).toList(),
         lateFirstLoads);
   }
 
+  /**
+   * Returns the standard network with daily and weekly epochs, one of a hundredth of its volume, and
+   * one of 200 sites of the same mean volume.
+   */
+  private List<Scenario> listScenarios() {
+    return List.of(
+        new Scenario(sites.size(), STANDARD_DAILY_ROW_COUNT, 1),
+        new Scenario(sites.size(), STANDARD_DAILY_ROW_COUNT, 7),
+        new Scenario(sites.size(), STANDARD_DAILY_ROW_COUNT / 100, 1),
+        new Scenario(LARGE_SITE_COUNT, STANDARD_DAILY_ROW_COUNT * LARGE_SITE_COUNT / sites.size(), 1));
+  }
+
+  /** Attacks each registry of the population; in a larger network, its first copy. */
   YearReport evaluateYear(Scenario scenario, long seed) {
-    Outcome outcome = new MixSimulation(sites, shares, scenario, seed).simulateYear();
-    List<Mix> mixes = outcome.mixes();
-    IntSummaryStatistics waitDays =
-        mixes.stream()
-            .flatMapToInt(mix -> IntStream.range(0, mix.intervalCount()))
-            .map(count -> count * scenario.intervalDays())
-            .summaryStatistics();
+    List<Integer> originals =
+        IntStream.range(0, scenario.siteCount()).mapToObj(site -> site % sites.size()).toList();
+    double shareSum = originals.stream().mapToDouble(site -> shares[site]).sum();
+    Outcome outcome =
+        new MixSimulation(
+                Lists.transform(originals, sites::get),
+                originals.stream().mapToDouble(site -> shares[site] / shareSum).toArray(),
+                scenario,
+                seed)
+            .simulateYear();
+    var attack = new MixInference(Lists.transform(originals, blockSizes::get));
     return new YearReport(
         scenario,
-        mixes.size(),
-        MixInference.roundFigure(waitDays.getAverage()),
-        waitDays.getMax(),
-        MixInference.roundFigure(outcome.deferredPercent()),
+        outcome.mixes().size(),
+        MixInference.roundFigure(outcome.ordinaryPromptPercent()),
+        MixInference.roundFigure(outcome.promptPercent()),
         outcome.maxDeferredDays(),
         Maps.toMap(
             registries.stream().map(sites::get).toList(),
-            site ->
-                inference.inferSite(
-                    Lists.transform(mixes, Mix::rowCounts), sites.indexOf(site), seed)));
+            site -> attack.inferSite(outcome.mixes(), sites.indexOf(site), seed)));
   }
 
   /** Attacks the year of mixes after the first load of a site that does not consent. */
   private MixInference.Result evaluateDeferredLoad(int lateSite, long seed) {
     Outcome outcome =
-        new MixSimulation(sites, shares, SCENARIOS.getFirst(), seed)
+        new MixSimulation(sites, shares, listScenarios().getFirst(), seed)
             .simulateLateFirstLoad(lateSite);
-    return inference
-        .inferSite(Lists.transform(outcome.mixes(), Mix::rowCounts), lateSite, seed)
-        .withShare(100 * shares[lateSite]);
+    return inference.inferSite(outcome.mixes(), lateSite, seed).withShare(100 * shares[lateSite]);
   }
 
   /** Attacks a daily mix with all rows of a late site. The share is that of the whole network. */

@@ -1,26 +1,33 @@
 package org.ruvale.verification.privacy;
 
+import java.util.Set;
+import java.util.HashSet;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.ruvale.shuffler.epoch.BatchSelection;
+import org.ruvale.shuffler.epoch.MixCounts;
 import org.ruvale.shuffler.epoch.MixPolicy;
-import org.ruvale.wire.ControlBatch;
+import org.ruvale.shuffler.epoch.MixPolicy.Candidate;
 
 /**
- * Epochs under the shufflers' {@link MixPolicy}. Each batch has 0.5 to 1.5 times its site's mean.
- * On weekends, hospitals send 40% of that and registries nothing. Each site has two outages a year,
- * of up to a week, after which it sends each day's file. One registry sends a backfill.
+ * Epochs under the shufflers' {@link MixPolicy}, without any mix delay. The sites upload in a
+ * random order each day, and each batch has 0.5 to 1.5 times its site's mean. On weekends, hospitals
+ * send 40% of that and registries nothing. Each site has two outages a year, of up to a week, after
+ * which it sends each day's file. One registry sends a backfill.
  */
 final class MixSimulation {
   private static final int DAY_COUNT = 365;
@@ -36,40 +43,40 @@ final class MixSimulation {
   private final double[] shares;
   private final Scenario scenario;
   private final RandomGenerator random;
-  private final List<Mix> mixes = new ArrayList<>();
+  private final List<long[]> mixes = new ArrayList<>();
+  private final long[] committedCounts;
+  private final long[] publishedCounts;
+  private final List<MixCounts> pendingMix;
+  private final List<List<Candidate>> committedBatches = new ArrayList<>();
 
-  // Each site's rows: committed in all and since the last epoch, and acknowledged.
-  private final long[] committed;
-  private final long[] recentlyCommitted;
-  private final long[] acknowledged;
+  /** The day of the upload of each batch with one day's rows that is not acknowledged yet. */
+  private final Map<Long, Integer> uploadDays = new HashMap<>();
 
-  /** Each site's rows in the first epoch, which the policy uses until the second. */
-  private final long[] published;
-
-  /** Each site's deferred batches. Their {@code committed_at_millis} is the day of the commit. */
-  private final List<List<ControlBatch>> deferred = new ArrayList<>();
-
-  private List<Double> recentRowCounts = List.of();
-  private int intervalCount = 1;
+  private List<Double> recentCounts = List.of();
+  private final Set<Long> ordinarySequences = new HashSet<>();
+  private int promptOrdinaryCount;
   private int dailyBatchCount;
-  private int deferredDailyBatchCount;
+  private int promptBatchCount;
   private int maxDeferredDays;
   private long nextSequence;
-  private long backfillSequence = -1;
-
-  /** Each site's rows in an epoch, which was cut {@code intervalCount} after its predecessor. */
-  record Mix(int day, int intervalCount, long[] rowCounts) {}
 
   /**
    * What the linkers saw in a year.
    *
-   * @param deferredPercent of the batches with one day's rows, an outage's backlog included
-   * @param maxDeferredDays the longest wait of those, up to the year's end
+   * @param mixes each site's rows in each epoch
+   * @param ordinaryPromptPercent the daily batches outside an outage's backlog that were in the
+   *     first epoch after their upload
+   * @param promptPercent the same of all daily batches
+   * @param maxDeferredDays the longest wait of those for an acknowledgement, up to the year's end
    */
-  record Outcome(List<Mix> mixes, double deferredPercent, int maxDeferredDays) {}
+  record Outcome(List<long[]> mixes, double ordinaryPromptPercent, double promptPercent, int maxDeferredDays) {}
 
-  /** The traffic and the schedule. */
-  record Scenario(long dailyRowCount, int intervalDays) {}
+  /**
+   * The traffic and the schedule.
+   *
+   * @param siteCount the population's sites are repeated up to so many
+   */
+  record Scenario(int siteCount, long dailyRowCount, int intervalDays) {}
 
   /** Prepares one run, of sites with these {@code shares} of the scenario's rows. */
   MixSimulation(List<String> sites, double[] shares, Scenario scenario, long seed) {
@@ -77,28 +84,26 @@ final class MixSimulation {
     this.sites = sites;
     this.shares = shares;
     random = new SplittableRandom(seed);
-
-    committed =
+    committedCounts =
         Arrays.stream(shares)
             .mapToLong(share -> Math.round(share * scenario.dailyRowCount() * INITIAL_DAY_COUNT))
             .toArray();
-    published = committed.clone();
-    recentlyCommitted = new long[sites.size()];
-    acknowledged = new long[sites.size()];
-    sites.forEach(_ -> deferred.add(new ArrayList<>()));
+    publishedCounts = committedCounts.clone();
+    pendingMix = new ArrayList<>(Collections.nCopies(sites.size(), MixCounts.ZERO));
+    sites.forEach(_ -> committedBatches.add(new ArrayList<>()));
   }
 
   /** Runs a year, in which the first registry sends a backfill of half its rows. */
   Outcome simulateYear() {
     int site = Math.max(0, Iterables.indexOf(sites, MixSimulation::isRegistry));
-    return simulateYear(site, BACKFILL_DAY, () -> committed[site] / 2);
+    return simulateYear(site, BACKFILL_DAY, () -> committedCounts[site] / 2);
   }
 
-  /** Runs a year that starts with the first load of {@code lateSite}, which has no mix delay. */
+  /** Runs a year that starts with the first load of {@code lateSite}. */
   Outcome simulateLateFirstLoad(int lateSite) {
-    long rowCount = committed[lateSite];
-    committed[lateSite] = 0;
-    published[lateSite] = 0;
+    long rowCount = committedCounts[lateSite];
+    committedCounts[lateSite] = 0;
+    publishedCounts[lateSite] = 0;
     return simulateYear(lateSite, 0, () -> rowCount);
   }
 
@@ -106,32 +111,39 @@ final class MixSimulation {
       int backfillSite, int backfillDay, LongSupplier getBackfillRowCount) {
     List<BitSet> outageDays = Stream.generate(this::drawOutageDays).limit(sites.size()).toList();
     ListMultimap<Integer, Long> unsentRowCounts = ArrayListMultimap.create();
+    List<Integer> uploadOrder = new ArrayList<>(IntStream.range(0, sites.size()).boxed().toList());
     for (int day = 0; day < DAY_COUNT; day++) {
       int today = day;
       IntPredicate isLive = site -> !outageDays.get(site).get(today);
       if (day == backfillDay) {
-        backfillSequence = nextSequence;
-        sendBatch(backfillSite, getBackfillRowCount.getAsLong(), day);
+        commitBatch(backfillSite, getBackfillRowCount.getAsLong());
       }
-      for (int site = 0; site < sites.size(); site++) {
-        unsentRowCounts.put(site, drawRowCount(site, day, scenario.dailyRowCount()));
+      Collections.shuffle(uploadOrder, Random.from(random));
+      for (int site : uploadOrder) {
+        unsentRowCounts.put(site, drawRowCount(site, day));
         if (isLive.test(site)) {
-          for (long rowCount : unsentRowCounts.removeAll(site)) {
-            sendBatch(site, rowCount, day);
+          List<Long> rowCounts = unsentRowCounts.removeAll(site);
+          for (long rowCount : rowCounts) {
+            if (rowCount > 0) {
+              if (rowCounts.size() == 1) {
+                ordinarySequences.add(nextSequence);
+              }
+              uploadDays.put(nextSequence, day);
+              dailyBatchCount++;
+              commitBatch(site, rowCount);
+            }
           }
+          acknowledgeBatches(day, isLive);
         }
       }
       if ((day + 1) % scenario.intervalDays() == 0) {
-        cutEpoch(day, isLive);
+        cutEpoch();
       }
-      deferred.stream()
-          .flatMap(List::stream)
-          .filter(batch -> batch.getSequence() != backfillSequence)
-          .forEach(batch ->
-              maxDeferredDays =
-                  Math.max(maxDeferredDays, today + 1 - (int) batch.getCommittedAtMillis()));
+      uploadDays
+          .values()
+          .forEach(uploadDay -> maxDeferredDays = Math.max(maxDeferredDays, today + 1 - uploadDay));
     }
-    return new Outcome(mixes, 100.0 * deferredDailyBatchCount / dailyBatchCount, maxDeferredDays);
+    return new Outcome(mixes, 100.0 * promptOrdinaryCount / ordinarySequences.size(), 100.0 * promptBatchCount / dailyBatchCount, maxDeferredDays);
   }
 
   static boolean isRegistry(String site) {
@@ -146,66 +158,54 @@ final class MixSimulation {
     return days;
   }
 
-  private long drawRowCount(int site, int day, long dailyRowCount) {
+  private long drawRowCount(int site, int day) {
     double weekendFactor = isRegistry(sites.get(site)) ? 0 : 0.4;
     double factor = (day % 7 < 5 ? 1 : weekendFactor) * 7 / (5 + 2 * weekendFactor);
-    return Math.round(shares[site] * dailyRowCount * factor * random.nextDouble(0.5, 1.5));
+    return Math.round(
+        shares[site] * scenario.dailyRowCount() * factor * random.nextDouble(0.5, 1.5));
   }
 
-  private void sendBatch(int site, long rowCount, int day) {
-    if (rowCount == 0) {
-      return;
-    }
-    long sequence = nextSequence++;
-    int dailyCount = sequence == backfillSequence ? 0 : 1;
-    committed[site] += rowCount;
-    recentlyCommitted[site] += rowCount;
-    dailyBatchCount += dailyCount;
-    if (createPolicy().isUsualBatch(site, rowCount, acknowledged[site])) {
-      acknowledged[site] += rowCount;
-    } else {
-      deferredDailyBatchCount += dailyCount;
-      deferred
-          .get(site)
-          .add(
-              ControlBatch.newBuilder()
-                  .setSequence(sequence)
-                  .setRowCount(rowCount)
-                  .setCommittedAtMillis(day)
-                  .build());
-    }
+  private void commitBatch(int site, long rowCount) {
+    committedCounts[site] += rowCount;
+    committedBatches
+        .get(site)
+        .add(new Candidate(nextSequence++, new MixCounts(rowCount, rowCount, 0), List.of(), false));
   }
 
-  private void cutEpoch(int day, IntPredicate isLive) {
-    MixPolicy policy = createPolicy();
-    List<BatchSelection.Candidates> candidates =
-        IntStream.range(0, sites.size())
-            .mapToObj(site ->
-                new BatchSelection.Candidates(
-                    isLive.test(site) ? deferred.get(site) : List.of(), acknowledged[site], false))
-            .toList();
-    for (BatchSelection selection : BatchSelection.listAlternatives(policy, candidates)) {
-      long[] required = new long[sites.size()];
-      Arrays.setAll(
-          required,
-          site -> acknowledged[site] + BatchSelection.countRows(selection.listDueBatches(site)));
-      long[] mix = selection.fitBatches(required);
-      if (policy.listSingledOutSites(required, mix, isLive).isEmpty()) {
-        mixes.add(new Mix(day, intervalCount, mix));
-        recentRowCounts = policy.addMix(recentlyCommitted, mix);
-        for (int site = 0; site < sites.size(); site++) {
-          deferred.get(site).removeAll(selection.listTakenBatches(site));
+  private void acknowledgeBatches(int day, IntPredicate isLive) {
+    List<List<Candidate>> covered =
+        createPolicy()
+            .selectCoveredBatches(
+                pendingMix,
+                IntStream.range(0, sites.size())
+                    .mapToObj(site ->
+                        isLive.test(site) ? committedBatches.get(site) : List.<Candidate>of())
+                    .toList());
+    for (int site = 0; site < sites.size(); site++) {
+      for (Candidate batch : covered.get(site)) {
+        committedBatches.get(site).remove(batch);
+        pendingMix.set(site, pendingMix.get(site).addCounts(batch.counts()));
+        Integer uploadDay = uploadDays.remove(batch.sequence());
+        if (uploadDay != null
+            && uploadDay / scenario.intervalDays() == day / scenario.intervalDays()) {
+          promptBatchCount++;
+ promptOrdinaryCount += ordinarySequences.contains(batch.sequence()) ? 1 : 0;
         }
-        Arrays.fill(acknowledged, 0);
-        Arrays.fill(recentlyCommitted, 0);
-        intervalCount = 1;
-        return;
       }
     }
-    intervalCount++;
+  }
+
+  private void cutEpoch() {
+    long[] mix = pendingMix.stream().mapToLong(MixCounts::recordCount).toArray();
+    if (Arrays.stream(mix).sum() > 0) {
+      mixes.add(mix);
+      recentCounts = createPolicy().addMix(pendingMix);
+      Arrays.setAll(publishedCounts, site -> publishedCounts[site] + mix[site]);
+      Collections.fill(pendingMix, MixCounts.ZERO);
+    }
   }
 
   private MixPolicy createPolicy() {
-    return new MixPolicy(committed, published, recentRowCounts, intervalCount);
+    return new MixPolicy(committedCounts, publishedCounts, recentCounts);
   }
 }

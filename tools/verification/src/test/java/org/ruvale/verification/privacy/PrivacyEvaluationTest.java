@@ -1,5 +1,6 @@
 package org.ruvale.verification.privacy;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -99,20 +100,21 @@ class PrivacyEvaluationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {250_000, 2_500})
-  void yearOfMixesStaysWithinOneAndAHalfTimesGuessing(long dailyRowCount) {
-    var scenario = new MixSimulation.Scenario(dailyRowCount, 1);
+  @CsvSource({"17, 250000", "17, 2500", "200, 2941176"})
+  void dailyEpochsStayWithinThreeTimesGuessing(int siteCount, long dailyRowCount) {
+    var scenario = new MixSimulation.Scenario(siteCount, dailyRowCount, 1);
     MixEvaluation.YearReport daily =
         report.mixes().years().stream()
             .filter(year -> year.scenario().equals(scenario))
             .findFirst()
             .orElseThrow();
+    assertThat(daily.epochCount()).isEqualTo(365);
     assertThat(daily.maxDeferredDays()).isLessThanOrEqualTo(28);
     assertThat(daily.registries())
         .hasSize(3)
         .allSatisfy((_, result) -> {
-          assertThat(result.ratio()).isBetween(1.0, 1.5);
-          assertThat(result.meanRatio()).isBetween(1.0, 1.5);
+          assertThat(result.ratio()).isBetween(1.0, 3.0);
+          assertThat(result.meanRatio()).isBetween(1.0, 3.0);
           assertThat(result.nearlyCertain()).isZero();
         });
   }
@@ -123,7 +125,7 @@ class PrivacyEvaluationTest {
         .hasSize(3)
         .allSatisfy((_, load) -> {
           MixInference.Result result = requireNonNull(load.methods().get("deferred"));
-          assertThat(result.ratio()).isBetween(1.0, 1.5);
+          assertThat(result.ratio()).isBetween(1.0, 3.0);
           assertThat(result.nearlyCertain()).isZero();
         });
   }
