@@ -1,9 +1,5 @@
 package org.ruvale.integration;
 
-import org.ruvale.controlclient.EpochNumber;
-import org.jspecify.annotations.Nullable;
-import org.ruvale.verification.NodeConnection;
-import org.ruvale.shuffler.epoch.LinkageRegisters;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -25,6 +21,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -41,8 +38,11 @@ import org.ruvale.cluster.NodeProcess;
 import org.ruvale.config.ConfigFiles;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.Role;
+import org.ruvale.controlclient.EpochNumber;
 import org.ruvale.controlclient.NetworkState;
 import org.ruvale.node.Failpoints;
+import org.ruvale.shuffler.epoch.LinkageRegisters;
+import org.ruvale.verification.NodeConnection;
 import org.ruvale.verification.evaluation.LinkReader;
 import org.ruvale.verification.oracle.EpochLinks;
 import org.ruvale.wire.ControlEpoch;
@@ -327,7 +327,10 @@ class EpochScheduleTest {
       commitBatch("hospital", 100);
       // The linkers have seen the recorded plan, so the later batches are not added to it.
       assertThat(waitForEpoch("clinic", batch)).isEqualTo(epoch + 2);
-      assertThat(NetworkState.getWatermark(cluster.admin.getControl().getEpoch(new EpochNumber(epoch + 1)), "registry").getBatchCount())
+      assertThat(
+              NetworkState.getWatermark(
+                      cluster.admin.getControl().getEpoch(new EpochNumber(epoch + 1)), "registry")
+                  .getBatchCount())
           .isEqualTo(cluster.admin.getControl().readState().getHead("registry").getBatchCount());
     } finally {
       cluster.startNodes("registry-1", "registry-2", "shuffler-2");
@@ -686,7 +689,8 @@ class EpochScheduleTest {
   /** Sets an interval under which acknowledged batches stay unpublished. */
   private static void pauseEpochs() throws Exception {
     setNetworkField("/privacy", "epoch_interval_seconds", PAUSED_INTERVAL.toSeconds());
-    Long version = NetworkConfig.read(cluster.local.getDirectory().resolve("network.yaml")).version();
+    Long version =
+        NetworkConfig.read(cluster.local.getDirectory().resolve("network.yaml")).version();
     waitUntil(
         "the shufflers' description",
         TIMEOUT,
@@ -758,7 +762,8 @@ class EpochScheduleTest {
   }
 
   private static void waitUntilDeferred(String site, JsonNode batch) throws Exception {
-    waitUntil("a deferred batch of " + site, TIMEOUT, () -> fetchReceipt(site, batch).has("deferred"));
+    waitUntil(
+        "a deferred batch of " + site, TIMEOUT, () -> fetchReceipt(site, batch).has("deferred"));
   }
 
   private static JsonNode waitUntilAcknowledged(String site, JsonNode batch) throws Exception {

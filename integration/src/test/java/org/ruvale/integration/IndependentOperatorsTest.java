@@ -73,6 +73,7 @@ class IndependentOperatorsTest {
       addNodes(operator, "aggregator", 1);
     }
     addNodes("clinic", "site", 2);
+    pendingCommands.get("clinic").add("--mix-delay=none");
     pendingCommands.get("coordinator").add("--admin=ada");
     admitAddedNodes();
     Path admin = root.resolve("coordinator/profile");
@@ -90,11 +91,13 @@ class IndependentOperatorsTest {
     assertThat(countPersons(researcher)).isEqualTo(30);
 
     addNodes("registry", "site", 2);
+    assertThat(runCommand(pendingCommands.get("registry").toArray()).errorOutput())
+        .contains("a new site needs --mix-delay");
+    pendingCommands.get("registry").add("--mix-delay=0");
     addNodes("north", "aggregator", 1);
     admitAddedNodes();
     distributeNetworkAndStartNodes();
     setZeroMixDelay("clinic");
-    setZeroMixDelay("registry");
     ingestPatients("registry", 20, 45);
     assertThat(countPersons(researcher)).isEqualTo(45);
 

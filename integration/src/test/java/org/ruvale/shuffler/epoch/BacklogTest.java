@@ -1,13 +1,11 @@
 package org.ruvale.shuffler.epoch;
 
-import java.util.ArrayList;
-import org.ruvale.controlclient.BatchStates;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import com.google.protobuf.Message;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -18,24 +16,20 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.ruvale.cluster.ClusterOptions;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.config.NetworkConfig;
+import org.ruvale.controlclient.BatchStates;
 import org.ruvale.controlclient.EpochSchedule;
 import org.ruvale.controlclient.NetworkState;
 import org.ruvale.controlclient.Restores;
 import org.ruvale.controlclient.SitePolicies;
-import org.ruvale.shuffler.ledger.Generation;
-import org.ruvale.shuffler.ledger.RecordLedger;
-import org.ruvale.shuffler.mix.RowRange;
 import org.ruvale.wire.ControlBatch;
 import org.ruvale.wire.ControlEpoch;
 import org.ruvale.wire.ControlRegister;
 import org.ruvale.wire.ControlRestore;
 import org.ruvale.wire.ControlUpdate;
 import org.ruvale.wire.ControlWatermark;
-import org.ruvale.wire.ShufflerGeneration;
 import org.ruvale.wire.ShufflerPlan;
 import org.ruvale.wire.ShufflerRestoreFloor;
 import org.ruvale.wire.ShufflerSiteStatus;
-import org.ruvale.wire.ShufflerState;
 import org.ruvale.wire.SitePolicy;
 
 class BacklogTest {
@@ -65,7 +59,8 @@ class BacklogTest {
               .setWithdrawalCount(batches.size() == 3 ? 20 : 0)
               .build());
     }
-    var published = createWatermark("south", 300).toBuilder().setBatchCount(3).setReplacingRowCount(30);
+    var published =
+        createWatermark("south", 300).toBuilder().setBatchCount(3).setReplacingRowCount(30);
     published.addDeferredBuilder().setSequence(1).setFirstRow(100).setEndRow(200);
     var state =
         ControlUpdate.newBuilder()

@@ -10,6 +10,7 @@ import org.ruvale.config.ConfigFiles;
 import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -81,12 +82,15 @@ final class NodeCommand implements Callable<Integer> {
               defaultValue = "7400",
               paramLabel = "N",
               description = "The first of the node's four ports (default: 7400).")
-          int port) {
+          int port,
+      @Mixin MixDelayOption mixDelay) {
+    String choice = mixDelay.getChoice();
     NodeDescriptor node = new NodeDescriptor(name, role, organization, host, port);
     writeRequest(
         directory,
         new NodeDirectory(directory)
-            .initialize(node, networkFile, organizationKeyFile, null, null));
+            .initialize(node, networkFile, organizationKeyFile, null, null)
+            .withMixDelay(choice));
   }
 
   @Command(

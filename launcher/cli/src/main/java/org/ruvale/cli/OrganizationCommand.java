@@ -13,6 +13,7 @@ import org.ruvale.config.NodeDescriptor;
 import org.ruvale.config.Role;
 import org.ruvale.security.OrganizationKeys;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -43,7 +44,8 @@ final class OrganizationCommand {
               names = "--admin",
               paramLabel = "NAME",
               description = "Also request an administrator's certificate, for DIR/profile.")
-          @Nullable String admin)
+          @Nullable String admin,
+      @Mixin MixDelayOption mixDelay)
       throws IOException {
     var files = new OrganizationDirectory(directory);
     List<NodeDescriptor> nodes = files.listPreparedNodes();
@@ -51,8 +53,15 @@ final class OrganizationCommand {
     for (String address : requireNonNullElse(nodeAddresses, List.<String>of())) {
       nodes.add(parseNode(organization, address, nodes));
     }
-    printRequestFile(
-        files.prepareMembers(organization, nodes.subList(preparedCount, nodes.size()), admin));
+    String choice = mixDelay.getChoice();
+    if (choice == null && hasReplica(nodes) && !hasReplica(nodes.subList(0, preparedCount))) {
+      throw new IllegalArgumentException(
+          "a new site needs --mix-delay: the seconds after which a batch that other sites' records do not"
+              + " cover is published anyway, which shows the linkers its site, or none to let it wait");
+    }
+    Path requestFile =
+        files.prepareMembers(organization, nodes.subList(preparedCount, nodes.size()), admin);
+    printRequestFile(choice == null ? requestFile : files.chooseMixDelay(choice));
     System.out.println(
         "Back up " + directory.resolve("organization.key") + ": it cannot be recovered.");
   }
@@ -100,6 +109,10 @@ final class OrganizationCommand {
               description = "The replicas' ingest_token_version (default: 1).")
           int version) {
     System.out.println(OrganizationKeys.read(keyFile).getIngestToken(version));
+  }
+
+  private static boolean hasReplica(List<NodeDescriptor> nodes) {
+    return nodes.stream().anyMatch(node -> node.role() == Role.SITE);
   }
 
   private static NodeDescriptor parseNode(

@@ -2,9 +2,11 @@ package org.ruvale.controlclient;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.ruvale.config.NetworkConfig;
 import org.ruvale.error.ErrorCode;
 import org.ruvale.error.RefusedException;
 import org.ruvale.wire.ControlRegister;
@@ -23,6 +25,14 @@ public final class SitePolicies {
         .findRegister(getRegisterKey(site))
         .map(register -> parsePolicy(register.getValue()))
         .orElse(SitePolicy.getDefaultInstance());
+  }
+
+  /** Returns the site's policy; until it writes one, with the mix delay of its admission. */
+  public static SitePolicy getPolicy(NetworkConfig network, NetworkState state, String site) {
+    Long seconds = network.getOrganization(site).mixDelaySeconds();
+    return seconds == null || state.findRegister(getRegisterKey(site)).isPresent()
+        ? getPolicy(state, site)
+        : SitePolicy.newBuilder().setMixDelayMillis(Duration.ofSeconds(seconds).toMillis()).build();
   }
 
   /** Parses a register's value. A malformed value allows no project. */

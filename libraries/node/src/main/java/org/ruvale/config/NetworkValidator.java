@@ -213,6 +213,15 @@ public final class NetworkValidator {
       errors.add("privacy." + e.getMessage());
     }
 
+    for (Organization site : network.organizations()) {
+      Long seconds = site.mixDelaySeconds();
+      check(
+          seconds == null || (seconds >= 0 && seconds <= PrivacyLimits.MAX_DELAY.toSeconds()),
+          "mix_delay_seconds of %s must lie between 0 and %d",
+          site.name(),
+          PrivacyLimits.MAX_DELAY.toSeconds());
+    }
+
     check(network.linkage().expectedPeople() > 0, "linkage.expected_people must be positive");
     check(
         network.linkage().extraIdentifiers().size() <= LinkageSettings.MAX_EXTRA_IDENTIFIERS,

@@ -21,7 +21,8 @@ class OrganizationKeysTest {
   void opensAWrappedKeyOnlyForItsRecipientAndPurpose() {
     SecretBytes key = SecretBytes.randomBytes(32);
     byte[] wrappedKey =
-        OrganizationKeys.wrapKey(new Organization("a", keys.getPublicKey()), key, "version 1");
+        OrganizationKeys.wrapKey(
+            new Organization("a", keys.getPublicKey(), null), key, "version 1");
 
     assertThat(keys.unwrapKey(wrappedKey, "version 1").equalsSecretBytes(key)).isTrue();
     assertThatThrownBy(() -> keys.unwrapKey(wrappedKey, "version 2"))

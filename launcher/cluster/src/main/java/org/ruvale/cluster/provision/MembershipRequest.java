@@ -1,11 +1,13 @@
 package org.ruvale.cluster.provision;
 
+import com.google.common.primitives.Longs;
 import java.nio.file.Path;
 import java.security.KeyPair;
 import org.bouncycastle.pkcs.jcajce.JcaPKCS10CertificationRequestBuilder;
 import org.jspecify.annotations.Nullable;
 import org.ruvale.config.ConfigException;
 import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.PrivacyLimits;
 import org.ruvale.config.Role;
 import org.ruvale.security.OrganizationKeys;
 import org.ruvale.security.Principal;
@@ -14,6 +16,8 @@ import org.ruvale.security.SecretFiles;
 /**
  * What an organization sends to the network's authority to get a certificate. It holds no secret.
  * An administrator's request has no host, port or organization key.
+ *
+ * @param mixDelay a new site's choice, as for {@link #parseMixDelay}; null if it has made none
  */
 public record MembershipRequest(
     int formatVersion,
@@ -23,8 +27,40 @@ public record MembershipRequest(
     @Nullable String host,
     @Nullable Integer port,
     @Nullable String organizationPublicKey,
+    @Nullable String mixDelay,
     String signingRequest) {
-  public static final int FORMAT_VERSION = 1;
+  public static final int FORMAT_VERSION = 2;
+  private static final String NO_MIX_DELAY = "none";
+
+  /** Returns the seconds of a site's choice, which is a number or {@code none}; null for none. */
+  public static @Nullable Long parseMixDelay(String choice) {
+    if (choice.equals(NO_MIX_DELAY)) {
+      return null;
+    }
+    Long seconds = Longs.tryParse(choice);
+    if (seconds == null) {
+      throw new IllegalArgumentException(
+          "the mix delay is '%s'; expected seconds, or %s".formatted(choice, NO_MIX_DELAY));
+    }
+    PrivacyLimits.checkDelay("the mix delay", seconds);
+    return seconds;
+  }
+
+  /** Returns this request with the mix delay {@code choice}, if it is a site replica's. */
+  public MembershipRequest withMixDelay(@Nullable String choice) {
+    return choice == null || role != Role.SITE
+        ? this
+        : new MembershipRequest(
+            FORMAT_VERSION,
+            name,
+            role,
+            organization,
+            host,
+            port,
+            organizationPublicKey,
+            choice,
+            signingRequest);
+  }
 
   /** Creates a private key in {@code privateKeyFile} and the request that certifies it. */
   public static MembershipRequest createForNode(
@@ -37,6 +73,7 @@ public record MembershipRequest(
         node.host(),
         node.port(),
         keys.getPublicKey(),
+        null,
         createSigningRequest(Principal.fromNode(node), privateKeyFile));
   }
 
@@ -46,7 +83,7 @@ public record MembershipRequest(
     String signingRequest =
         createSigningRequest(new Principal(name, Role.ADMIN, organization), privateKeyFile);
     return new MembershipRequest(
-        FORMAT_VERSION, name, Role.ADMIN, organization, null, null, null, signingRequest);
+        FORMAT_VERSION, name, Role.ADMIN, organization, null, null, null, null, signingRequest);
   }
 
   public Principal toPrincipal() {

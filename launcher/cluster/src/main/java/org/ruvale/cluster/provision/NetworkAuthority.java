@@ -10,10 +10,12 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -55,7 +57,8 @@ public record NetworkAuthority(Path directory) {
     Set<PublicKey> revokedKeys = listRevokedKeys(readNetwork());
     Map<String, String> certificates = new LinkedHashMap<>();
     for (MembershipRequest request : requests) {
-      if (request.formatVersion() != MembershipRequest.FORMAT_VERSION) {
+      if (request.formatVersion() < 1
+          || request.formatVersion() > MembershipRequest.FORMAT_VERSION) {
         throw new ConfigException(
             "the request has the unknown format_version " + request.formatVersion());
       }
@@ -77,8 +80,15 @@ public record NetworkAuthority(Path directory) {
     }
     List<MembershipRequest> nodes =
         requests.stream().filter(request -> request.role() != Role.ADMIN).toList();
+    Map<String, String> mixDelays = listNewSitesMixDelays(nodes);
     NetworkConfig network =
-        nodes.isEmpty() ? readNetwork() : editNetwork(editor -> nodes.forEach(editor::admitNode));
+        nodes.isEmpty()
+            ? readNetwork()
+            : editNetwork(editor -> {
+              nodes.forEach(editor::admitNode);
+              mixDelays.forEach((site, choice) ->
+                  editor.setMixDelay(site, MembershipRequest.parseMixDelay(choice)));
+            });
     Path issuedDirectory = Files.createDirectories(getIssuedDirectory());
     for (Map.Entry<String, String> entry : certificates.entrySet()) {
       // The copy named by serial number stays, so that a replaced certificate can be revoked.
@@ -156,6 +166,32 @@ public record NetworkAuthority(Path directory) {
               .formatted(unrenewedAdministrators));
     }
     editNetwork(NetworkEditor::retireOldAuthority);
+  }
+
+  /** Returns the choice of each site that is not admitted yet. Any other site keeps its own. */
+  private Map<String, String> listNewSitesMixDelays(List<MembershipRequest> requests) {
+    List<String> admittedSites = readNetwork().sites();
+    Map<String, String> choicesBySite = new HashMap<>();
+    requests.stream()
+        .filter(request ->
+            request.role() == Role.SITE && !admittedSites.contains(request.organization()))
+        .collect(Collectors.groupingBy(MembershipRequest::organization))
+        .forEach((site, replicas) -> {
+          List<String> choices =
+              replicas.stream()
+                  .map(MembershipRequest::mixDelay)
+                  .filter(Objects::nonNull)
+                  .distinct()
+                  .toList();
+          if (choices.size() != 1) {
+            throw new ConfigException(
+                ("the requests of the new site %s need one mix_delay, but have %s, so no member was admitted."
+                        + " The site runs `ruvale organization prepare` with --mix-delay S or --mix-delay none")
+                    .formatted(site, choices));
+          }
+          choicesBySite.put(site, choices.getFirst());
+        });
+    return choicesBySite;
   }
 
   /** Refuses to overwrite the certificate file of another member that is an administrator. */

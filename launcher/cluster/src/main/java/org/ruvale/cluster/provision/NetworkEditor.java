@@ -106,14 +106,25 @@ public final class NetworkEditor {
         base.settings());
   }
 
+  /** Records the mix delay that {@code site} has chosen for its admission; null for none. */
+  void setMixDelay(String site, @Nullable Long seconds) {
+    organizations.replaceAll(existing ->
+        existing.name().equals(site)
+            ? new Organization(site, existing.publicKey(), seconds)
+            : existing);
+  }
+
   private void admitOrganization(MembershipRequest request) {
     if (request.organizationPublicKey() == null) {
       throw new ConfigException(
           "the request of node " + request.name() + " needs organization_public_key");
     }
-    Organization organization =
-        new Organization(request.organization(), request.organizationPublicKey());
-    if (organizations.contains(organization)) {
+    var organization =
+        new Organization(request.organization(), request.organizationPublicKey(), null);
+    if (organizations.stream()
+        .anyMatch(existing ->
+            existing.name().equals(organization.name())
+                && existing.publicKey().equals(organization.publicKey()))) {
       return;
     }
     for (Organization existing : organizations) {

@@ -62,12 +62,30 @@ public record OrganizationDirectory(Path path) {
           MembershipRequest.createForAdmin(
               admin, organization, getProfileDirectory().resolve(NodeDirectory.PRIVATE_KEY_FILE)));
     }
+    return writePendingRequests();
+  }
+
+  /** Writes the mix delay {@code choice} into the requests of replicas without a certificate. */
+  public Path chooseMixDelay(String choice) throws IOException {
+    for (Path directory : listUncertifiedDirectories()) {
+      Path file = directory.resolve(REQUEST_FILE);
+      ConfigFiles.write(file, ConfigFiles.read(file, MembershipRequest.class).withMixDelay(choice));
+    }
+    return writePendingRequests();
+  }
+
+  private Path writePendingRequests() throws IOException {
     return writeRequests(
-        listDirectories(REQUEST_FILE).stream()
-            .filter(directory -> Files.notExists(directory.resolve(NodeDirectory.CERTIFICATE_FILE)))
+        listUncertifiedDirectories().stream()
             .map(directory ->
                 ConfigFiles.read(directory.resolve(REQUEST_FILE), MembershipRequest.class))
             .toList());
+  }
+
+  private List<Path> listUncertifiedDirectories() throws IOException {
+    return listDirectories(REQUEST_FILE).stream()
+        .filter(directory -> Files.notExists(directory.resolve(NodeDirectory.CERTIFICATE_FILE)))
+        .toList();
   }
 
   /** Returns the settings of an existing replica, which all replicas of a site must share. */

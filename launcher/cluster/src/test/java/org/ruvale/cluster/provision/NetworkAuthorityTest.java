@@ -299,6 +299,19 @@ class NetworkAuthorityTest {
     }
   }
 
+  @Test
+  void admitsANewSiteOnlyWithAMixDelayWhichLaterRequestsDoNotChange() throws IOException {
+    Path requestFile = prepareNodes("undecided", Role.SITE, 2);
+    assertThatThrownBy(() -> admitRequests(requestFile)).hasMessageContaining("--mix-delay none");
+
+    admitRequests(organizations.getLast().chooseMixDelay("3600"));
+    admitRequests(organizations.getLast().chooseMixDelay("0"));
+
+    NetworkConfig network = NetworkConfig.read(authority.getNetworkFile());
+    assertThat(network.getOrganization("undecided").mixDelaySeconds()).isEqualTo(3600);
+    assertThat(network.getOrganization("north").mixDelaySeconds()).isNull();
+  }
+
   private Path prepareNodes(String organization, Role role, int count) throws IOException {
     List<NodeDescriptor> nodes = new ArrayList<>();
     for (int number = 1; number <= count; number++) {
@@ -308,7 +321,10 @@ class NetworkAuthorityTest {
       nextPort += NodeDescriptor.PORT_COUNT;
     }
     organizations.add(new OrganizationDirectory(directory.resolve(organization)));
-    return organizations.getLast().prepareMembers(organization, nodes, null);
+    Path requestFile = organizations.getLast().prepareMembers(organization, nodes, null);
+    return organization.equals("undecided")
+        ? requestFile
+        : organizations.getLast().chooseMixDelay("none");
   }
 
   private Path prepareAdministrator(String organization, String name) throws IOException {

@@ -251,7 +251,7 @@ record Backlog(
 
   /** Returns whether {@code batch} needs no cover, as after its site's mix delay. */
   boolean isExempt(String site, ControlBatch batch) {
-    SitePolicy policy = SitePolicies.getPolicy(getState(), site);
+    SitePolicy policy = SitePolicies.getPolicy(schedule.network(), getState(), site);
     return !hasMixRule()
         || (policy.hasMixDelayMillis()
             && Math.max(0, controlTimeMillis - batch.getCommittedAtMillis())

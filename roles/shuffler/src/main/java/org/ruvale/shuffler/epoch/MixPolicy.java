@@ -125,8 +125,7 @@ public final class MixPolicy {
     }
     // A first load stands for the site's volume. A smaller backfill does not raise its limit.
     long ownCount = Math.max(publishedCounts[site], committedCounts[site] - publishedCounts[site]);
-    double totalOdds =
-        (double) ownCount / (publishedSum - publishedCounts[site] + coverCount);
+    double totalOdds = (double) ownCount / (publishedSum - publishedCounts[site] + coverCount);
     double otherRecentCount = recentSum - recentCounts[site];
     double recentOdds = otherRecentCount > 0 ? recentCounts[site] / otherRecentCount : 0;
     return (long)

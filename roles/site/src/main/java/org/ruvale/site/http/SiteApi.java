@@ -170,7 +170,7 @@ public record SiteApi(
   }
 
   private void getPolicy(Context request) {
-    sendPolicy(request, SitePolicies.getPolicy(control.readState(), site));
+    sendPolicy(request, SitePolicies.getPolicy(network.get(), control.readState(), site));
   }
 
   private void putPolicy(Context request) {

@@ -1,6 +1,5 @@
 package org.ruvale.verification.bench;
 
-import org.ruvale.client.SiteClient;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.ruvale.client.SiteClient;
 import org.ruvale.cluster.AdminClient;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.config.NodeDescriptor;

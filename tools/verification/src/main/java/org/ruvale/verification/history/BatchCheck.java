@@ -15,8 +15,8 @@ import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
- * Checks that epochs have each uploaded batch whole or not at all, that the next epoch to be cut has every
- * acknowledged one, and that no site is mixed alone.
+ * Checks that epochs have each uploaded batch whole or not at all, that the next epoch to be cut
+ * has every acknowledged one, and that no site is mixed alone.
  */
 final class BatchCheck {
   private final History history;

@@ -1,6 +1,5 @@
 package org.ruvale.verification.history;
 
-import org.ruvale.controlclient.ControlClient;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import org.ruvale.client.GatewayClient;
@@ -8,10 +7,16 @@ import org.ruvale.client.Profile;
 import org.ruvale.client.RefusalException;
 import org.ruvale.client.SiteClient;
 import org.ruvale.cluster.AdminClient;
+import org.ruvale.controlclient.ControlClient;
 
 /** What the recorded clients share. Each request gets a new client, which starts at any server. */
 record Clients(
-    Profile profile, HttpClient http, AdminClient admin, ControlClient shufflerControl, HistoryWriter history, ClientTasks tasks) {
+    Profile profile,
+    HttpClient http,
+    AdminClient admin,
+    ControlClient shufflerControl,
+    HistoryWriter history,
+    ClientTasks tasks) {
   SiteClient connectSite(String site) throws IOException {
     return SiteClient.create(http, profile, site);
   }

@@ -1,7 +1,5 @@
 package org.ruvale.verification.history;
 
-import org.ruvale.controlclient.NetworkState;
-import org.ruvale.shuffler.epoch.LinkageRegisters;
 import com.google.common.base.Splitter;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
@@ -20,6 +18,8 @@ import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.ruvale.client.IngestOptions;
+import org.ruvale.controlclient.NetworkState;
+import org.ruvale.shuffler.epoch.LinkageRegisters;
 import org.ruvale.synthetic.Population;
 import org.ruvale.synthetic.SyntheticRecord;
 import tools.jackson.databind.JsonNode;

@@ -1,7 +1,5 @@
 package org.ruvale.verification.history;
 
-import org.ruvale.config.Role;
-import org.ruvale.verification.NodeConnection;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -13,8 +11,10 @@ import org.ruvale.cluster.AdminClient;
 import org.ruvale.cluster.LocalCluster;
 import org.ruvale.cluster.NodeMonitor;
 import org.ruvale.config.NodeDescriptor;
+import org.ruvale.config.Role;
 import org.ruvale.synthetic.Population;
 import org.ruvale.synthetic.PopulationWriter;
+import org.ruvale.verification.NodeConnection;
 import tools.jackson.databind.JsonNode;
 
 /** Loads a running cluster, records its clients while faults occur, and records its final state. */
@@ -44,7 +44,9 @@ record Workload(
         EpochObserver observer = new EpochObserver(cluster, history);
         ClientTasks observerTask = new ClientTasks(history);
         ClientTasks tasks = new ClientTasks(history)) {
-      Clients clients = new Clients(profile, HttpsClients.create(profile), admin, shuffler.getControl(), history, tasks);
+      Clients clients =
+          new Clients(
+              profile, HttpsClients.create(profile), admin, shuffler.getControl(), history, tasks);
       List<SiteUploader> staff = loadPopulation(clients);
       Researchers researchers = new Researchers(clients, population);
       researchers.createProjects(

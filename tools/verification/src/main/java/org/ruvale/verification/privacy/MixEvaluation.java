@@ -5,7 +5,6 @@ import com.google.common.collect.Maps;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
-import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +53,8 @@ final class MixEvaluation {
   record YearReport(
       Scenario scenario,
       int epochCount,
-      double ordinaryPromptPercent, double promptPercent,
+      double ordinaryPromptPercent,
+      double promptPercent,
       int maxDeferredDays,
       Map<String, MixInference.Result> registries) {}
 
@@ -106,15 +106,16 @@ final class MixEvaluation {
   }
 
   /**
-   * Returns the standard network with daily and weekly epochs, one of a hundredth of its volume, and
-   * one of 200 sites of the same mean volume.
+   * Returns the standard network with daily and weekly epochs, one of a hundredth of its volume,
+   * and one of 200 sites of the same mean volume.
    */
   private List<Scenario> listScenarios() {
     return List.of(
         new Scenario(sites.size(), STANDARD_DAILY_ROW_COUNT, 1),
         new Scenario(sites.size(), STANDARD_DAILY_ROW_COUNT, 7),
         new Scenario(sites.size(), STANDARD_DAILY_ROW_COUNT / 100, 1),
-        new Scenario(LARGE_SITE_COUNT, STANDARD_DAILY_ROW_COUNT * LARGE_SITE_COUNT / sites.size(), 1));
+        new Scenario(
+            LARGE_SITE_COUNT, STANDARD_DAILY_ROW_COUNT * LARGE_SITE_COUNT / sites.size(), 1));
   }
 
   /** Attacks each registry of the population; in a larger network, its first copy. */

@@ -1,7 +1,5 @@
 package org.ruvale.verification.privacy;
 
-import java.util.Set;
-import java.util.HashSet;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
@@ -10,9 +8,11 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -25,9 +25,9 @@ import org.ruvale.shuffler.epoch.MixPolicy.Candidate;
 
 /**
  * Epochs under the shufflers' {@link MixPolicy}, without any mix delay. The sites upload in a
- * random order each day, and each batch has 0.5 to 1.5 times its site's mean. On weekends, hospitals
- * send 40% of that and registries nothing. Each site has two outages a year, of up to a week, after
- * which it sends each day's file. One registry sends a backfill.
+ * random order each day, and each batch has 0.5 to 1.5 times its site's mean. On weekends,
+ * hospitals send 40% of that and registries nothing. Each site has two outages a year, of up to a
+ * week, after which it sends each day's file. One registry sends a backfill.
  */
 final class MixSimulation {
   private static final int DAY_COUNT = 365;
@@ -69,7 +69,11 @@ final class MixSimulation {
    * @param promptPercent the same of all daily batches
    * @param maxDeferredDays the longest wait of those for an acknowledgement, up to the year's end
    */
-  record Outcome(List<long[]> mixes, double ordinaryPromptPercent, double promptPercent, int maxDeferredDays) {}
+  record Outcome(
+      List<long[]> mixes,
+      double ordinaryPromptPercent,
+      double promptPercent,
+      int maxDeferredDays) {}
 
   /**
    * The traffic and the schedule.
@@ -143,7 +147,11 @@ final class MixSimulation {
           .values()
           .forEach(uploadDay -> maxDeferredDays = Math.max(maxDeferredDays, today + 1 - uploadDay));
     }
-    return new Outcome(mixes, 100.0 * promptOrdinaryCount / ordinarySequences.size(), 100.0 * promptBatchCount / dailyBatchCount, maxDeferredDays);
+    return new Outcome(
+        mixes,
+        100.0 * promptOrdinaryCount / ordinarySequences.size(),
+        100.0 * promptBatchCount / dailyBatchCount,
+        maxDeferredDays);
   }
 
   static boolean isRegistry(String site) {
@@ -189,7 +197,7 @@ final class MixSimulation {
         if (uploadDay != null
             && uploadDay / scenario.intervalDays() == day / scenario.intervalDays()) {
           promptBatchCount++;
- promptOrdinaryCount += ordinarySequences.contains(batch.sequence()) ? 1 : 0;
+          promptOrdinaryCount += ordinarySequences.contains(batch.sequence()) ? 1 : 0;
         }
       }
     }
