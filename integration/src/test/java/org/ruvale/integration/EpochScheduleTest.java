@@ -226,10 +226,10 @@ class EpochScheduleTest {
     int undisclosedCount = fetchUndisclosedCount(epoch + 1);
     assertThat(undisclosedCount).isEqualTo(earlierCount + 2500);
 
-    // The hospital's 100 records cover about 200 of the clinic, and the clinic's 75 about 250.
+    // The hospital's 100 records cover about 165 of the clinic, and the clinic's 75 about 220.
     assertThat(waitForEpoch("clinic", ingestUsualBatches())).isEqualTo(epoch + 2);
     assertThat(undisclosedCount - fetchUndisclosedCount(epoch + 2))
-        .isBetween(100, 150 + Math.min(earlierCount, 170));
+        .isBetween(70, 120 + Math.min(earlierCount, 150));
 
     // They are no cover for another site's corrections.
     JsonNode corrections =
@@ -477,7 +477,7 @@ class EpochScheduleTest {
       for (int site = 0; site < SITES.size(); site++) {
         double share = (current[site] - previous[site]) / mixSize;
         assertThat(share / (1 - share))
-            .isBetween(0.0, 3 * usualShares[site] / (1 - usualShares[site]));
+            .isBetween(0.0, 2.5 * usualShares[site] / (1 - usualShares[site]));
       }
     }
   }

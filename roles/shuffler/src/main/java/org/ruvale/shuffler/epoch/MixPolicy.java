@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
  */
 public final class MixPolicy {
   /** Chosen with {@code ruvale evaluate privacy}; the journal has the alternatives. */
-  private static final double MAX_ODDS_RATIO = Double.parseDouble(System.getProperty("R", "3"));
+  private static final double MAX_ODDS_RATIO = 2.5;
 
   /** The other sites keep 0.5% of a mix, so that a test row does not cover a first load. */
   private static final double MAX_ODDS = 199;

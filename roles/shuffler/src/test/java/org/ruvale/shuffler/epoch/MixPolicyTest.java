@@ -25,8 +25,8 @@ class MixPolicyTest {
           """
           # published records   | one batch of each site | acknowledged
           600000 380000 20000   | 600 380 20             | 600 380 20
-          600000 380000 20000   | 600 380 55             | 600 380 55
-          600000 380000 20000   | 600 380 65             | 600 380 0
+          600000 380000 20000   | 600 380 49             | 600 380 49
+          600000 380000 20000   | 600 380 51             | 600 380 0
           # No site is alone, at any volume.
           600000 380000 20000   | 0 0 1                  | 0 0 0
           600000 380000 20000   | 5000 0 0               | 0 0 0
@@ -81,9 +81,9 @@ class MixPolicyTest {
 
   @Test
   void backfillInSmallFilesJoinsAMixOnlyUpToTheLimit() {
-    List<Candidate> files = IntStream.range(0, 100).mapToObj(n -> createBatch(n, 25)).toList();
+    List<Candidate> files = IntStream.range(0, 100).mapToObj(n -> createBatch(n, 20)).toList();
     assertThat(selectThirdSite(createMix(600, 380, 0), files)).isEqualTo(files.subList(0, 2));
-    assertThat(selectThirdSite(createMix(600, 380, 50), files)).isEmpty();
+    assertThat(selectThirdSite(createMix(600, 380, 40), files)).isEmpty();
   }
 
   @Test
@@ -101,7 +101,7 @@ class MixPolicyTest {
   }
 
   @Test
-  void everySiteStaysWithinThreeTimesItsUsualOddsWhateverTheOrderOfUploads() {
+  void everySiteStaysWithinTheLimitOnItsUsualOddsWhateverTheOrderOfUploads() {
     Random random = new Random(40);
     int coveredCount = 0;
     for (int run = 0; run < 300; run++) {
@@ -124,8 +124,8 @@ class MixPolicyTest {
         for (int site = 0; site < published.length; site++) {
           long ownCount = mix.get(site).recordCount();
           long otherPublishedCount = Arrays.stream(published).sum() - published[site];
-          assertThat(ownCount * otherPublishedCount)
-              .isLessThanOrEqualTo(3 * published[site] * (mixSize - ownCount));
+          assertThat(2 * ownCount * otherPublishedCount)
+              .isLessThanOrEqualTo(5 * published[site] * (mixSize - ownCount));
         }
       }
     }
@@ -143,7 +143,7 @@ class MixPolicyTest {
     assertThat(createPolicy(afterBackfill).computeLimits(usual)[2])
         .isLessThan(usualLimit * 11 / 10);
 
-    for (int epoch = 0; epoch < 28; epoch++) {
+    for (int epoch = 0; epoch < 56; epoch++) {
       recent = createPolicy(recent).addMix(createMix(600, 380, 200));
     }
     assertThat(createPolicy(recent).computeLimits(usual)[2]).isGreaterThan(200);
