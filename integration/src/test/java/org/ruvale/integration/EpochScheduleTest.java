@@ -493,8 +493,10 @@ class EpochScheduleTest {
     JsonNode firstLoad = JsonMapper.shared().readTree(command.output());
     int firstId = nextRecordId;
     String firstRows = createRows(200);
+    String secondRows = createRows(1001);
     JsonNode backfill =
-        commitRows("registry", firstRows + createRows(3800) + createWithdrawals(35_000, 40));
+        commitRows(
+            "registry", firstRows + secondRows + createRows(2799) + createWithdrawals(35_000, 40));
     waitUntil(
         "a deferred batch", TIMEOUT, () -> fetchReceipt("registry", backfill).has("deferred"));
     for (String site : List.of("registry", "late")) {
@@ -505,18 +507,24 @@ class EpochScheduleTest {
     Thread.sleep(INTERVAL.multipliedBy(2));
     assertThat(readLatestEpoch().getNumber()).isEqualTo(epoch);
 
-    // A file that repeats rows of the backfill waits for it, with or without rows of its own.
+    // A file waits for the backfill if it repeats many of its rows, or has none of its own.
     String repeatedRow = firstRows.lines().toList().getLast() + "\n";
     int dependentId = nextRecordId;
-    JsonNode dependent = commitRows("registry", repeatedRow + createRows(10));
+    JsonNode dependent = commitRows("registry", secondRows + createRows(10));
 
-    // A later batch overtakes the backfill, and withdraws and corrects records of it.
+    // A later batch overtakes the backfill, and withdraws, corrects and repeats rows of it.
     long[] before = countLinkedRows(epoch);
     String corrections =
         IntStream.range(firstId + 50, firstId + 100)
             .mapToObj(id -> "r" + id + ",false,,,,inpatient,2025-03-01\n")
             .collect(Collectors.joining());
-    JsonNode later = commitRows("registry", createWithdrawals(firstId, 50) + corrections);
+    JsonNode later =
+        commitRows(
+            "registry",
+            createWithdrawals(firstId, 50)
+                + corrections
+                + firstRows.lines().toList().get(100)
+                + "\nr35039,true,,,,,\n");
     JsonNode unchanged = commitRows("registry", repeatedRow);
     assertThat(publishUsualBatches(later))
         .isEqualTo(epoch + 1)
@@ -529,8 +537,8 @@ class EpochScheduleTest {
       assertThat(receipt.path("deferred").asBoolean()).isTrue();
     }
     assertThat(listLinkedRecordIds(epoch + 1))
-        .contains("r35000", "r" + (firstId + 99))
-        .doesNotContain("r" + dependentId);
+        .contains("r35000", "r" + (firstId + 99), "r" + (firstId + 100))
+        .doesNotContain("r" + dependentId, "r35039");
     JsonNode result = runNewQuery();
     assertThat(result.path("sites")).hasToString("[\"hospital\",\"clinic\",\"registry\"]");
     assertThat(result.at("/incomplete/sites")).hasToString("[\"registry\",\"late\"]");

@@ -209,7 +209,7 @@ public final class BatchCommitter {
         .setDigest(secrets.computeBatchDigest(file.digest()))
         .setRowCount(changes.getRowCount())
         .addAllRequiredSequences(changes.listRequiredSequences(published))
-        .setWithdrawalCount(changes.countChanges().withdrawn())
+        .setWithdrawalCount(changes.countWithdrawals())
         .addAllOvertakenSequences(changes.listOvertakenSequences())
         .setMetadata(uploadDigest);
   }

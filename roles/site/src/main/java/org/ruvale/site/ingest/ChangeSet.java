@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Gatherers;
@@ -36,6 +37,10 @@ import org.ruvale.wire.ControlWatermark;
  */
 final class ChangeSet {
   private static final int MAX_ROW_GROUP_BYTES = 2 << 20;
+
+  /** A file may always store so many rows of waiting batches again, which takes about 100 KB. */
+  private static final int MIN_RESTATED_ROW_LIMIT = 1000;
+
   private static final String HEXADECIMAL_ID_REMEDY =
       "export the column as text, always with the same letter case and braces";
 
@@ -46,6 +51,12 @@ final class ChangeSet {
 
   /** The rows to store, by key. A negative value is the complement of a correction's index. */
   private final IntArrayList changedIndexes = new IntArrayList();
+
+  /**
+   * The unchanged rows that are stored as copies, so that the batch does not require the waiting
+   * batches of their originals.
+   */
+  private final BitSet restatedRows = new BitSet();
 
   private final StoredVersions versions;
 
@@ -97,12 +108,30 @@ final class ChangeSet {
       if ((effect != Effect.UNCHANGED && effect != Effect.UNKNOWN_WITHDRAWAL)
           || version == Version.OUTDATED_IDENTITY) {
         changedIndexes.add(index);
+      } else if (effect == Effect.UNCHANGED && versions.repeatsWaitingRow(index)) {
+        changedIndexes.add(index);
+        restatedRows.set(index);
       }
     }
     while (correctionIndex < corrections.size()) {
       changedIndexes.add(~correctionIndex++);
     }
-    overtakenSequences = versions.listOvertakenSequences();
+    // Copies at most double a large batch. A file that repeats more would not be covered sooner.
+    int changedCount = changedIndexes.size() - restatedRows.cardinality();
+    boolean restatesRows =
+        changedCount > 0
+            && restatedRows.cardinality() <= Math.max(MIN_RESTATED_ROW_LIMIT, changedCount);
+    if (!restatesRows) {
+      changedIndexes.removeIf((int index) -> index >= 0 && restatedRows.get(index));
+      restatedRows.clear();
+    }
+    overtakenSequences =
+        Stream.concat(
+                versions.listOvertakenSequences().stream(),
+                versions.listRepeatedWaitingSequences().stream().filter(_ -> restatesRows))
+            .distinct()
+            .sorted()
+            .toList();
     errors.checkErrors();
   }
 
@@ -208,7 +237,8 @@ final class ChangeSet {
   List<Long> listRequiredSequences(ControlWatermark published) {
     // No epoch may have the copy of a row without the batch of its original.
     return Stream.concat(
-            versions.listRepeatedSequences().stream(),
+            versions.listRepeatedSequences().stream()
+                .filter(sequence -> !overtakenSequences.contains(sequence)),
             changedIndexes
                 .intStream()
                 .filter(index -> index < 0)
@@ -219,7 +249,13 @@ final class ChangeSet {
         .toList();
   }
 
-  /** Returns the deferred batches whose withdrawals are stored again. */
+  /** Returns the number of withdrawals to store. */
+  long countWithdrawals() {
+    return effects.count(Effect.WITHDRAWN)
+        + restatedRows.stream().filter(index -> rows.getRow(index).isWithdrawal()).count();
+  }
+
+  /** Returns the deferred batches whose repeated rows are stored again. */
   List<Long> listOvertakenSequences() {
     return overtakenSequences;
   }
@@ -318,7 +354,7 @@ final class ChangeSet {
     var correctionFlags = new CellBuffer();
     indexes.forEach((int index) -> {
       EncodedRow row = getRow(index);
-      correctionFlags.addValue(index < 0 ? 1 : RowGroup.NULL);
+      correctionFlags.addValue(index < 0 || restatedRows.get(index) ? 1 : RowGroup.NULL);
       if (index < 0) {
         getCorrection(index).identities().writeRow(getCorrection(index).storedRow(), summaries);
       } else {
@@ -358,6 +394,6 @@ final class ChangeSet {
   }
 
   private boolean hasCorrections() {
-    return !defaultBirthDates.getCorrections().isEmpty();
+    return !defaultBirthDates.getCorrections().isEmpty() || !restatedRows.isEmpty();
   }
 }

@@ -2,12 +2,16 @@ package org.ruvale.site.ingest;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -30,9 +34,15 @@ final class StoredVersions {
   private final Version[] versions;
   private final Int2ObjectMap<Map<String, Version>> otherIds = new Int2ObjectOpenHashMap<>();
 
-  private final Set<Long> repeatedSequences = ConcurrentHashMap.newKeySet();
+  private final LongSet repeatedSequences = new LongOpenHashSet();
+  private final Set<Long> waitingSequences;
   private final Set<Long> overtakableSequences;
   private final Set<Long> overtakenSequences = ConcurrentHashMap.newKeySet();
+
+  /** The rows that equal a row of a waiting batch, and those batches. */
+  private final BitSet rowsOfWaitingBatches = new BitSet();
+
+  private final Set<Long> repeatedWaitingSequences = new TreeSet<>();
 
   enum Version {
     ABSENT,
@@ -59,6 +69,9 @@ final class StoredVersions {
     Version version;
     int offset;
 
+    /** The batch of the stored row, if the file needs that row; else -1. */
+    long repeatedSequence = -1;
+
     Pair(int storedRow, int index, EncodedRow row, String storedId, boolean isWithdrawn) {
       this.storedRow = storedRow;
       this.index = index;
@@ -73,8 +86,8 @@ final class StoredVersions {
   /**
    * Compares {@code batch} with the first {@code endRow} rows of the log.
    *
-   * @param deferredSequences the batches whose withdrawals a file of withdrawals alone stores
-   *     again, since it would otherwise wait for them
+   * @param deferredSequences the batches whose rows a file can store again, since it would
+   *     otherwise wait for them
    */
   StoredVersions(
       ParsedBatch batch,
@@ -85,9 +98,10 @@ final class StoredVersions {
       List<Long> deferredSequences,
       int threadCount) {
     rows = batch.rows();
+    waitingSequences = Set.copyOf(deferredSequences);
     overtakableSequences =
         IntStream.range(0, rows.getRowCount()).allMatch(row -> rows.getRow(row).isWithdrawal())
-            ? Set.copyOf(deferredSequences)
+            ? waitingSequences
             : Set.of();
     this.defaultBirthDates = defaultBirthDates;
     columns = batch.schema().listStoredColumns();
@@ -120,7 +134,7 @@ final class StoredVersions {
    * Returns the sequences of the batches with a row that this batch repeats, in ascending order.
    */
   List<Long> listRepeatedSequences() {
-    return repeatedSequences.stream().sorted().toList();
+    return repeatedSequences.longStream().sorted().boxed().toList();
   }
 
   /**
@@ -130,7 +144,24 @@ final class StoredVersions {
     return overtakenSequences.stream().sorted().toList();
   }
 
+  /** Returns whether the row at {@code index} equals a row of one of the deferred sequences. */
+  boolean repeatsWaitingRow(int index) {
+    return rowsOfWaitingBatches.get(index);
+  }
+
+  /** Returns the deferred sequences with such a row, ascending. */
+  List<Long> listRepeatedWaitingSequences() {
+    return List.copyOf(repeatedWaitingSequences);
+  }
+
   private void recordVersion(Pair pair) {
+    if (pair.repeatedSequence >= 0) {
+      repeatedSequences.add(pair.repeatedSequence);
+      if (waitingSequences.contains(pair.repeatedSequence)) {
+        rowsOfWaitingBatches.set(pair.index);
+        repeatedWaitingSequences.add(pair.repeatedSequence);
+      }
+    }
     if (pair.hasSameId) {
       versions[pair.index] = pair.version;
     } else {
@@ -163,11 +194,12 @@ final class StoredVersions {
       }
     }
     // The original of a copy is equal too, and the file needs only that one.
-    if (pairs.stream()
-        .anyMatch(pair ->
-            (pair.version == Version.EQUAL && !indexed.ageCorrections().get(pair.storedRow))
-                || (pair.version == Version.WITHDRAWN && pair.row.isWithdrawal()))) {
-      repeatedSequences.add(sequence);
+    for (Pair pair : pairs) {
+      if (!indexed.ageCorrections().get(pair.storedRow)
+          && (pair.version == Version.EQUAL
+              || (pair.version == Version.WITHDRAWN && pair.row.isWithdrawal()))) {
+        pair.repeatedSequence = sequence;
+      }
     }
     compareAges(rowGroup.readValues(columns.getLast().name()), pairs);
     for (Pair pair : pairs) {

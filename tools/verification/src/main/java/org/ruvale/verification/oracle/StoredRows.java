@@ -105,7 +105,7 @@ final class StoredRows {
   }
 
   /**
-   * Repeats the live rows that the site has copied into the batch at {@code firstRowKey}. Whatever
+   * Repeats the last rows that the site has copied into the batch at {@code firstRowKey}. Whatever
    * the site's reason, a copy equals its original, except that it may remove or restore the age.
    */
   private long insertCopies(long firstRowKey) {
@@ -123,7 +123,7 @@ final class StoredRows {
                 AND record_id IN (SELECT record_id %1$s)
               QUALIFY row_key = max(row_key) OVER (PARTITION BY record_id)) live
           JOIN (%1$s) stored USING (record_id)
-        WHERE NOT deleted AND (file_age IS NOT NULL OR NOT has_age)
+        WHERE (file_age IS NOT NULL OR NOT has_age)
           AND record_id NOT IN (SELECT record_id FROM changes)
         """
             .formatted(copies, siteKey, firstRowKey);
@@ -144,7 +144,7 @@ final class StoredRows {
                 + originals);
     checkState(
         insertedCount == copyCount,
-        "a batch of site %s copies %s rows, of which %s match a live record",
+        "a batch of site %s copies %s rows, of which %s match a record",
         firstRowKey >> 32,
         copyCount,
         insertedCount);
