@@ -27,6 +27,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Site storage and ingest](decisions/site-storage-and-ingest.md)
 - [Loading 42M records](decisions/initial-load.md)
 - [A site's CPU for a record](decisions/site-load.md)
+- [Acknowledging a batch once its mix covers it](decisions/acknowledge-when-covered.md)
 - [Epochs on a schedule](decisions/epoch-schedule.md)
 - [Cover and the mix delay](decisions/mix-delay.md)
 - [Dividing the shuffler](decisions/shuffler-tasks.md)

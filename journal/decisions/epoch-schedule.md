@@ -1,6 +1,7 @@
 # Epochs on a schedule
 
-This replaces the cover rules of [the mix delay](mix-delay.md).
+This replaces the cover rules of [the mix delay](mix-delay.md). Its postponement and deferral were replaced by
+[acknowledging a batch once its mix covers it](acknowledge-when-covered.md).
 
 ## Problem
 

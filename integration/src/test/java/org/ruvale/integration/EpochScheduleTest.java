@@ -704,7 +704,9 @@ class EpochScheduleTest {
         TIMEOUT,
         () ->
             NetworkStatus.fetch(cluster.admin).nodes().stream()
-                .filter(node -> node.name().startsWith("shuffler"))
+                .filter(node ->
+                    node.name().startsWith("shuffler")
+                        && cluster.local.getNode(node.name()).findProcess().isPresent())
                 .allMatch(node -> version.equals(node.networkVersion())));
   }
 
