@@ -3,8 +3,8 @@ package org.ruvale.controlclient;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.ruvale.wire.ControlDeferredRows;
@@ -30,7 +30,7 @@ public final class BatchStates {
     stored.getAcknowledgementsList().stream()
         .filter(range -> !containsRange(published, range))
         .forEach(current::addAcknowledgements);
-    SortedSet<Long> deferred = new TreeSet<>();
+    NavigableSet<Long> deferred = new TreeSet<>();
     published.getDeferredList().stream()
         .map(ControlDeferredRows::getSequence)
         .forEach(deferred::add);
