@@ -289,7 +289,12 @@ public final class EpochPublisher {
                 base, current.viewId(), mixed.discloseWithdrawals(plan.getMaxDisclosedCountsMap()))
             : EpochBuilder.removeWithdrawnRows(base, current.viewId(), mixed);
 
+    long previouslySeenNanos = shardsSeenNanos;
     publishDraft(current, draft, plan, planner.backlog());
+    if (!shardsAvailable) {
+      // An epoch without linkers does not restart the wait for their shards.
+      shardsSeenNanos = previouslySeenNanos;
+    }
     LOGGER.info(
         "Published epoch {} with {} new records in {} ms",
         current.epoch().getNumber() + 1,
