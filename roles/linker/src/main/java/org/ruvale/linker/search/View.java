@@ -25,14 +25,23 @@ public final class View {
   public View(LinkerView message, @Nullable View base) {
     position = message.getPosition();
     firstNewSerial = message.getFirstNewSerial();
-    earlierRemovals =
-        base == null
-            ? BitSet.valueOf(message.getEarlierRemovals().asReadOnlyByteBuffer())
-            : base.removals;
+    earlierRemovals = readEarlierRemovals(message, base == null ? new BitSet() : base.removals);
     removals = (BitSet) earlierRemovals.clone();
     message.getNewRemovalsList().forEach(removals::set);
     componentLinker = new ComponentLinker(LinkageModel.fromBytes(message.getModel().toByteArray()));
     splitBlocks = base == null ? new SplitBlockCache() : base.transferSplitBlocks();
+  }
+
+  private static BitSet readEarlierRemovals(LinkerView message, BitSet baseRemovals) {
+    if (message.getEarlierRemovals().isEmpty()) {
+      return baseRemovals;
+    }
+    int offset = message.getEarlierRemovalsOffset();
+    byte[] bytes = new byte[offset + message.getEarlierRemovals().size()];
+    message.getEarlierRemovals().copyTo(bytes, offset);
+    BitSet serials = BitSet.valueOf(bytes);
+    serials.or(baseRemovals);
+    return serials;
   }
 
   /** A second successor can have other mixes than the first, so it starts with an empty cache. */

@@ -29,9 +29,6 @@ final class BackgroundLinkage implements AutoCloseable {
   /** A relink also erases the encodings of removed records, once they are this many. */
   private static final int MIN_PURGED_RECORD_COUNT = 100_000;
 
-  /** A view has a bit for each serial in one message, which limits them to 536M. */
-  private static final int PURGED_SERIAL_COUNT = 500_000_000;
-
   /** Leaves the other workers to epochs, while epochs do not wait for the task. */
   private static final double WORKER_FRACTION = 0.2;
 
@@ -185,10 +182,6 @@ final class BackgroundLinkage implements AutoCloseable {
     int removalCount = generation.getUndisclosedWithdrawals().listDisclosedRemovals().cardinality();
     if (removalCount > Math.max(MIN_PURGED_RECORD_COUNT, generation.countLiveRecords() / 4)) {
       return Optional.of("a fifth of the stored encodings are removed");
-    }
-    if (generation.getPosition().getSerialCount() > PURGED_SERIAL_COUNT
-        && removalCount > PURGED_SERIAL_COUNT / 100) {
-      return Optional.of("the generation approaches its limit of serials");
     }
     return Optional.empty();
   }

@@ -1,5 +1,7 @@
 package org.ruvale.shuffler.linkers;
 
+import java.util.List;
+import java.util.ArrayList;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
@@ -21,6 +23,9 @@ import org.ruvale.wire.ShufflerGeneration;
  * count as live records.
  */
 public record View(LinkerView message, BitSet removedSerials) {
+  /** Half of the largest message, and the bits of 268M serials. */
+  private static final int MAX_REMOVAL_BYTES = 32 << 20;
+
   /** Returns a view in which every live record is new. */
   public static View createComplete(Generation generation) {
     return new View(createMessage(generation).build(), listRemovedSerials(generation));
@@ -98,9 +103,35 @@ public record View(LinkerView message, BitSet removedSerials) {
         }
       }
     }
+    LinkerShards shards = LinkerShards.getDefaultInstance();
+    for (LinkerView part : listOpeningRequests()) {
+      shards = stub.openView(part.toBuilder().setLeaseToken(leaseToken).build());
+    }
+    return shards;
+  }
+
+  /**
+   * Returns the requests that open the view on a linker without its base. All but the last collect
+   * parts of the earlier removals in a temporary view.
+   */
+  public List<LinkerView> listOpeningRequests() {
     BitSet earlierRemovals = (BitSet) removedSerials.clone();
     message.getNewRemovalsList().forEach(earlierRemovals::clear);
-    request.setEarlierRemovals(UnsafeByteOperations.unsafeWrap(earlierRemovals.toByteArray()));
-    return stub.openView(request.clearBaseViewId().build());
+    ByteString bytes = UnsafeByteOperations.unsafeWrap(earlierRemovals.toByteArray());
+    long temporaryId = createViewId();
+    List<LinkerView> requests = new ArrayList<>();
+    for (int offset = 0; offset == 0 || offset < bytes.size(); offset += MAX_REMOVAL_BYTES) {
+      int end = Math.min(bytes.size(), offset + MAX_REMOVAL_BYTES);
+      LinkerView.Builder request =
+          message.toBuilder()
+              .setBaseViewId(offset == 0 ? 0 : temporaryId)
+              .setEarlierRemovals(bytes.substring(offset, end))
+              .setEarlierRemovalsOffset(offset);
+      if (end < bytes.size()) {
+        request.setViewId(temporaryId).clearNewRemovals();
+      }
+      requests.add(request.build());
+    }
+    return requests;
   }
 }

@@ -16,10 +16,9 @@ class BackgroundLinkageTest {
     "1000000, 250000, 0, true",
     "1000000, 250000, 100000, false",
     "490000000, 40000000, 0, false",
-    "501000000, 51000000, 0, true",
-    "501000000, 1000, 0, false"
+    "1000000000, 51000000, 0, false"
   })
-  void purgesAFifthOfDisclosedRemovalsOrBeforeTheLimitOfSerials(
+  void purgesAFifthOfDisclosedRemovals(
       int serialCount, int removalCount, int undisclosedCount, boolean expected) {
     var state =
         ShufflerGeneration.newBuilder()
