@@ -256,11 +256,12 @@ public final class SiteNode implements RoleServer {
         new ColumnShareSource(
             secrets.columnMasks(), row -> log.getBatchOfRow(row).entry().getChainedDigest());
     server.register(
-        new SiteService(context, authorizer, log, follower, encodings, shares, streamExecutor),
+        new SiteService(context, authorizer, log, follower, encodings, shares, ingester::getUploadCount, streamExecutor),
         new AccessPolicy()
             .allow(SiteServiceGrpc.getPullEncodingsMethod(), Role.SHUFFLER)
             .allow(SiteServiceGrpc.getCountCollisionsMethod(), Role.SHUFFLER)
             .allow(SiteServiceGrpc.getComputeLiveRowDigestMethod(), Role.SHUFFLER)
+            .allow(SiteServiceGrpc.getCountUploadsMethod(), Role.SHUFFLER)
             .allow(SiteServiceGrpc.getPullColumnSharesMethod(), Role.AGGREGATOR));
     var standbyShares = new StandbyShareSource(secrets.standbyMasks());
     server.register(

@@ -1,5 +1,8 @@
 package org.ruvale.site;
 
+import java.util.function.IntSupplier;
+import org.ruvale.wire.SiteUploadRequest;
+import org.ruvale.wire.SiteUploadCount;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -50,6 +53,7 @@ final class SiteService extends SiteServiceGrpc.SiteServiceImplBase {
   private final LogFollower follower;
   private final EncodingSource encodings;
   private final ColumnShareSource shares;
+  private final IntSupplier uploadCount;
   private final Executor executor;
 
   SiteService(
@@ -59,6 +63,7 @@ final class SiteService extends SiteServiceGrpc.SiteServiceImplBase {
       LogFollower follower,
       EncodingSource encodings,
       ColumnShareSource shares,
+      IntSupplier uploadCount,
       Executor executor) {
     this.context = context;
     this.authorizer = authorizer;
@@ -66,6 +71,7 @@ final class SiteService extends SiteServiceGrpc.SiteServiceImplBase {
     this.follower = follower;
     this.encodings = encodings;
     this.shares = shares;
+    this.uploadCount = uploadCount;
     this.executor = executor;
   }
 
@@ -103,6 +109,12 @@ final class SiteService extends SiteServiceGrpc.SiteServiceImplBase {
           awaitRows(request.getEndRow());
           sink.accept(encodings.countCollisions(request));
         });
+  }
+
+  @Override
+  public void countUploads(SiteUploadRequest request, StreamObserver<SiteUploadCount> observer) {
+    observer.onNext(SiteUploadCount.newBuilder().setUploadCount(uploadCount.getAsInt()).build());
+    observer.onCompleted();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.ruvale.shuffler.epoch;
 
+import org.ruvale.controlclient.NetworkState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +57,7 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
     List<ControlWatermark> heads =
         backlog.listWatermarks(site ->
             context.sites().isAvailable(site) ? backlog.getHead(site) : backlog.getPublished(site));
-    return new RowRange(base, heads).countRows() > 0
+    return new RowRange(base, heads).countRows() > 0 && !awaitsFirstUploads()
         ? Optional.of(new Cut(createPlan(heads).build(), context.sites(), false))
         : Optional.empty();
   }
@@ -85,6 +86,25 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
         .filter(site -> awaitsFirstLoads || counts.get(site).recordCount() > limits[site])
         .mapToObj(sites::get)
         .toList();
+  }
+
+  /**
+   * Returns whether the first epoch waits for a site's first file, which is being uploaded or has just
+   * been committed. Each further epoch of a load would cluster most earlier records again.
+   */
+  private boolean awaitsFirstUploads() {
+    if (!backlog.isFirstEpoch()) {
+      return false;
+    }
+    List<String> emptySites =
+        backlog.listIncludedSites().stream()
+            .filter(site -> backlog.getState().getHead(site).getBatchCount() == 0)
+            .toList();
+    if (emptySites.stream().anyMatch(context.sites()::hasUpload)) {
+      return true;
+    }
+    NetworkState current = context.control().readState();
+    return emptySites.stream().anyMatch(site -> current.getHead(site).getBatchCount() > 0);
   }
 
   /** Returns whether a scheduled time has passed since an acknowledgement. */

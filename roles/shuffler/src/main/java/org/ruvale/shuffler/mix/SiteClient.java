@@ -1,5 +1,6 @@
 package org.ruvale.shuffler.mix;
 
+import org.ruvale.wire.SiteUploadRequest;
 import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
@@ -76,6 +77,23 @@ public final class SiteClient implements EncodingSource {
   /** Returns whether a site has a live replica. */
   public boolean isLive(String site) {
     return !listLiveReplicas(site).isEmpty();
+  }
+
+  /** Returns whether a live replica of {@code site} says that it is reading or committing a file. */
+  public boolean hasUpload(String site) {
+    return listLiveReplicas(site).stream().anyMatch(this::hasUploadOnReplica);
+  }
+
+  private boolean hasUploadOnReplica(String replica) {
+    try {
+      return SiteServiceGrpc.newBlockingStub(health.getChannel(replica))
+              .withDeadlineAfter(RETRY_PERIOD)
+              .countUploads(SiteUploadRequest.getDefaultInstance())
+              .getUploadCount()
+          > 0;
+    } catch (StatusRuntimeException e) {
+      return false;
+    }
   }
 
   /** Returns the newest key version, or 0 if no site has made a key yet. */

@@ -1,5 +1,6 @@
 package org.ruvale.site.ingest;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.ruvale.error.ErrorCode.NOT_FOUND;
 
 import java.io.IOException;
@@ -33,6 +34,7 @@ public final class Ingester {
   private final ControlClient control;
   private final BatchCommitter committer;
   private final UploadReader reader;
+  private final AtomicInteger uploadCount = new AtomicInteger();
 
   /**
    * What an upload needs of its replica.
@@ -76,6 +78,7 @@ public final class Ingester {
       throws IOException, InterruptedException {
     Outcome outcome;
     Trace trace = new Trace("upload");
+    uploadCount.incrementAndGet();
     try (UploadReader.Upload parsed = reader.readUpload(upload, format)) {
       trace.endPhase("parse");
       Failpoints.hit("site.batch-validated");
@@ -88,8 +91,15 @@ public final class Ingester {
       }
       outcome = committer.commitBatch(parsed.batch(), parsed.digest(), idempotencyKey);
       trace.endPhase("commit");
+    } finally {
+      uploadCount.decrementAndGet();
     }
     return awaitOutcome(outcome, timeout, false);
+  }
+
+  /** Returns the number of uploads that are being read or committed. */
+  public int getUploadCount() {
+    return uploadCount.get();
   }
 
   /** Returns whether a committed batch's segment is neither on this replica nor on a live peer. */
