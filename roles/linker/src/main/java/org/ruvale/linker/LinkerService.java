@@ -119,7 +119,8 @@ final class LinkerService extends LinkerServiceGrpc.LinkerServiceImplBase {
         request.getLeaseToken(),
         observer,
         () -> {
-          if (views.getIfPresent(request.getViewId()) == null || request.getViewId() == request.getBaseViewId()) {
+          if (views.getIfPresent(request.getViewId()) == null
+              || request.getViewId() == request.getBaseViewId()) {
             View base = request.getBaseViewId() == 0 ? null : getView(request.getBaseViewId());
             views.put(request.getViewId(), new View(request, base));
           }

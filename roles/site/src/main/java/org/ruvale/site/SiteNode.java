@@ -256,7 +256,15 @@ public final class SiteNode implements RoleServer {
         new ColumnShareSource(
             secrets.columnMasks(), row -> log.getBatchOfRow(row).entry().getChainedDigest());
     server.register(
-        new SiteService(context, authorizer, log, follower, encodings, shares, ingester::getUploadCount, streamExecutor),
+        new SiteService(
+            context,
+            authorizer,
+            log,
+            follower,
+            encodings,
+            shares,
+            ingester::getUploadCount,
+            streamExecutor),
         new AccessPolicy()
             .allow(SiteServiceGrpc.getPullEncodingsMethod(), Role.SHUFFLER)
             .allow(SiteServiceGrpc.getCountCollisionsMethod(), Role.SHUFFLER)

@@ -1,8 +1,5 @@
 package org.ruvale.site;
 
-import java.util.function.IntSupplier;
-import org.ruvale.wire.SiteUploadRequest;
-import org.ruvale.wire.SiteUploadCount;
 import com.google.protobuf.ByteString;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
@@ -12,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.ruvale.node.Failpoints;
 import org.ruvale.node.NodeContext;
 import org.ruvale.query.expression.RecordExpression;
@@ -37,6 +35,8 @@ import org.ruvale.wire.SiteRowRange;
 import org.ruvale.wire.SiteServiceGrpc;
 import org.ruvale.wire.SiteShareRequest;
 import org.ruvale.wire.SiteShareResponse;
+import org.ruvale.wire.SiteUploadCount;
+import org.ruvale.wire.SiteUploadRequest;
 
 /** What leaves a site: encrypted encodings, collision counts, and shares of columns. */
 final class SiteService extends SiteServiceGrpc.SiteServiceImplBase {

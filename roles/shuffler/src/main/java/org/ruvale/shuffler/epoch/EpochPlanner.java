@@ -1,12 +1,12 @@
 package org.ruvale.shuffler.epoch;
 
-import org.ruvale.controlclient.NetworkState;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.ruvale.controlclient.NetworkState;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.mix.EncodingSource;
 import org.ruvale.shuffler.mix.Mixer;
@@ -89,8 +89,8 @@ record EpochPlanner(ShufflerContext context, Backlog backlog, Generation base) {
   }
 
   /**
-   * Returns whether the first epoch waits for a site's first file, which is being uploaded or has just
-   * been committed. Each further epoch of a load would cluster most earlier records again.
+   * Returns whether the first epoch waits for a site's first file, which is being uploaded or has
+   * just been committed. Each further epoch of a load would cluster most earlier records again.
    */
   private boolean awaitsFirstUploads() {
     if (!backlog.isFirstEpoch()) {

@@ -1,14 +1,14 @@
 package org.ruvale.shuffler.linkers;
 
-import java.util.List;
-import java.util.ArrayList;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.ruvale.shuffler.ledger.Generation;
 import org.ruvale.shuffler.ledger.UndisclosedWithdrawals;

@@ -1,6 +1,5 @@
 package org.ruvale.shuffler.mix;
 
-import org.ruvale.wire.SiteUploadRequest;
 import com.google.common.base.Ticker;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
@@ -35,6 +34,7 @@ import org.ruvale.wire.SiteKeyVersion;
 import org.ruvale.wire.SiteLiveRowRequest;
 import org.ruvale.wire.SiteServiceGrpc;
 import org.ruvale.wire.SiteServiceGrpc.SiteServiceBlockingStub;
+import org.ruvale.wire.SiteUploadRequest;
 
 /** Pulls encodings from any live replica of a site, and tracks which sites are available. */
 public final class SiteClient implements EncodingSource {
@@ -79,7 +79,9 @@ public final class SiteClient implements EncodingSource {
     return !listLiveReplicas(site).isEmpty();
   }
 
-  /** Returns whether a live replica of {@code site} says that it is reading or committing a file. */
+  /**
+   * Returns whether a live replica of {@code site} says that it is reading or committing a file.
+   */
   public boolean hasUpload(String site) {
     return listLiveReplicas(site).stream().anyMatch(this::hasUploadOnReplica);
   }

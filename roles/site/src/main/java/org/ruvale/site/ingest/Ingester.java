@@ -1,6 +1,5 @@
 package org.ruvale.site.ingest;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.ruvale.error.ErrorCode.NOT_FOUND;
 
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.time.Clock;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
