@@ -7,6 +7,7 @@
   <packaging>pom</packaging>
   <description>Linked cohort statistics across hospitals, on secret shares</description>
   <modules>
+    <module>libraries/accounting</module>
     <module>libraries/admission</module>
     <module>libraries/circuit</module>
     <module>libraries/control-client</module>

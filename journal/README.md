@@ -53,6 +53,7 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [An explicit encoding of plans](decisions/plan-encoding.md)
 - [Which statistics to release, and how to split epsilon](decisions/epsilon-allocation.md)
 - [Discrete Gaussian noise](decisions/gaussian-noise.md)
+- [Projects that account in zCDP](decisions/zcdp-accounting.md)
 - [Estimators that describe the cohort](decisions/estimators.md)
 - [Newton fits](decisions/newton-fits.md)
 - [Differences between the counts of a study](decisions/count-differences.md)

@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>org.ruvale</groupId>
+      <artifactId>ruvale-accounting</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.ruvale</groupId>
       <artifactId>ruvale-node</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -56,8 +56,14 @@ final class CheckedCluster implements AutoCloseable {
 
   /** Does the same with {@code options}, which must name an epoch. */
   JsonNode checkQuery(String query, QueryOptions options) throws IOException, InterruptedException {
+    return checkQuery(researcher, query, options);
+  }
+
+  /** Does the same in the project of {@code client}. */
+  JsonNode checkQuery(GatewayClient client, String query, QueryOptions options)
+      throws IOException, InterruptedException {
     long epoch = requireNonNull(options.epoch());
-    QueryResponse response = researcher.runQuery(query, options, _ -> {});
+    QueryResponse response = client.runQuery(query, options, _ -> {});
     if (!oracle.hasEpoch(epoch)) {
       oracle.addEpoch(links.readLinks(epoch));
     }

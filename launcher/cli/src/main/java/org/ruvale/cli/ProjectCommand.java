@@ -26,6 +26,12 @@ import tools.jackson.databind.JsonNode;
 final class ProjectCommand {
   private static final int AUDIT_PAGE_SIZE = 100;
 
+  /** How the costs of a project's queries add up. */
+  enum Accounting {
+    LINEAR,
+    ZCDP
+  }
+
   /** The arguments of every subcommand that acts on one project. */
   static final class Target {
     @Mixin ProfileOption profile;
@@ -49,10 +55,17 @@ final class ProjectCommand {
               defaultValue = "1e-6",
               paramLabel = "X",
               description = "The total delta (default: 1e-6).")
-          BigDecimal delta)
+          BigDecimal delta,
+      @Option(
+              names = "--accounting",
+              defaultValue = "linear",
+              paramLabel = "linear|zcdp",
+              description =
+                  "How the queries' costs add up (default: linear). zcdp gives less noise from about 20 queries on.")
+          Accounting accounting)
       throws IOException {
     try (AdminClient admin = target.profile.connectAdmin()) {
-      admin.createProject(target.name, epsilon, delta);
+      admin.createProject(target.name, new Budget(epsilon, delta), accounting == Accounting.ZCDP);
       output.printDocument(
           AuditEntries.describeProject(admin.getProjects().getProject(target.name)));
     }
@@ -79,6 +92,26 @@ final class ProjectCommand {
       Budget total = delta == null ? current.scaleTo(epsilon) : new Budget(epsilon, delta);
       output.printDocument(
           AuditEntries.describeProject(admin.getProjects().raiseBudget(target.name, total)));
+    }
+  }
+
+  @Command(name = "convert", description = "Convert a project's remaining budget to zCDP, once.")
+  void convertProject(
+      @Mixin Target target,
+      @Mixin OutputOption output,
+      @Option(
+              names = "--accounting",
+              required = true,
+              paramLabel = "zcdp",
+              description = "The new accounting.")
+          Accounting accounting)
+      throws IOException {
+    checkArgument(
+        accounting == Accounting.ZCDP,
+        "--accounting must be zcdp: a project cannot return to linear accounting");
+    try (AdminClient admin = target.profile.connectAdmin()) {
+      output.printDocument(
+          AuditEntries.describeProject(admin.getProjects().convertProject(target.name)));
     }
   }
 

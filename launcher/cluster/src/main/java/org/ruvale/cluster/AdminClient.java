@@ -78,7 +78,12 @@ public final class AdminClient implements AutoCloseable {
   /** Creates a project, and saves a token for it in the profile. */
   public void createProject(String project, BigDecimal epsilon, BigDecimal delta)
       throws IOException {
-    getProjects().createProject(project, new Budget(epsilon, delta));
+    createProject(project, new Budget(epsilon, delta), false);
+  }
+
+  /** The same; with {@code usesRho}, the project accounts in zCDP. */
+  public void createProject(String project, Budget total, boolean usesRho) throws IOException {
+    getProjects().createProject(project, total, usesRho);
     profile.saveProjectToken(project, getProjects().createToken(project, "admin"));
   }
 

@@ -1,17 +1,20 @@
 package org.ruvale.admission;
 
 import com.google.protobuf.ByteString;
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
 import org.ruvale.config.NetworkConfig;
 import org.ruvale.config.PrivacyLimits;
 import org.ruvale.config.Role;
 import org.ruvale.controlclient.AdmissionTickets;
+import org.ruvale.controlclient.Budget;
 import org.ruvale.query.CompiledQuery;
+import org.ruvale.query.Pricing;
 import org.ruvale.query.QueryCompiler;
 import org.ruvale.query.QuerySettings;
 import org.ruvale.wire.AggregatorAdmittedPlan;
+import org.ruvale.wire.ControlBudget;
+import org.ruvale.wire.ControlProject;
 import org.ruvale.wire.ControlQuery;
 import tools.jackson.databind.JsonNode;
 
@@ -43,6 +46,11 @@ public final class AdmittedPlans {
         privacy.minCellSize());
   }
 
+  public static Pricing getPricing(ControlProject project) {
+    Budget total = Budget.fromMessage(project.getTotal());
+    return Pricing.ofProject(total.epsilon(), total.rho());
+  }
+
   /** Returns the digests of all columns that workers may request for {@code query}. */
   public static List<ByteString> listColumnDigests(CompiledQuery query) {
     return query.plan().columns().stream()
@@ -60,6 +68,8 @@ public final class AdmittedPlans {
         .setSiteCount(query.getSiteCount())
         .setMinCellSize(query.getMinCellSize())
         .setDelta(query.getCost().getDelta())
+        .setEpsilon(query.getCost().getEpsilon())
+        .setRho(query.getCost().getRho())
         .build();
   }
 
@@ -67,16 +77,25 @@ public final class AdmittedPlans {
   public static Optional<CompiledQuery> compileQuery(
       NetworkConfig network, String text, AggregatorAdmittedPlan plan) {
     QuerySettings settings = getQuerySettings(network);
+    Pricing pricing = Pricing.DEFAULT;
     if (plan.getSiteCount() > 0) {
+      Budget cost =
+          Budget.fromMessage(
+              ControlBudget.newBuilder()
+                  .setEpsilon(plan.getEpsilon())
+                  .setDelta(plan.getDelta())
+                  .setRho(plan.getRho())
+                  .build());
+      pricing = Pricing.ofAdmittedCost(cost.epsilon(), cost.rho());
       settings =
           new QuerySettings(
               settings.dictionary(),
               settings.sites().stream().limit(plan.getSiteCount()).toList(),
               settings.maxEpsilon(),
-              settings.delta().min(new BigDecimal(plan.getDelta())),
+              settings.delta().min(cost.toCost().delta()),
               Math.max(settings.minCellSize(), plan.getMinCellSize()));
     }
-    return Optional.of(new QueryCompiler(settings).compile(text))
+    return Optional.of(new QueryCompiler(settings).compile(text, pricing))
         .filter(
             compiled -> plan.getDigest().isEmpty() || plan.getDigest().equals(getDigest(compiled)));
   }

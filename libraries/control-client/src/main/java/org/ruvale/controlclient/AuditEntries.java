@@ -6,6 +6,8 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.ruvale.accounting.ConcentratedPrivacy;
+import org.ruvale.accounting.QueryCost;
 import org.ruvale.error.ErrorCode;
 import org.ruvale.wire.ControlProject;
 import org.ruvale.wire.ControlQuery;
@@ -26,10 +28,25 @@ public final class AuditEntries {
     Budget spent = Budget.fromMessage(project.getSpent());
     Budget reserved = Budget.fromMessage(project.getReserved());
     ObjectNode document = JsonMapper.shared().createObjectNode().put("name", project.getName());
+    document.put("accounting", total.usesRho() ? "zcdp" : "linear");
+    Budget remaining = total.subtract(spent).subtract(reserved);
+    BigDecimal spentEpsilon = computeEpsilon(project, spent);
+    BigDecimal usedEpsilon = computeEpsilon(project, spent.add(reserved));
     putBudget(document, "_total", total);
-    putBudget(document, "_spent", spent);
-    putBudget(document, "_reserved", reserved);
-    putBudget(document, "_remaining", total.subtract(spent).subtract(reserved));
+    putBudget(document, "_spent", new Budget(spentEpsilon, spent.delta()));
+    putBudget(
+        document, "_reserved", new Budget(usedEpsilon.subtract(spentEpsilon), reserved.delta()));
+    putBudget(
+        document,
+        "_remaining",
+        new Budget(total.epsilon().subtract(usedEpsilon), remaining.delta()));
+    if (total.usesRho()) {
+      document
+          .put("rho_total", total.rho())
+          .put("rho_spent", spent.rho())
+          .put("rho_reserved", reserved.rho())
+          .put("rho_remaining", remaining.rho());
+    }
     if (project.hasPin()) {
       document
           .put("pinned_epoch", project.getPin().getEpoch())
@@ -41,8 +58,22 @@ public final class AuditEntries {
     return document;
   }
 
+  /** Returns the epsilon of {@code used}: that of its rho replaces what was converted to rho. */
+  private static BigDecimal computeEpsilon(ControlProject project, Budget used) {
+    if (!project.hasConverted()
+        || used.rho().compareTo(Budget.fromMessage(project.getTotal()).rho()) == 0) {
+      return used.epsilon();
+    }
+    Budget converted = Budget.fromMessage(project.getConverted());
+    BigDecimal unused =
+        converted
+            .epsilon()
+            .subtract(ConcentratedPrivacy.convertToEpsilon(used.rho(), converted.delta()));
+    return used.epsilon().subtract(unused.max(BigDecimal.ZERO));
+  }
+
   public static ObjectNode describeQuery(ControlQuery query) {
-    Budget cost = Budget.fromMessage(query.getCost());
+    QueryCost cost = Budget.fromMessage(query.getCost()).toCost();
     boolean debited = QueryStates.isDebited(query);
     ObjectNode entry =
         JsonMapper.shared()
@@ -55,7 +86,10 @@ public final class AuditEntries {
             .put("epoch", query.getEpoch())
             .putPOJO("sites", query.getSitesList())
             .put("submitted_at", formatTime(query.getSubmittedAtMillis()));
-    putBudget(entry, "", cost);
+    putBudget(entry, "", new Budget(cost.epsilon(), cost.delta()));
+    if (cost.usesRho()) {
+      entry.put("rho", cost.rho());
+    }
     entry.put("epsilon_spent", debited ? cost.epsilon() : BigDecimal.ZERO);
     if (!query.getTitle().isEmpty()) {
       entry.put("title", query.getTitle());

@@ -3,10 +3,11 @@ package org.ruvale.controlclient;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import org.ruvale.accounting.QueryCost;
 import org.ruvale.wire.ControlBudget;
 
-/** An exact, non-negative amount of epsilon and delta, without trailing zeros. */
-public record Budget(BigDecimal epsilon, BigDecimal delta) {
+/** An exact, non-negative amount of epsilon, delta and rho, without trailing zeros. */
+public record Budget(BigDecimal epsilon, BigDecimal delta, BigDecimal rho) {
   /** Bounds the digits before and after the decimal point, and so the cost of arithmetic. */
   private static final int MAX_DIGITS = 60;
 
@@ -18,30 +19,69 @@ public record Budget(BigDecimal epsilon, BigDecimal delta) {
   public Budget {
     epsilon = normalizeAmount("epsilon", epsilon);
     delta = normalizeAmount("delta", delta);
+    rho = normalizeAmount("rho", rho);
+  }
+
+  public Budget(BigDecimal epsilon, BigDecimal delta) {
+    this(epsilon, delta, BigDecimal.ZERO);
+  }
+
+  /** Returns what the ledger debits for a query. */
+  public static Budget fromCost(QueryCost cost) {
+    return new Budget(
+        cost.usesRho() ? BigDecimal.ZERO : cost.epsilon(), cost.getDebitedDelta(), cost.rho());
   }
 
   public static Budget fromMessage(ControlBudget message) {
-    return new Budget(parseAmount(message.getEpsilon()), parseAmount(message.getDelta()));
+    return new Budget(
+        parseAmount(message.getEpsilon()),
+        parseAmount(message.getDelta()),
+        message.getRho().isEmpty() ? BigDecimal.ZERO : parseAmount(message.getRho()));
+  }
+
+  /** Returns zero for a field that is not set. */
+  public static Budget fromOptionalMessage(ControlBudget message) {
+    return message.equals(ControlBudget.getDefaultInstance()) ? ZERO : fromMessage(message);
   }
 
   public ControlBudget toMessage() {
     return ControlBudget.newBuilder()
         .setEpsilon(epsilon.toPlainString())
         .setDelta(delta.toPlainString())
+        .setRho(usesRho() ? rho.toPlainString() : "")
         .build();
   }
 
+  /** Returns the guarantee of a query that is debited this amount. */
+  public QueryCost toCost() {
+    return usesRho() ? QueryCost.ofRho(rho, delta) : new QueryCost(epsilon, delta, rho);
+  }
+
+  public boolean usesRho() {
+    return rho.signum() > 0;
+  }
+
+  /** Returns whether epsilon or rho is positive. */
+  public boolean hasPrivacyLoss() {
+    return epsilon.signum() > 0 || usesRho();
+  }
+
+  public Budget withRho(BigDecimal newRho) {
+    return new Budget(epsilon, delta, newRho);
+  }
+
   public Budget add(Budget other) {
-    return new Budget(epsilon.add(other.epsilon), delta.add(other.delta));
+    return new Budget(epsilon.add(other.epsilon), delta.add(other.delta), rho.add(other.rho));
   }
 
   public Budget subtract(Budget other) {
-    return new Budget(epsilon.subtract(other.epsilon), delta.subtract(other.delta));
+    return new Budget(
+        epsilon.subtract(other.epsilon), delta.subtract(other.delta), rho.subtract(other.rho));
   }
 
-  /** Returns the greater epsilon with the greater delta. */
+  /** Returns the greater epsilon, with the greater delta and the greater rho. */
   public Budget selectMaximum(Budget other) {
-    return new Budget(epsilon.max(other.epsilon), delta.max(other.delta));
+    return new Budget(epsilon.max(other.epsilon), delta.max(other.delta), rho.max(other.rho));
   }
 
   /** Returns {@code newEpsilon} with a delta in proportion, which grows to at most 1e-3. */
@@ -53,14 +93,18 @@ public record Budget(BigDecimal epsilon, BigDecimal delta) {
     return new Budget(newEpsilon, scaled.min(MAX_SCALED_DELTA).max(delta));
   }
 
-  /** Returns whether epsilon or delta is greater than that of {@code limit}. */
+  /** Returns whether epsilon, delta or rho is greater than that of {@code limit}. */
   public boolean exceeds(Budget limit) {
-    return epsilon.compareTo(limit.epsilon) > 0 || delta.compareTo(limit.delta) > 0;
+    return epsilon.compareTo(limit.epsilon) > 0
+        || delta.compareTo(limit.delta) > 0
+        || rho.compareTo(limit.rho) > 0;
   }
 
   @Override
   public String toString() {
-    return "epsilon " + epsilon + " and delta " + delta;
+    return (usesRho() && epsilon.signum() == 0 ? "rho " + rho : "epsilon " + epsilon)
+        + " and delta "
+        + delta;
   }
 
   private static BigDecimal parseAmount(String text) {

@@ -4,7 +4,6 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.protobuf.ByteString;
 import io.grpc.Channel;
-import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -284,16 +283,12 @@ public final class ControlClient implements AutoCloseable {
    * fails with {@code NOT_DEBITED} or {@code NOT_FOUND} otherwise.
    */
   public ControlQuery confirmDebit(
-      QueryId queryId,
-      ByteString planDigest,
-      EpochNumber epoch,
-      BigDecimal epsilon,
-      BigDecimal delta) {
+      QueryId queryId, ByteString planDigest, EpochNumber epoch, Budget cost) {
     ControlQuery query = getQuery(queryId);
     if (!QueryStates.isDebited(query)
         || !query.getPlanDigest().equals(planDigest)
         || !EpochNumber.fromQuery(query).equals(epoch)
-        || !Budget.fromMessage(query.getCost()).equals(new Budget(epsilon, delta))) {
+        || !Budget.fromMessage(query.getCost()).equals(cost)) {
       throw new ControlException(
           ErrorCode.NOT_DEBITED,
           "Query %s has no debit for this plan and cost at epoch %s".formatted(queryId, epoch));

@@ -52,7 +52,7 @@ public final class LedgerJournal implements AutoCloseable {
   public static final String DIRECTORY_NAME = "ledger";
 
   private static final Logger LOG = LoggerFactory.getLogger(LedgerJournal.class);
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final String ORIGIN_FILE = "origin";
   private static final int RECOVERY_CONCURRENCY = 8;
 

@@ -22,7 +22,23 @@ public record ProjectClient(ControlClient control) {
 
   /** Fails with {@code CONFLICT} if the project exists, or with {@code GRANT_CAP_EXCEEDED}. */
   public ControlProject createProject(String project, Budget total) {
-    return executeCommand(ControlRequest.newBuilder().setCreateProject(setBudget(project, total)));
+    return createProject(project, total, false);
+  }
+
+  /** With {@code usesRho}, the project accounts in zCDP. */
+  public ControlProject createProject(String project, Budget total, boolean usesRho) {
+    return executeCommand(
+        ControlRequest.newBuilder()
+            .setCreateProject(setBudget(project, total).setUsesRho(usesRho)));
+  }
+
+  /**
+   * Converts the remaining budget to rho; fails with {@code CONFLICT} while a query reserves some.
+   */
+  public ControlProject convertProject(String project) {
+    return executeCommand(
+        ControlRequest.newBuilder()
+            .setRaiseBudget(ControlSetBudget.newBuilder().setProject(project).setUsesRho(true)));
   }
 
   /** Sets a new {@code total}, which must be at least the current one. */

@@ -40,6 +40,7 @@ import tools.jackson.databind.JsonNode;
 
 @Tag("statistical")
 class DisclosureControlTest {
+  private static final Pricing CONCENTRATED = Pricing.ofProject(BigDecimal.TEN, BigDecimal.ONE);
   private static final String BOOLEAN_REGRESSION =
       "{type: linear_regression, outcome: event, covariates: {male: male, died: died}}";
 
@@ -104,6 +105,50 @@ class DisclosureControlTest {
         assertThat(maxLoss).as(query).isBetween(0.8 * epsilon, epsilon);
       }
     }
+  }
+
+  /** In a project that accounts in zCDP, a pure epsilon costs a rho of epsilon^2 / 2. */
+  @ParameterizedTest
+  @MethodSource("listMeasures")
+  void onePersonCostsAtMostRho(String measure) {
+    var random = new Random(1);
+    for (int unitLimit : List.of(1, 3)) {
+      String text = formatQuery(measure, 2, unitLimit) + "group_by: {young: age < 40}";
+      CompiledQuery query = COMPILER.compile(text, CONCENTRATED);
+      Plan plan = query.plan();
+      double maxRho = 0;
+      for (int run = 0; run < 300; run++) {
+        // Equal units add to the same statistics, which maximizes the L2 norm.
+        List<Map<String, Long>> records = createPerson(random, 5 * unitLimit);
+        long[] totals = computeTotals(plan, run % 2 == 0 ? records : Collections.nCopies(records.size(), records.getFirst()));
+        double squares = Math.pow(query.capacityBudget().epsilon(), 2);
+        squares +=
+            plan.tabulation().fits().stream().mapToDouble(x -> x.epsilon() * x.epsilon()).sum();
+        double flagLoss = 0;
+        for (int group = 0; group < plan.tabulation().getGroupCount(); group++) {
+          flagLoss += computeFlagLoss(plan, totals, group);
+          for (Release release : plan.releases()) {
+            for (Release.Statistic statistic : release.statistics()) {
+              long change = sumTerms(plan, release, statistic.terms(), totals, group);
+              squares += Math.pow(change / statistic.noise().scale(), 2);
+            }
+          }
+        }
+        maxRho = Math.max(maxRho, (squares + flagLoss * flagLoss) / 2);
+      }
+      assertThat(maxRho / query.cost().rho().doubleValue()).as(text).isBetween(0.6, 1.0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"count", "rate", "survival", BOOLEAN_REGRESSION})
+  void thresholdsCostAtMostTheDeltaThatIsDebitedBesideRho(String measure) {
+    CompiledQuery query = COMPILER.compile(formatQuery(measure, 2, 1), CONCENTRATED);
+    long[] totals = computeTotals(query.plan(), List.of(createTypicalRecord(200)));
+
+    assertThat(sumThresholdDeltas(query.plan(), totals))
+        .isPositive()
+        .isLessThanOrEqualTo(0.999 * (DELTA / 2 - query.capacityBudget().delta()));
   }
 
   /** Returns the delta that is left by the capacities and the samplers. */

@@ -17,14 +17,19 @@ public final class QueryCompiler {
     this.settings = settings;
   }
 
+  /** Compiles a query that has no project. */
+  public CompiledQuery compile(String document) {
+    return compile(document, Pricing.DEFAULT);
+  }
+
   /**
    * Compiles a YAML or JSON query.
    *
    * @throws InvalidQueryException if the query is invalid or exceeds one of {@link QueryLimits}
    */
-  public CompiledQuery compile(String document) {
+  public CompiledQuery compile(String document, Pricing pricing) {
     CompiledQuery query =
-        new QueryReader(settings, DocumentReader.readDocument(document)).compileQuery();
+        new QueryReader(settings, DocumentReader.readDocument(document)).compileQuery(pricing);
     ResultSize.checkSize(query);
     return query;
   }

@@ -1,5 +1,6 @@
 package org.ruvale.query.disclosure;
 
+import org.ruvale.accounting.ConcentratedPrivacy;
 import org.ruvale.query.plan.CapacityNoise;
 import org.ruvale.query.plan.Release;
 
@@ -32,6 +33,11 @@ public record CapacityBudget(double epsilon, double delta) {
             EPSILON_SHARE * queryEpsilon,
             Math.min(MAX_EPSILON_SHARE * queryEpsilon, PREFERRED_MIN_EPSILON));
     return new CapacityBudget(Math.min(epsilon, MAX_EPSILON), DELTA_SHARE * queryDelta);
+  }
+
+  /** Returns what the capacities cost in a project that accounts in zCDP, beside {@link #delta}. */
+  public double getRho() {
+    return ConcentratedPrivacy.computePureRho(epsilon);
   }
 
   /**

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.ruvale.accounting.ConcentratedPrivacy;
 import org.ruvale.query.disclosure.Mechanism.Part;
 import org.ruvale.query.disclosure.NoiseAllocation.Demand;
 import org.ruvale.query.disclosure.Section.Row;
@@ -63,10 +64,17 @@ public final class DisclosureControl {
   /**
    * The public facts that determine the noise.
    *
+   * @param rho 0 if the project adds up epsilons. Otherwise the shares are of rho, and all of
+   *     {@code delta} is for the thresholds.
    * @param unitLimit the most units of one person
    */
   public record Parameters(
-      double epsilon, double delta, int minCellSize, int unitLimit, int groupCount) {}
+      double epsilon, double delta, double rho, int minCellSize, int unitLimit, int groupCount) {
+    /** Returns the epsilon that a mechanism without Gaussian noise gets for {@code share}. */
+    double computePureEpsilon(double share) {
+      return rho > 0 ? ConcentratedPrivacy.computePureEpsilon(rho * share) : epsilon * share;
+    }
+  }
 
   private final Parameters parameters;
   private final List<Component> components;
@@ -104,7 +112,10 @@ public final class DisclosureControl {
     List<Demand> demands = listDemands();
     this.allocation =
         new NoiseAllocation(
-            demands, parameters.epsilon, parameters.delta * (1 - SAMPLER_DELTA_SHARE));
+            demands,
+            parameters.epsilon,
+            parameters.rho,
+            parameters.delta * (1 - SAMPLER_DELTA_SHARE));
     demands.forEach(this::checkMagnitudes);
   }
 
@@ -209,7 +220,9 @@ public final class DisclosureControl {
         parts,
         allocation.listAllocations(),
         new Mechanism.Separation(
-            separation.listFlaggedSets(), combinations, parameters.epsilon * separationShare),
+            separation.listFlaggedSets(),
+            combinations,
+            parameters.computePureEpsilon(separationShare)),
         // A larger population is refused for free, so a finer limit would reveal its exact size.
         Long.highestOneBit((long) Math.max(0, maxPersonCount)));
   }
@@ -239,7 +252,10 @@ public final class DisclosureControl {
   private void addSeparationFlags(List<CountCombination> combinations) {
     double sensitivity = (double) SeparationFlags.UNIT_WEIGHT * parameters.unitLimit;
     double scale =
-        Release.SCALE_ROUNDING_FACTOR * 2 * sensitivity / (parameters.epsilon * separationShare);
+        Release.SCALE_ROUNDING_FACTOR
+            * 2
+            * sensitivity
+            / parameters.computePureEpsilon(separationShare);
     releases.addAll(
         separation.buildReleases(
             combinations, parameters, scale, getThresholdDelta(), this::toTerms));
@@ -254,7 +270,7 @@ public final class DisclosureControl {
 
   /** Adds a fit that starts from the last release, and the exact flags of its levels. */
   private void addFit(ModelFit.Design design, boolean usesTable, double share) {
-    double epsilon = parameters.epsilon * share;
+    double epsilon = parameters.computePureEpsilon(share);
     checkArgument(
         epsilon / parameters.unitLimit >= MIN_FIT_EPSILON,
         "a model with a number or many levels needs an epsilon of at least %s for each index record",

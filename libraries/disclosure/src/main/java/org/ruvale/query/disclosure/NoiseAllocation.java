@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.ruvale.accounting.ConcentratedPrivacy;
 import org.ruvale.query.disclosure.Mechanism.Allocation;
 import org.ruvale.query.disclosure.Section.StatisticVector;
 import org.ruvale.query.plan.Noise;
@@ -18,6 +19,9 @@ import org.ruvale.query.plan.Noise;
  * Sections may instead pool their epsilons, and convert that sum and half of delta to one rho. With
  * Gaussian noise, the vectors' rhos add up, so the noise grows with the square root of n. A section
  * is in that pool only if all its vectors get less noise there.
+ *
+ * <p>In a project that accounts in zCDP, the query has a rho, and all noise is Gaussian: Laplace
+ * noise of equal rho has at least twice the variance.
  */
 final class NoiseAllocation {
   /**
@@ -41,8 +45,18 @@ final class NoiseAllocation {
   private final Map<StatisticVector, Allocation> allocations = new LinkedHashMap<>();
   private final double thresholdDelta;
 
-  /** {@code delta} is for the conversion and the thresholds together. */
-  NoiseAllocation(List<Demand> demands, double epsilon, double delta) {
+  /** {@code delta} is for the thresholds and, if {@code rho} is 0, for the conversion. */
+  NoiseAllocation(List<Demand> demands, double epsilon, double rho, double delta) {
+    if (rho > 0) {
+      demands.forEach(x -> allocateGaussian(x, epsilon * x.share, rho * x.share, allocations));
+      thresholdDelta = delta;
+    } else {
+      thresholdDelta = allocateEpsilon(demands, epsilon, delta);
+    }
+  }
+
+  /** Returns the delta that is left. */
+  private double allocateEpsilon(List<Demand> demands, double epsilon, double delta) {
     demands.forEach(demand -> allocateLaplace(demand, epsilon * demand.share));
     List<Demand> pool = demands;
     while (!pool.isEmpty()) {
@@ -61,7 +75,7 @@ final class NoiseAllocation {
       }
       pool = improved;
     }
-    thresholdDelta = pool.isEmpty() ? delta : (1 - CONVERSION_DELTA_SHARE) * delta;
+    return pool.isEmpty() ? delta : (1 - CONVERSION_DELTA_SHARE) * delta;
   }
 
   /** Returns the delta that is left for all thresholds together. */

@@ -78,9 +78,10 @@ final class StudyStatistics {
   static List<Component> listComponents(Study study, TruthTables truthTables) {
     var equivalentSets = new EquivalentSets(truthTables);
     Study.Truncation truncation = study.truncation();
-    double share =
+    double shareOfWeight =
         (truncation == null ? 1 : 1 - TRUNCATION_SHARE)
-            / (study.entries().size() + (study.attrition().isEmpty() ? 0 : 1));
+            / (study.entries().stream().mapToDouble(Study.Entry::budgetWeight).sum()
+                + (study.attrition().isEmpty() ? 0 : 1));
     Expression retained = study.getRetainedCondition();
     var components = new ArrayList<Component>();
     for (Study.Entry entry : study.entries()) {
@@ -98,7 +99,7 @@ final class StudyStatistics {
           new Component(
               study.usesNames() ? entry.name() + ": " : "",
               section,
-              share,
+              shareOfWeight * entry.budgetWeight(),
               hasFit ? mainShare + excess.getShare() : 1,
               main.rows().size(),
               false,
@@ -117,7 +118,7 @@ final class StudyStatistics {
           Component.createPooled(
               "attrition: ",
               specifyAttrition(study.attrition()).restrictTo(study.cohort()),
-              share));
+              shareOfWeight));
     }
     if (truncation != null) {
       components.add(Component.createPooled("", specifyTruncation(truncation), TRUNCATION_SHARE));

@@ -30,11 +30,16 @@ public record Study(
   /**
    * One measure.
    *
+   * @param budgetWeight its part of the study's cost, relative to the attrition table's 1
    * @param complete false for the tabulated units that the measure leaves out because of a null
    * @param nullTime null unless the measure has a {@code time} that can be null in the cohort
    */
   public record Entry(
-      String name, Measure measure, Expression complete, @Nullable NullTime nullTime) {
+      String name,
+      Measure measure,
+      double budgetWeight,
+      Expression complete,
+      @Nullable NullTime nullTime) {
     /** Returns the condition for a unit of the cohort to add to the measure's own statistics. */
     public Expression getIncludedCondition() {
       return nullTime == null ? complete : Expressions.and(complete, nullTime.hasTime);

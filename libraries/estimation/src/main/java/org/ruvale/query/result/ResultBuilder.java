@@ -15,6 +15,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.ruvale.accounting.QueryCost;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.disclosure.MeasureStatistics;
 import org.ruvale.query.disclosure.Mechanism;
@@ -247,10 +248,18 @@ public final class ResultBuilder {
     }
   }
 
+  /** Writes {@code epsilon} and {@code delta}, and {@code rho} if the query costs that. */
+  public static void writeCost(QueryCost cost, ObjectNode document) {
+    document.put("epsilon", cost.epsilon().setScale(Math.max(1, cost.epsilon().scale())));
+    document.put("delta", cost.delta().stripTrailingZeros());
+    if (cost.usesRho()) {
+      document.put("rho", cost.rho());
+    }
+  }
+
   private static void writeScope(CompiledQuery query, ObjectNode document) {
     query.plan().sites().forEach(document.putArray("sites")::add);
-    document.put("epsilon", query.epsilon().setScale(Math.max(1, query.epsilon().scale())));
-    document.put("delta", query.delta().stripTrailingZeros());
+    writeCost(query.cost(), document);
     ArrayNode terms = RegressionFit.formatTerms(query.study().entries().getFirst().measure());
     if (!query.study().usesNames() && !terms.isEmpty()) {
       document.set("terms", terms);

@@ -16,6 +16,7 @@ import static org.ruvale.query.plan.QueryLimits.MAX_PROBABILITIES;
 import static org.ruvale.query.plan.QueryLimits.MAX_STATISTICS;
 import static org.ruvale.query.plan.QueryLimits.MAX_STRATA;
 
+import com.google.common.collect.ObjectArrays;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -94,26 +95,26 @@ final class MeasureReader {
                 "cox_regression");
     return switch (type) {
       case "count" -> {
-        node.checkFields("type");
+        checkMeasureFields(node);
         yield new Measure.Count();
       }
-      case "rate" -> readRate(node.checkFields("type", "event", "standardize"));
-      case "mean" -> readMean(node.checkFields("type", "value", "min", "max"));
-      case "quantiles" -> readQuantiles(node.checkFields("type", "value", "bins", "probabilities"));
-      case "incidence" -> readIncidence(node.checkFields("type", "time", "event", "max"));
+      case "rate" -> readRate(checkMeasureFields(node, "event", "standardize"));
+      case "mean" -> readMean(checkMeasureFields(node, "value", "min", "max"));
+      case "quantiles" -> readQuantiles(checkMeasureFields(node, "value", "bins", "probabilities"));
+      case "incidence" -> readIncidence(checkMeasureFields(node, "time", "event", "max"));
       case "survival" -> {
-        Bins bins = readTimeBins(node.checkFields("type", "time", "event", "bins"));
+        Bins bins = readTimeBins(checkMeasureFields(node, "time", "event", "bins"));
         yield Histograms.createLifeTable(bins, readEvent(node), groupCount);
       }
-      case "linear_regression" -> readLinear(node.checkFields("type", "outcome", "covariates"));
+      case "linear_regression" -> readLinear(checkMeasureFields(node, "outcome", "covariates"));
       case "logistic_regression" -> {
-        node.checkFields("type", "outcome", "covariates");
+        checkMeasureFields(node, "outcome", "covariates");
         Expression event = scope.bindCondition(node.getField("outcome")).value();
         yield readModel(node, Model.LOGISTIC, event, null);
       }
       case "poisson_regression" ->
-          readPoisson(node.checkFields("type", "time", "event", "max", "covariates"));
-      default -> readCox(node.checkFields("type", "time", "event", "bins", "covariates"));
+          readPoisson(checkMeasureFields(node, "time", "event", "max", "covariates"));
+      default -> readCox(checkMeasureFields(node, "time", "event", "bins", "covariates"));
     };
   }
 
@@ -365,5 +366,11 @@ final class MeasureReader {
   private static BoundedValue toBoundedValue(Expression value, Interval range, int scale) {
     return new BoundedValue(
         subtract(value, constant(range.min())), range.max() - range.min(), range.min(), scale);
+  }
+
+  /** Accepts the fields that all measures have, and {@code names}. */
+  private static DocumentNode checkMeasureFields(DocumentNode node, String... names) {
+    return node.checkFields(
+        ObjectArrays.concat(ObjectArrays.concat("type", names), "budget_weight"));
   }
 }

@@ -5,7 +5,6 @@ import static org.ruvale.query.plan.QueryLimits.MAX_GROUPS;
 import static org.ruvale.query.plan.QueryLimits.MAX_SHARED_PLANES;
 import static org.ruvale.query.plan.QueryLimits.MAX_STATISTICS;
 
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -13,7 +12,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import org.ruvale.accounting.QueryCost;
 import org.ruvale.query.CompiledQuery;
+import org.ruvale.query.Pricing;
 import org.ruvale.query.QuerySettings;
 import org.ruvale.query.disclosure.CapacityBudget;
 import org.ruvale.query.disclosure.DisclosureControl;
@@ -35,7 +36,6 @@ import tools.jackson.databind.node.JsonNodeFactory;
 /** The passes from a query document to its plan: bind, protect, plan, check the limits. */
 public final class QueryReader {
   private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
-  private static final BigDecimal MIN_EPSILON = new BigDecimal("0.000001");
   private static final long MIN_SUPPORTED_POPULATION = 1_000_000;
   private static final int MAX_DIMENSIONS = 16;
 
@@ -57,11 +57,12 @@ public final class QueryReader {
             "measure",
             "measures",
             "epsilon",
+            "budget_share",
             "sites",
             "epoch");
   }
 
-  public CompiledQuery compileQuery() {
+  public CompiledQuery compileQuery(Pricing pricing) {
     var codeLists = new CodeLists(settings.dictionary(), root.findField("code_lists"));
     var records = new RecordScope(settings, codeLists);
     var episodes = new EpisodeDefinitions(records, root.findField("episodes"));
@@ -77,7 +78,7 @@ public final class QueryReader {
     var studyReader = new StudyReader(root, persons, index, Tabulation.countCells(groups));
     Study study = studyReader.readStudy(variables);
     DocumentNode measureNode = studyReader.getMeasureNode();
-    BigDecimal epsilon = readEpsilon();
+    QueryCost cost = new CostReader(settings, pricing).readCost(root);
     OptionalLong epoch =
         root.findNonNullField("epoch").stream()
             .mapToLong(x -> x.readInteger(0, Long.MAX_VALUE))
@@ -90,11 +91,13 @@ public final class QueryReader {
     CapacityBudget capacityBudget =
         selection.isEmpty()
             ? CapacityBudget.NONE
-            : CapacityBudget.allocate(epsilon.doubleValue(), settings.delta().doubleValue());
+            : CapacityBudget.allocate(
+                cost.epsilon().doubleValue(), cost.getDebitedDelta().doubleValue());
     var parameters =
         new DisclosureControl.Parameters(
-            epsilon.doubleValue() - capacityBudget.epsilon(),
-            settings.delta().doubleValue() - capacityBudget.delta(),
+            cost.epsilon().doubleValue() - capacityBudget.epsilon(),
+            cost.getDebitedDelta().doubleValue() - capacityBudget.delta(),
+            cost.usesRho() ? cost.rho().doubleValue() - capacityBudget.getRho() : 0,
             settings.minCellSize(),
             index.map(IndexDefinition::limit).orElse(1),
             Tabulation.countCells(groups));
@@ -111,8 +114,7 @@ public final class QueryReader {
     return new CompiledQuery(
         canonicalText,
         epoch,
-        epsilon,
-        settings.delta(),
+        cost,
         capacityBudget,
         plan,
         checkCost(plan),
@@ -163,17 +165,6 @@ public final class QueryReader {
       }
     }
     return List.copyOf(dimensions);
-  }
-
-  private BigDecimal readEpsilon() {
-    DocumentNode node = root.getField("epsilon");
-    BigDecimal epsilon = node.readNumber();
-    if (epsilon.compareTo(MIN_EPSILON) < 0 || epsilon.compareTo(settings.maxEpsilon()) > 0) {
-      throw node.createError(
-          "epsilon must be from %s to this network's limit of %s"
-              .formatted(MIN_EPSILON, settings.maxEpsilon().toPlainString()));
-    }
-    return epsilon;
   }
 
   private List<String> readSites() {

@@ -9,6 +9,7 @@ import static org.ruvale.query.expression.Expressions.splitOperands;
 import static org.ruvale.query.plan.QueryLimits.MAX_ATTRITION_STEPS;
 import static org.ruvale.query.plan.QueryLimits.MAX_MEASURES;
 
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,9 @@ import org.ruvale.query.syntax.DocumentNode;
 
 /** Reads {@code cohort}, {@code attrition}, and {@code measure} or {@code measures}. */
 final class StudyReader {
+  private static final BigDecimal MIN_WEIGHT = new BigDecimal("0.001");
+  private static final BigDecimal MAX_WEIGHT = new BigDecimal("1000");
+
   private final DocumentNode root;
   private final PersonScope scope;
   private final Optional<IndexDefinition> index;
@@ -83,7 +87,7 @@ final class StudyReader {
         conditions.clear();
       }
       conditions.removeIf(condition -> Implications.provesImplication(cohort, condition));
-      entries.add(new Study.Entry(name, measure, andAll(conditions), nullTime));
+      entries.add(new Study.Entry(name, measure, readWeight(node), andAll(conditions), nullTime));
     });
     if (index.filter(IndexDefinition::all).isEmpty()) {
       return new Study(List.copyOf(entries), usesNames, TRUE, cohort, List.copyOf(attrition), null);
@@ -101,6 +105,16 @@ final class StudyReader {
         cohort,
         List.copyOf(attrition),
         truncation);
+  }
+
+  private static double readWeight(DocumentNode measure) {
+    Optional<DocumentNode> node = measure.findField("budget_weight");
+    BigDecimal weight = node.map(DocumentNode::readNumber).orElse(BigDecimal.ONE);
+    if (weight.compareTo(MIN_WEIGHT) < 0 || weight.compareTo(MAX_WEIGHT) > 0) {
+      throw node.orElseThrow()
+          .createError("budget_weight must be from " + MIN_WEIGHT + " to " + MAX_WEIGHT);
+    }
+    return weight.doubleValue();
   }
 
   private static Map<String, DocumentNode> readNamedFields(DocumentNode node, int maxCount) {

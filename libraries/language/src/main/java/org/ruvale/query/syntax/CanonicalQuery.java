@@ -155,7 +155,16 @@ public record CanonicalQuery(
         case "select", "aggregate", "anchor", "type" ->
             JSON.stringNode(Ascii.toLowerCase(node.readString()));
         case "exclude_index" -> node.readFlag() ? JSON.booleanNode(true) : JSON.nullNode();
-        case "epsilon", "limit", "from", "to", "min", "max", "max_gap" -> formatNumber(node, false);
+        case "epsilon",
+            "budget_share",
+            "budget_weight",
+            "limit",
+            "from",
+            "to",
+            "min",
+            "max",
+            "max_gap" ->
+            formatNumber(node, false);
         default -> formatVerbatim(node);
       };
     }

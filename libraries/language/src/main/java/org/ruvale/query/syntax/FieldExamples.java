@@ -12,6 +12,8 @@ final class FieldExamples {
           entry("anchor", "end_date"),
           entry("attrition", "{adult: age >= 18}"),
           entry("bins", "[18, 65, 91]"),
+          entry("budget_share", "0.01"),
+          entry("budget_weight", "3"),
           entry("by", "{age: {value: age, bins: [18, 65, 91]}}"),
           entry("code_lists", "{pneumonia: [J12-J18]}"),
           entry("cohort", "age >= 18"),

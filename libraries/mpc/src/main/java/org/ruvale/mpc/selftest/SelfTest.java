@@ -18,6 +18,7 @@ import org.ruvale.mpc.compact.FirstMemberCompaction;
 import org.ruvale.mpc.compact.GroupSchedule;
 import org.ruvale.mpc.compact.PlaneTable;
 import org.ruvale.mpc.compact.ShuffleCompaction;
+import org.ruvale.mpc.noise.DiscreteGaussian;
 import org.ruvale.mpc.noise.DiscreteLaplace;
 import org.ruvale.mpc.noise.Padding;
 import org.ruvale.mpc.party.InMemoryNetwork;
@@ -128,6 +129,7 @@ public enum SelfTest {
     long runProtocol(Party party, PlanePool pool) {
       PairKeys keys = party.exchangeKeys(new byte[PairKeys.KEY_BYTES]);
       long[] samples = DiscreteLaplace.sample(party, keys, new double[] {4}, 3)[0];
+      samples[0] += DiscreteGaussian.sample(party, keys, new double[] {6}, 1)[0][0];
       return LocalReplay.digestWords(ExactDivision.shiftRight(party, samples, 1))
           ^ LocalReplay.digestPlanes(RingConversion.convertToPlanes(party, samples));
     }

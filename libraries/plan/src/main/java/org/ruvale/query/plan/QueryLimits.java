@@ -14,7 +14,7 @@ public final class QueryLimits {
   public static final int MAX_PROBABILITIES = 100;
   public static final int MAX_COEFFICIENTS = 32;
   public static final int MAX_BASELINE_INTERVALS = 32;
-  public static final int MAX_MEASURES = 32;
+  public static final int MAX_MEASURES = 256;
   public static final int MAX_ATTRITION_STEPS = 32;
   public static final int MAX_STRATA = 256;
 

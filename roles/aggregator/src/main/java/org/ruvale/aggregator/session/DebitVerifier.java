@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.ruvale.aggregator.link.SessionFailure;
+import org.ruvale.controlclient.Budget;
 import org.ruvale.controlclient.ControlClient;
 import org.ruvale.controlclient.ControlException;
 import org.ruvale.controlclient.EpochNumber;
@@ -30,8 +31,7 @@ public record DebitVerifier(String workerName, ControlClient control, LedgerJour
               new QueryId(task.request().getQueryId()),
               ByteString.copyFrom(task.query().plan().digest().asBytes()),
               EpochNumber.fromEpoch(task.epoch()),
-              task.query().epsilon(),
-              task.query().delta());
+              Budget.fromCost(task.query().cost()));
     } catch (ControlException e) {
       boolean refused = e.hasCode(ErrorCode.NOT_DEBITED) || e.hasCode(ErrorCode.NOT_FOUND);
       throw refused

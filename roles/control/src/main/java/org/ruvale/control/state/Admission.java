@@ -256,7 +256,7 @@ record Admission(Transaction transaction, ControlLogEntry entry, long logIndex) 
   private static void checkRequest(ControlAdmitQuery request) {
     ControlQuery query = request.getQuery();
     Budget cost = Checks.parseBudget(query.getCost());
-    Checks.checkRequest(cost.epsilon().signum() > 0, "A query's epsilon must be positive");
+    Checks.checkRequest(cost.hasPrivacyLoss(), "A query's epsilon or rho must be positive");
     Checks.checkSize("query text", query.getTextBytes().size(), MAX_TEXT_BYTES);
     Checks.checkSize("title", query.getTitleBytes().size(), MAX_TITLE_BYTES);
     Checks.checkSize("plan_digest", query.getPlanDigest().size(), MAX_DIGEST_BYTES);

@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
 
 /** The replicated state: applies each log entry once and deterministically, and answers reads. */
 public final class ControlState implements AutoCloseable {
-  public static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 4;
 
   private static final Logger LOG = LoggerFactory.getLogger(ControlState.class);
   private static final String POSITION_KEY = "position";

@@ -62,9 +62,13 @@ record Operations(Transaction transaction) {
                 write.getWritesList(), caller, write.getLeaseToken(), logIndex));
       }
       case CREATE_PROJECT ->
-          response.addProjects(projects.createProject(request.getCreateProject(), entry, logIndex));
+          response.addProjects(
+              new BudgetCommands(transaction, entry, logIndex)
+                  .createProject(request.getCreateProject()));
       case RAISE_BUDGET ->
-          response.addProjects(projects.raiseBudget(request.getRaiseBudget(), entry, logIndex));
+          response.addProjects(
+              new BudgetCommands(transaction, entry, logIndex)
+                  .changeBudget(request.getRaiseBudget()));
       case EXHAUST_BUDGET ->
           response.addProjects(
               new ProjectCopies(transaction, entry, logIndex)

@@ -2,13 +2,13 @@ package org.ruvale.control.state;
 
 import com.google.protobuf.BoolValue;
 import java.util.Optional;
+import org.ruvale.accounting.QueryCost;
 import org.ruvale.controlclient.Budget;
 import org.ruvale.controlclient.Restores;
 import org.ruvale.wire.ControlLogEntry;
 import org.ruvale.wire.ControlProject;
 import org.ruvale.wire.ControlProjectCopy;
 import org.ruvale.wire.ControlRequest;
-import org.ruvale.wire.ControlSetBudget;
 import org.ruvale.wire.ControlToken;
 
 /**
@@ -87,11 +87,16 @@ record ProjectCopies(Transaction transaction, ControlLogEntry entry, long logInd
     String name = lost.getName();
     Projects projects = new Projects(transaction);
     raiseTotal(name, Checks.parseBudget(lost.getTotal()));
-
     ControlProject.Builder builder = projects.getProject(name).toBuilder();
     builder.getTokensBuilderList().stream()
         .filter(token -> lost.getRevokedTokensList().contains(describeRevocation(token.build())))
         .forEach(token -> token.setRevoked(true));
+    if (lost.hasConverted()) {
+      builder.setConverted(
+          Budget.fromOptionalMessage(builder.getConverted())
+              .selectMaximum(Checks.parseBudget(lost.getConverted()))
+              .toMessage());
+    }
     ControlProject project = projects.putProject(builder);
     ControlProjectCopy copy = getCopy(name);
     if (lost.getPinChangedAtMillis() > copy.getPinChangedAtMillis()) {
@@ -117,6 +122,7 @@ record ProjectCopies(Transaction transaction, ControlLogEntry entry, long logInd
     chargeProject(name, missing);
     addForfeit(
         copy.toBuilder()
+            .setForfeited(getCopy(name).getForfeited())
             .setExhaustedTotal(
                 Budget.fromMessage(copy.getExhaustedTotal())
                     .selectMaximum(Checks.parseBudget(lost.getExhaustedTotal()))
@@ -154,8 +160,29 @@ record ProjectCopies(Transaction transaction, ControlLogEntry entry, long logInd
                       .toList(),
               entry.getTimeMillis());
     }
+    boolean exceedsConversion =
+        projects
+            .findProject(name)
+            .filter(ControlProject::hasConverted)
+            .filter(x ->
+                spent.add(cost).epsilon().compareTo(Budget.fromMessage(x.getTotal()).epsilon()) > 0)
+            .isPresent();
     raiseTotal(name, spent.add(cost));
     projects.settleReservation(name, Budget.ZERO, cost);
+    if (exceedsConversion) {
+      forfeitRho(name);
+    }
+  }
+
+  /** Some epsilon was both debited and converted, so the remaining rho would exceed the grant. */
+  private void forfeitRho(String name) {
+    Projects projects = new Projects(transaction);
+    ControlProject project = projects.getProject(name);
+    Budget remaining =
+        Budget.fromMessage(project.getTotal()).subtract(Budget.fromMessage(project.getSpent()));
+    Budget amount = Budget.ZERO.withRho(remaining.rho());
+    projects.settleReservation(name, Budget.ZERO, amount);
+    recordForfeit(name, amount);
   }
 
   private boolean hasReservations(String name) {
@@ -168,16 +195,28 @@ record ProjectCopies(Transaction transaction, ControlLogEntry entry, long logInd
   /** Repeats a lost grant, whatever the period's cap. */
   private void raiseTotal(String name, Budget minimum) {
     Projects projects = new Projects(transaction);
-    ControlLogEntry uncapped = entry.toBuilder().clearPeriodEpsilonCap().build();
-    ControlSetBudget.Builder grant = ControlSetBudget.newBuilder().setProject(name);
-    Optional<Budget> total =
-        projects.findProject(name).map(project -> Budget.fromMessage(project.getTotal()));
-    if (total.isEmpty()) {
-      projects.createProject(grant.setTotal(minimum.toMessage()).build(), uncapped, logIndex);
-    } else if (minimum.exceeds(total.get())) {
-      grant.setTotal(minimum.selectMaximum(total.get()).toMessage());
-      projects.raiseBudget(grant.build(), uncapped, logIndex);
+    boolean isNew = projects.findProject(name).isEmpty();
+    if (isNew) {
+      projects.createProject(name, entry.getTimeMillis());
     }
+    Budget previous = Budget.fromMessage(projects.getProject(name).getTotal());
+    if (isNew || minimum.exceeds(previous)) {
+      Budget total = minimum.selectMaximum(previous);
+      projects.raiseTotal(name, total);
+      Budget grant = total.subtract(previous);
+      var grants =
+          new Grants(transaction, entry.toBuilder().clearPeriodEpsilonCap().build(), logIndex);
+      if (grant.usesRho() && grant.epsilon().signum() == 0) {
+        grants.recordRho(name, grant.rho(), QueryCost.getThresholdDelta(total.delta()));
+      } else {
+        grants.recordEpsilon(name, grant);
+      }
+    }
+  }
+
+  /** Records that a command, and no debit, has spent {@code amount}. */
+  void recordForfeit(String name, Budget amount) {
+    addForfeit(getCopy(name).toBuilder(), amount);
   }
 
   private void addForfeit(ControlProjectCopy.Builder copy, Budget amount) {
@@ -201,6 +240,9 @@ record ProjectCopies(Transaction transaction, ControlLogEntry entry, long logInd
   private void putCopy(ControlProjectCopy.Builder copy) {
     ControlProject project = new Projects(transaction).getProject(copy.getName());
     copy.setTotal(project.getTotal()).setPin(project.getPin()).clearRevokedTokens();
+    if (project.hasConverted()) {
+      copy.setConverted(project.getConverted());
+    }
     project.getTokensList().stream()
         .filter(ControlToken::getRevoked)
         .forEach(token -> copy.addRevokedTokens(describeRevocation(token)));

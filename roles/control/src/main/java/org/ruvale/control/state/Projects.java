@@ -1,7 +1,6 @@
 package org.ruvale.control.state;
 
 import java.math.BigDecimal;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.ruvale.controlclient.Budget;
@@ -9,56 +8,54 @@ import org.ruvale.controlclient.ControlException;
 import org.ruvale.error.ErrorCode;
 import org.ruvale.wire.ControlAddToken;
 import org.ruvale.wire.ControlCredential;
-import org.ruvale.wire.ControlLogEntry;
 import org.ruvale.wire.ControlProject;
 import org.ruvale.wire.ControlRevokeTokens;
-import org.ruvale.wire.ControlSetBudget;
 import org.ruvale.wire.ControlToken;
 
-/** Projects with their budgets and members' tokens, and the network's cap on grants. */
+/** Projects with their budgets and members' tokens. */
 record Projects(Transaction transaction) {
   private static final int TOKEN_HASH_BYTES = 32;
 
-  ControlProject createProject(ControlSetBudget request, ControlLogEntry entry, long logIndex) {
-    Checks.checkName("project name", request.getProject());
+  /** Adds a project without a budget. */
+  void createProject(String name, long timeMillis) {
+    Checks.checkName("project name", name);
     Checks.checkState(
-        findProject(request.getProject()).isEmpty(),
-        ErrorCode.CONFLICT,
-        "Project %s exists already",
-        request.getProject());
+        findProject(name).isEmpty(), ErrorCode.CONFLICT, "Project %s exists already", name);
     putProject(
         ControlProject.newBuilder()
-            .setName(request.getProject())
+            .setName(name)
             .setTotal(Budget.ZERO.toMessage())
             .setSpent(Budget.ZERO.toMessage())
             .setReserved(Budget.ZERO.toMessage())
-            .setCreatedAtMillis(entry.getTimeMillis()));
-    return raiseBudget(request, entry, logIndex);
+            .setCreatedAtMillis(timeMillis));
   }
 
-  ControlProject raiseBudget(ControlSetBudget request, ControlLogEntry entry, long logIndex) {
-    ControlProject project = getProject(request.getProject());
+  /** The caller records the difference in {@link Grants}. */
+  ControlProject raiseTotal(String name, Budget total) {
+    ControlProject project = getProject(name);
     Budget current = Budget.fromMessage(project.getTotal());
-    Budget total = Checks.parseBudget(request.getTotal());
     Checks.checkRequest(
         total.delta().compareTo(BigDecimal.ONE) < 0,
         "delta is %s; it must be below 1",
         total.delta());
     Checks.checkRequest(
         !current.exceeds(total), "The new total of %s is below the current %s", total, current);
-    recordGrant(project.getName(), total.subtract(current), entry, logIndex);
     return putProject(project.toBuilder().setTotal(total.toMessage()));
   }
 
-  /** Refused during a reservation, whose refund would leave a part of the budget unspent. */
   ControlProject exhaustBudget(String name) {
     ControlProject project = getProject(name);
+    checkNoReservation(project);
+    return putProject(project.toBuilder().setSpent(project.getTotal()));
+  }
+
+  /** A reservation's refund would return budget that an exhaustion or a conversion has spent. */
+  static void checkNoReservation(ControlProject project) {
     Checks.checkState(
         Budget.fromMessage(project.getReserved()).equals(Budget.ZERO),
         ErrorCode.CONFLICT,
         "Running queries of project %s reserve budget; retry after their deadlines",
-        name);
-    return putProject(project.toBuilder().setSpent(project.getTotal()));
+        project.getName());
   }
 
   ControlProject addToken(ControlAddToken request, long timeMillis) {
@@ -138,18 +135,20 @@ record Projects(Transaction transaction) {
   void reserveBudget(String name, Budget cost) {
     ControlProject project = getProject(name);
     Budget reserved = Budget.fromMessage(project.getReserved());
-    Budget remaining =
-        Budget.fromMessage(project.getTotal())
-            .subtract(Budget.fromMessage(project.getSpent()))
-            .subtract(reserved);
+    Budget total = Budget.fromMessage(project.getTotal());
+    Budget remaining = total.subtract(Budget.fromMessage(project.getSpent())).subtract(reserved);
+    if (total.usesRho()) {
+      // A restore can recover a debit of rho without the conversion that spent the epsilon.
+      remaining = new Budget(BigDecimal.ZERO, remaining.delta(), remaining.rho());
+    }
     Checks.checkState(
         !cost.exceeds(remaining),
         ErrorCode.BUDGET_EXCEEDED,
-        "The query costs %s, but project %s has %s left (running queries reserve epsilon %s)",
+        "The query costs %s, but project %s has %s left (running queries reserve %s)",
         cost,
         name,
         remaining,
-        reserved.epsilon());
+        total.usesRho() ? "rho " + reserved.rho() : "epsilon " + reserved.epsilon());
     putProject(project.toBuilder().setReserved(reserved.add(cost).toMessage()));
   }
 
@@ -161,42 +160,6 @@ record Projects(Transaction transaction) {
             .setReserved(
                 Budget.fromMessage(project.getReserved()).subtract(reservation).toMessage())
             .setSpent(Budget.fromMessage(project.getSpent()).add(debit).toMessage()));
-  }
-
-  private void recordGrant(String project, Budget grant, ControlLogEntry entry, long logIndex) {
-    if (!entry.getPeriodEpsilonCap().isEmpty() && grant.epsilon().signum() > 0) {
-      BigDecimal cap = new BigDecimal(entry.getPeriodEpsilonCap());
-      BigDecimal granted =
-          transaction.scanMessages("grant/", ControlProject.parser()).stream()
-              .filter(earlier ->
-                  EntryTimes.getMajorityTimeMillis(entry) - earlier.getCreatedAtMillis()
-                      < entry.getPeriodMillis())
-              .map(earlier -> Budget.fromMessage(earlier.getTotal()).epsilon())
-              .reduce(BigDecimal.ZERO, BigDecimal::add);
-      Checks.checkState(
-          granted.add(grant.epsilon()).compareTo(cap) <= 0,
-          ErrorCode.GRANT_CAP_EXCEEDED,
-          "Cannot grant epsilon %s: %s was granted in the last %d days, and the cap is %s",
-          grant.epsilon(),
-          granted,
-          Duration.ofMillis(entry.getPeriodMillis()).toDays(),
-          cap);
-      EntryTimes.checkClocksAgree(entry);
-    }
-    // One recovered entry can raise a budget twice.
-    String key = "grant/" + Transaction.formatAscending(logIndex);
-    Budget sum =
-        transaction
-            .findMessage(key, ControlProject.parser())
-            .map(earlier -> Budget.fromMessage(earlier.getTotal()).add(grant))
-            .orElse(grant);
-    transaction.putMessage(
-        key,
-        ControlProject.newBuilder()
-            .setName(project)
-            .setTotal(sum.toMessage())
-            .setCreatedAtMillis(entry.getTimeMillis())
-            .build());
   }
 
   Optional<ControlProject> findProject(String name) {

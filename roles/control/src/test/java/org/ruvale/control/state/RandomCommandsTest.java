@@ -241,6 +241,7 @@ class RandomCommandsTest {
       case "id" -> random.nextBoolean() ? query.getId() : "lost-" + random.nextInt(99);
       case "epsilon" -> random.nextBoolean() ? "0.5" : Long.toString(random.nextLong(3 * scale));
       case "delta" -> random.nextInt(4) > 0 ? "0" : random.nextLong(scale) + "e-9";
+      case "rho" -> random.nextInt(8) > 0 ? "" : random.nextLong(scale) + "e-3";
       case "key" ->
           field.getContainingType().getOptions().getMapEntry()
               ? selectValue(NODES)

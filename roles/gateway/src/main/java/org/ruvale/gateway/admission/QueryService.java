@@ -20,6 +20,7 @@ import org.ruvale.node.Failpoints;
 import org.ruvale.node.NodeContext;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.InvalidQueryException;
+import org.ruvale.query.Pricing;
 import org.ruvale.query.QueryCompiler;
 import org.ruvale.query.QuerySettings;
 import org.ruvale.query.syntax.CanonicalQuery;
@@ -44,7 +45,7 @@ public record QueryService(
     QuerySettings settings = AdmittedPlans.getQuerySettings(context.network());
     CompiledQuery compiled;
     try {
-      compiled = new QueryCompiler(settings).compile(submission.document());
+      compiled = new QueryCompiler(settings).compile(submission.document(), submission.pricing());
     } catch (InvalidQueryException e) {
       ControlQuery debited = findDebitedQuery(submission, settings).orElseThrow(() -> e);
       return awaitOutcome(ledger.readQuery(QueryId.fromQuery(debited)), waitEndNanos);
@@ -71,7 +72,8 @@ public record QueryService(
   public ObjectNode previewQuery(Submission submission) {
     QuerySettings settings = AdmittedPlans.getQuerySettings(context.network());
     try {
-      CompiledQuery compiled = new QueryCompiler(settings).compile(submission.document());
+      CompiledQuery compiled =
+          new QueryCompiler(settings).compile(submission.document(), submission.pricing());
       return ResultDocuments.buildDryRun(
           compiled, ledger.previewQuery(submission.createAdmission(settings, compiled)));
     } catch (InvalidQueryException e) {
@@ -118,12 +120,12 @@ public record QueryService(
     // If the canonical form is valid, the error is in a part that it omits, such as an empty field.
     return ledger
         .findDebitedQuery(submission.createLookup(canonical))
-        .filter(_ -> !isValid(canonical.text(), settings));
+        .filter(_ -> !isValid(canonical.text(), settings, submission.pricing()));
   }
 
-  private static boolean isValid(String document, QuerySettings settings) {
+  private static boolean isValid(String document, QuerySettings settings, Pricing pricing) {
     try {
-      new QueryCompiler(settings).compile(document);
+      new QueryCompiler(settings).compile(document, pricing);
       return true;
     } catch (InvalidQueryException e) {
       return false;

@@ -114,27 +114,25 @@ final class ResultDocuments {
 
   /** {@code preview} is the entry that a submission would now find or add. */
   static ObjectNode buildDryRun(CompiledQuery compiled, ControlQuery preview) {
-    return JSON.readTree(ResultBuilder.buildDryRun(compiled))
-        .asObject()
-        .setAll(describePreview(preview));
+    ObjectNode document = JSON.readTree(ResultBuilder.buildDryRun(compiled)).asObject();
+    // The ledger's cost counts: the query may have been debited before its project's conversion.
+    document.remove("rho");
+    return document.setAll(describePreview(preview));
   }
 
   static ObjectNode describePreview(ControlQuery preview) {
-    Budget cost = Budget.fromMessage(preview.getCost());
     boolean reservedEarlier =
         preview.getState() == CONTROL_QUERY_RESERVED && preview.getAttempt() > 0;
     ObjectNode document =
-        JSON.createObjectNode()
-            .put("status", "valid")
-            .putPOJO("sites", preview.getSitesList())
-            .put("epsilon", cost.epsilon().setScale(Math.max(1, cost.epsilon().scale())))
-            .put("delta", cost.delta())
-            .put("query_id", preview.getId())
-            .put("epoch", preview.getEpoch())
-            .put("stored", preview.getState() == CONTROL_QUERY_RELEASED)
-            .put("debited", QueryStates.isDebited(preview))
-            .put("free", QueryStates.isDebited(preview) || reservedEarlier)
-            .put("within_budget", !ErrorCode.BUDGET_EXCEEDED.matchesError(preview.getRefusal()));
+        JSON.createObjectNode().put("status", "valid").putPOJO("sites", preview.getSitesList());
+    ResultBuilder.writeCost(Budget.fromMessage(preview.getCost()).toCost(), document);
+    document
+        .put("query_id", preview.getId())
+        .put("epoch", preview.getEpoch())
+        .put("stored", preview.getState() == CONTROL_QUERY_RELEASED)
+        .put("debited", QueryStates.isDebited(preview))
+        .put("free", QueryStates.isDebited(preview) || reservedEarlier)
+        .put("within_budget", !ErrorCode.BUDGET_EXCEEDED.matchesError(preview.getRefusal()));
     if (preview.hasRefusal()) {
       document
           .putObject("refusal")

@@ -6,6 +6,7 @@ import org.ruvale.controlclient.Budget;
 import org.ruvale.controlclient.ControlDigests;
 import org.ruvale.controlclient.EpochNumber;
 import org.ruvale.query.CompiledQuery;
+import org.ruvale.query.Pricing;
 import org.ruvale.query.QuerySettings;
 import org.ruvale.query.syntax.CanonicalQuery;
 import org.ruvale.wire.ControlAdmitQuery;
@@ -14,12 +15,14 @@ import org.ruvale.wire.ControlCredential;
 /**
  * A query as a client has sent it.
  *
+ * @param pricing from the credential's project
  * @param epoch overrides the document's epoch unless it is {@code NONE}
  * @param timeout the time after which a query that is not debited is refused
  * @param idempotencyKey is equal in the copies of one request, or empty
  */
 public record Submission(
     ControlCredential credential,
+    Pricing pricing,
     String document,
     EpochNumber epoch,
     Duration timeout,
@@ -50,7 +53,7 @@ public record Submission(
         .getQueryBuilder()
         .setPlanDigest(AdmittedPlans.getDigest(compiled))
         .setText(compiled.canonicalText())
-        .setCost(new Budget(compiled.epsilon(), compiled.delta()).toMessage())
+        .setCost(Budget.fromCost(compiled.cost()).toMessage())
         .addAllSites(compiled.plan().sites())
         .setSiteCount(settings.sites().size())
         .setMinCellSize(settings.minCellSize());

@@ -15,6 +15,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import org.ruvale.dummy.DummyData;
 import org.ruvale.query.CompiledQuery;
+import org.ruvale.query.Pricing;
 import org.ruvale.query.QueryCompiler;
 import org.ruvale.query.QuerySettings;
 import org.ruvale.scheduling.OverloadedException;
@@ -35,7 +36,8 @@ final class DummyDataQueries {
 
   private final Semaphore permit = new Semaphore(1);
 
-  void answerQuery(Context http, String text, QuerySettings network) throws IOException {
+  void answerQuery(Context http, String text, QuerySettings network, Pricing pricing)
+      throws IOException {
     Requests.checkParameters(http, List.of("dummy_data", "people", "timeout", "format"));
     ResultFormat format = ResultFormat.readFrom(http);
     var settings =
@@ -45,7 +47,7 @@ final class DummyDataQueries {
             DummyData.MAX_EPSILON,
             network.delta(),
             network.minCellSize());
-    CompiledQuery query = new QueryCompiler(settings).compile(text);
+    CompiledQuery query = new QueryCompiler(settings).compile(text, pricing);
     int columnCount = Math.max(1, query.plan().tabulation().listFitColumns().size());
     int maxCount = Math.min(MAX_PERSON_COUNT, MAX_FIT_VALUE_COUNT / columnCount);
     long personCount =

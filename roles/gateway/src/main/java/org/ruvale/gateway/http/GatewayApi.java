@@ -29,6 +29,7 @@ import org.ruvale.gateway.admission.Submission;
 import org.ruvale.gateway.admission.UnknownOutcomeException;
 import org.ruvale.node.NodeContext;
 import org.ruvale.node.RequestBodies;
+import org.ruvale.query.Pricing;
 import org.ruvale.query.QueryCompiler;
 import org.ruvale.wire.ControlCredential;
 import org.ruvale.wire.ControlEpoch;
@@ -128,10 +129,11 @@ public final class GatewayApi {
 
   private void submitQuery(Context http) throws IOException {
     ControlCredential credential = Requests.readCredential(http);
-    projects.authenticateCredential(credential);
+    Pricing pricing = AdmittedPlans.getPricing(projects.authenticateCredential(credential));
     String text = Requests.readQueryText(http);
     if (Requests.readFlag(http, "dummy_data")) {
-      dummyDataQueries.answerQuery(http, text, AdmittedPlans.getQuerySettings(context.network()));
+      dummyDataQueries.answerQuery(
+          http, text, AdmittedPlans.getQuerySettings(context.network()), pricing);
       return;
     }
     Requests.checkParameters(http, List.of("epoch", "timeout", "dry_run", "dummy_data", "format"));
@@ -139,6 +141,7 @@ public final class GatewayApi {
     Submission submission =
         new Submission(
             credential,
+            pricing,
             text,
             new EpochNumber(Requests.readNumber(http, "epoch", 0, Long.MAX_VALUE)),
             Duration.ofSeconds(

@@ -17,10 +17,12 @@ export async function loadBudget() {
     return;
   }
   project = loaded;
-  const reserved = project.epsilon_reserved > 0 ? `, ${project.epsilon_reserved} reserved` : "";
+  const unit = project.accounting === "zcdp" ? "rho" : "epsilon";
+  const reservedAmount = project[`${unit}_reserved`];
+  const reserved = reservedAmount > 0 ? `, ${reservedAmount} reserved` : "";
   const pin = project.pinned_epoch ? `; pinned to epoch ${project.pinned_epoch}` : "";
   getElement("budget").textContent =
-    `${project.name}: epsilon ${project.epsilon_remaining} of ${project.epsilon_total} left${reserved}${pin}`;
+    `${project.name}: ${unit} ${project[`${unit}_remaining`]} of ${project[`${unit}_total`]} left${reserved}${pin}`;
   budgetEvents.dispatchEvent(new Event("change"));
 }
 
@@ -29,10 +31,14 @@ export function findRefusal(estimate) {
   if (estimate.within_budget) {
     return estimate.refusal?.detail ?? null;
   }
+  if (estimate.rho) {
+    return `${estimate.refusal.detail}.`;
+  }
   const parameter = estimate.delta > project.delta_remaining ? "delta" : "epsilon";
   return `The query costs ${parameter} ${estimate[parameter]}, but the project has ${project[`${parameter}_remaining`]} left.`;
 }
 
 export function formatCost(estimate) {
-  return estimate.debited ? "for free" : `for epsilon ${estimate.epsilon}`;
+  const cost = estimate.rho ? `rho ${estimate.rho}` : `epsilon ${estimate.epsilon}`;
+  return estimate.debited ? "for free" : `for ${cost}`;
 }

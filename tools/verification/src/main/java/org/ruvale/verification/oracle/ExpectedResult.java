@@ -4,12 +4,14 @@ import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /** The exact answer to one query at one epoch. */
@@ -103,16 +105,32 @@ public final class ExpectedResult {
     return document.mismatches();
   }
 
-  /** Returns the bound for the counts of each measure and of the attrition table. */
+  /**
+   * Returns a bound for the counts of each measure and of the attrition table: the lightest one's.
+   */
   private NoiseBound createNoiseBound(JsonNode result) {
     int unitLimit = query.path("index").path("limit").asInt(1);
     double delta = result.path("delta").asDouble(1e-9);
-    double queryEpsilon = query.path("epsilon").asDouble(1);
+    double queryEpsilon = (query.has("budget_share") ? result : query).path("epsilon").asDouble(1);
     double epsilon =
         queryEpsilon
             * (query.at("/index/select").asString("").equals("all") ? 0.9 : 1)
             * (tables.size() > 1 ? 0.9 : 1);
-    double share = 1.0 / (tables.size() + (query.has("attrition") ? 1 : 0));
+    DoubleSummaryStatistics weights =
+        (query.has("measures")
+                ? query.get("measures").valueStream()
+                : Stream.of(query.path("measure")))
+            .mapToDouble(measure -> measure.path("budget_weight").asDouble(1))
+            .summaryStatistics();
+    if (query.has("attrition")) {
+      weights.accept(1);
+    }
+    double share = weights.getMin() / weights.getSum();
+    if (result.has("rho")) {
+      // The capacities cost up to a tenth of rho.
+      double rho = 0.9 * result.get("rho").asDouble() * epsilon / queryEpsilon;
+      return NoiseBound.createGaussianBound(share * rho, delta, unitLimit);
+    }
     NoiseBound gaussian =
         NoiseBound.createGaussianBound(
             share * NoiseBound.convertToRho(0.95 * epsilon, delta), delta, unitLimit);
@@ -121,6 +139,7 @@ public final class ExpectedResult {
     double laplaceScale = unitLimit / (share * queryEpsilon);
     boolean isGaussian =
         laplaceScale >= 1
+            && weights.getMin() == weights.getMax()
             && gaussian.scale() < 1.35 * laplaceScale
             && query.findValuesAsString("type").stream().noneMatch(x -> x.endsWith("_regression"));
     return isGaussian ? gaussian : NoiseBound.createLaplaceBound(share * epsilon, delta, unitLimit);

@@ -1,4 +1,4 @@
-package org.ruvale.query.disclosure;
+package org.ruvale.accounting;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
