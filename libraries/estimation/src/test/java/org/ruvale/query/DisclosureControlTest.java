@@ -120,7 +120,10 @@ class DisclosureControlTest {
       for (int run = 0; run < 300; run++) {
         // Equal units add to the same statistics, which maximizes the L2 norm.
         List<Map<String, Long>> records = createPerson(random, 5 * unitLimit);
-        long[] totals = computeTotals(plan, run % 2 == 0 ? records : Collections.nCopies(records.size(), records.getFirst()));
+        long[] totals =
+            computeTotals(
+                plan,
+                run % 2 == 0 ? records : Collections.nCopies(records.size(), records.getFirst()));
         double squares = Math.pow(query.capacityBudget().epsilon(), 2);
         squares +=
             plan.tabulation().fits().stream().mapToDouble(x -> x.epsilon() * x.epsilon()).sum();

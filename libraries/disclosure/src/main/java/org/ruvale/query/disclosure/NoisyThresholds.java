@@ -25,7 +25,7 @@ public final class NoisyThresholds {
    * @param addends the noise of each addend
    * @param unitWeight the most that one unit adds to the sum
    */
-  public double getThreshold(Collection<Noise> addends, double unitWeight) {
+  double getThreshold(Collection<Noise> addends, double unitWeight) {
     long margin =
         margins.computeIfAbsent(
             NoiseTail.sortAddends(addends), x -> NoiseTail.findMargin(x, parameters.delta()));

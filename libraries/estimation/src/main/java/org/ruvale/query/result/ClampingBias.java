@@ -3,6 +3,7 @@ package org.ruvale.query.result;
 import static org.ruvale.query.result.Estimates.formatNumbers;
 
 import org.hipparchus.special.Erf;
+import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.measure.Excess;
 import org.ruvale.query.measure.Measure;
 import tools.jackson.databind.JsonNode;

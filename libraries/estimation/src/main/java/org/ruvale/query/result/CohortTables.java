@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
+import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.measure.Study;
 import org.ruvale.query.measure.Study.AttritionStep;
 import tools.jackson.databind.JsonNode;

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.ruvale.query.disclosure.CountedSet;
+import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.expression.Expressions;
 

@@ -1,8 +1,6 @@
 package org.ruvale.query.result;
 
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -12,10 +10,12 @@ import java.util.stream.IntStream;
 import org.ruvale.query.disclosure.CountCombination;
 import org.ruvale.query.disclosure.CountedSet;
 import org.ruvale.query.disclosure.Mechanism;
+import org.ruvale.query.disclosure.NoisyDifferences;
+import org.ruvale.query.disclosure.NoisyDifferences.Count;
+import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.expression.Expression;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.Study;
-import org.ruvale.query.plan.Noise;
 import tools.jackson.core.JsonPointer;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -26,9 +26,6 @@ import tools.jackson.databind.node.ObjectNode;
  * if their noisy difference passes a threshold. The same holds for each {@link CountCombination}.
  */
 final class CountSeparation {
-  /** The common unit weight of two measures' noise. */
-  private static final double RESOLUTION = 1024;
-
   private static final List<String> DENOMINATOR_FIELDS =
       List.of("count", "missing", "crude_rate", "at_risk");
   private static final List<String> CRUDE_FIELDS = List.of("events", "crude_rate");
@@ -43,10 +40,6 @@ final class CountSeparation {
           "clamped_mean",
           "standard_deviation",
           "confidence_interval");
-
-  private record Count(String measureName, CountedSet set, Released released) {}
-
-  private record NoisyRow(String measureName, int row, Noise noise) {}
 
   private final List<Expression> flaggedSets;
   private final List<CountCombination> combinations;
@@ -68,15 +61,15 @@ final class CountSeparation {
             .map(set -> new Count(entry.name(), set, released))
             .toList();
     for (Count count : counts) {
-      if (isNewlyShown(count.set, cell)) {
+      if (isNewlyShown(count.set(), cell)) {
         findConflict(count)
-            .map(other -> List.of(other.measureName))
+            .map(other -> List.of(other.measureName()))
             .or(() -> findConflictingCombination(count, counts, cell))
             .ifPresent(
-                names -> withholdFields(listFields(entry.measure(), count.set), names, cell));
+                names -> withholdFields(listFields(entry.measure(), count.set()), names, cell));
       }
     }
-    shownCounts.addAll(counts.stream().filter(count -> isNewlyShown(count.set, cell)).toList());
+    shownCounts.addAll(counts.stream().filter(count -> isNewlyShown(count.set(), cell)).toList());
   }
 
   private boolean isNewlyShown(CountedSet set, ObjectNode cell) {
@@ -90,7 +83,7 @@ final class CountSeparation {
           default -> cell.at(set.pointer()).isNumber();
         };
     return isShown
-        && shownCounts.stream().noneMatch(count -> count.set.members().equals(set.members()));
+        && shownCounts.stream().noneMatch(count -> count.set().members().equals(set.members()));
   }
 
   private static boolean showsEventsUpTo(String intervalPointer, ObjectNode cell) {
@@ -101,8 +94,10 @@ final class CountSeparation {
 
   private Optional<Count> findConflict(Count count) {
     return shownCounts.stream()
-        .filter(other -> !hasPassedFlag(count.set, other.set) && measureDistance(count, other) < 1)
-        .min(Comparator.comparingDouble(other -> measureDistance(count, other)));
+        .filter(other ->
+            !hasPassedFlag(count.set(), other.set())
+                && NoisyDifferences.measureDistance(count, other) < 1)
+        .min(Comparator.comparingDouble(other -> NoisyDifferences.measureDistance(count, other)));
   }
 
   /**
@@ -113,22 +108,22 @@ final class CountSeparation {
       Count count, List<Count> cellCounts, ObjectNode cell) {
     Map<Expression, Count> available = new HashMap<>();
     cellCounts.stream()
-        .filter(other -> isNewlyShown(other.set, cell))
-        .forEach(other -> available.put(other.set.members(), other));
-    shownCounts.forEach(other -> available.put(other.set.members(), other));
+        .filter(other -> isNewlyShown(other.set(), cell))
+        .forEach(other -> available.put(other.set().members(), other));
+    shownCounts.forEach(other -> available.put(other.set().members(), other));
     for (CountCombination combination : combinations) {
       List<Expression> sets = combination.sets();
-      if (sets.contains(count.set.members())
+      if (sets.contains(count.set().members())
           && available.keySet().containsAll(sets)
           && !flags.get(flaggedSets.indexOf(sets.getLast()))) {
         List<Count> addends = sets.stream().map(available::get).toList();
         // A measure's own thresholds cover the sums of its counts.
         if (addends.stream().map(Count::measureName).distinct().count() > 1
-            && !passesNoisyThreshold(combination, addends)) {
+            && !NoisyDifferences.passesNoisyThreshold(combination, addends)) {
           return Optional.of(
               addends.stream()
                   .map(Count::measureName)
-                  .filter(name -> !name.equals(count.measureName))
+                  .filter(name -> !name.equals(count.measureName()))
                   .distinct()
                   .toList());
         }
@@ -137,65 +132,10 @@ final class CountSeparation {
     return Optional.empty();
   }
 
-  /** An addend minus the group's size is minus its complement, which has fewer noise terms. */
-  private static boolean passesNoisyThreshold(CountCombination combination, List<Count> addends) {
-    // Two sets of one measure can share a row, whose noise then cancels or doubles.
-    Map<NoisyRow, Integer> coefficients = new HashMap<>();
-    double sum = 0;
-    for (int index = 0; index < addends.size(); index++) {
-      Count count = addends.get(index);
-      int sign = index < combination.groupFactor() ? -1 : 1;
-      BitSet rows =
-          combination.usesComplement(index) == (sign < 0)
-              ? count.set.rows()
-              : count.set.getComplementRows(count.released.part().groupRows());
-      sum += sign * count.released.countUnits(rows);
-      Noise noise = getCommonNoise(count.released);
-      rows.stream()
-          .forEach(row ->
-              coefficients.merge(new NoisyRow(count.measureName, row, noise), sign, Integer::sum));
-    }
-    coefficients.values().removeIf(coefficient -> coefficient == 0);
-    if (coefficients.isEmpty()) {
-      // All rows cancel, so the combination is 0 for every unit.
-      return true;
-    }
-    List<Noise> noises =
-        coefficients.entrySet().stream()
-            .map(entry -> entry.getKey().noise.multiplyScale(Math.abs(entry.getValue())))
-            .toList();
-    int maxAddend = combination.getMaxAddend();
-    return Math.abs(sum) / maxAddend
-        >= addends.getFirst().released.thresholds().getThreshold(noises, RESOLUTION * maxAddend);
-  }
-
   /** The flag of the later set tests the pair. */
   private boolean hasPassedFlag(CountedSet left, CountedSet right) {
     return flags.get(
         Math.max(flaggedSets.indexOf(left.members()), flaggedSets.indexOf(right.members())));
-  }
-
-  /**
-   * Returns the noisy difference from {@code other} or its complement, relative to its threshold.
-   */
-  private static double measureDistance(Count count, Count other) {
-    BitSet complement = other.set.getComplementRows(other.released.part().groupRows());
-    return Math.min(
-        measureDifference(count, other.released, other.set.rows()),
-        measureDifference(count, other.released, complement));
-  }
-
-  private static double measureDifference(Count count, Released other, BitSet otherRows) {
-    var noises =
-        new ArrayList<>(
-            Collections.nCopies(count.set.rows().cardinality(), getCommonNoise(count.released)));
-    noises.addAll(Collections.nCopies(otherRows.cardinality(), getCommonNoise(other)));
-    return Math.abs(count.released.countUnits(count.set.rows()) - other.countUnits(otherRows))
-        / other.thresholds().getThreshold(noises, RESOLUTION);
-  }
-
-  private static Noise getCommonNoise(Released released) {
-    return released.getNoise(0).multiplyScale(RESOLUTION / released.part().unitWeight());
   }
 
   /** Returns the fields that determine the size of {@code set}. */

@@ -3,6 +3,7 @@ package org.ruvale.query.result;
 import static org.ruvale.query.result.Estimates.computeHalfWidth;
 
 import java.util.List;
+import org.ruvale.query.disclosure.Released;
 
 /**
  * The actuarial estimate of a cumulative hazard, with its variance, and with bounds for the unknown

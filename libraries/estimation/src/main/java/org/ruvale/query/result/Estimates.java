@@ -2,6 +2,7 @@ package org.ruvale.query.result;
 
 import java.math.BigDecimal;
 import java.math.MathContext;
+import org.ruvale.query.disclosure.Released;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;

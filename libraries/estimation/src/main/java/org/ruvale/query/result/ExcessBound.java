@@ -2,6 +2,7 @@ package org.ruvale.query.result;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.measure.Excess;
 
 /**

@@ -16,6 +16,7 @@ import org.hipparchus.linear.EigenDecompositionSymmetric;
 import org.hipparchus.linear.RealMatrix;
 import org.ruvale.query.disclosure.RegressionMoments;
 import org.ruvale.query.disclosure.RegressionMoments.Contrast;
+import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.measure.BoundedValue;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.RegressionTerm;
@@ -180,8 +181,7 @@ final class LinearEstimator {
     double noise = released.getNoiseVariance(row);
     boolean isReleasable;
     if (term.isMultilevel()) {
-      isReleasable =
-          count >= released.thresholds().getThreshold(List.of(released.getNoise(row)), 1);
+      isReleasable = released.provesMinimumAt(row);
     } else {
       long radius = term.value().getRadius();
       int direction = isReference ? -1 : 1;

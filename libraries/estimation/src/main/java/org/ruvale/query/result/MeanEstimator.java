@@ -12,6 +12,7 @@ import org.hipparchus.linear.LUDecomposition;
 import org.hipparchus.linear.MatrixUtils;
 import org.hipparchus.linear.RealMatrix;
 import org.ruvale.query.disclosure.MeasureStatistics;
+import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.measure.BoundedValue;
 import org.ruvale.query.measure.Measure;
 import tools.jackson.databind.node.ObjectNode;
@@ -107,7 +108,7 @@ final class MeanEstimator {
     List<Long> values = MeasureStatistics.listCountedValues(value);
     double shift = 0;
     for (int index = 0; index < released.release().thresholds().size(); index++) {
-      double factor = released.getSelectionFactor(index);
+      double factor = ThresholdSelection.getSelectionFactor(released, index);
       double share = Math.min(1, released.getThresholdedCount(index) / count);
       // The part of the thresholded units' weight in the mean that may be due to the selection.
       double loss = 1 - factor / Math.max(MIN_REMAINING_SHARE, factor * share + 1 - share);

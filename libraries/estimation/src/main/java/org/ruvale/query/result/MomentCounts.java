@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import org.ruvale.query.disclosure.MeasureStatistics;
 import org.ruvale.query.disclosure.RegressionMoments;
 import org.ruvale.query.disclosure.RegressionMoments.Contrast;
+import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.measure.BoundedValue;
 import org.ruvale.query.measure.RegressionTerm;
 

@@ -4,6 +4,7 @@ import static org.ruvale.query.expression.Expressions.TRUE;
 
 import java.util.BitSet;
 import java.util.List;
+import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.Study;
 import tools.jackson.databind.node.ObjectNode;

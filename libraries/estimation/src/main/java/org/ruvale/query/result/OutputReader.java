@@ -10,6 +10,7 @@ import java.util.ListIterator;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.disclosure.Mechanism;
 import org.ruvale.query.disclosure.NoisyThresholds;
+import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.plan.ModelFit;
 import org.ruvale.query.plan.Plan;
 import org.ruvale.query.plan.Release;

@@ -3,6 +3,7 @@ package org.ruvale.query.result;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.measure.FollowUp;
 import org.ruvale.query.measure.Measure;
 

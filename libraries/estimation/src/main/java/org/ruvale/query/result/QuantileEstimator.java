@@ -7,6 +7,7 @@ import static org.ruvale.query.result.Estimates.formatExact;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.Measure.BinRange;
 import tools.jackson.databind.JsonNode;

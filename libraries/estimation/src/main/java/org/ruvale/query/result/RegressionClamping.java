@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.Stream;
 import org.ruvale.query.disclosure.Mechanism;
+import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.fit.PlanFits;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.measure.RegressionTerm;

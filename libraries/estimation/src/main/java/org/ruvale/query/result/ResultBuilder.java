@@ -19,6 +19,7 @@ import org.ruvale.accounting.QueryCost;
 import org.ruvale.query.CompiledQuery;
 import org.ruvale.query.disclosure.MeasureStatistics;
 import org.ruvale.query.disclosure.Mechanism;
+import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.fit.PlanFits;
 import org.ruvale.query.measure.Dimension;
 import org.ruvale.query.measure.Measure;

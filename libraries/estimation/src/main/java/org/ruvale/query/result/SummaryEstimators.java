@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.ruvale.query.disclosure.MeasureStatistics;
+import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.measure.BoundedValue;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -36,8 +37,11 @@ final class SummaryEstimators {
     cell.set(
         "confidence_interval",
         formatNumbers(
-            findLowerBound(released.getLowestPlausibleCount(1), nonEvents, released),
-            1 - findLowerBound(released.getLowestPlausibleCount(0), events, released)));
+            findLowerBound(
+                ThresholdSelection.getLowestPlausibleCount(released, 1), nonEvents, released),
+            1
+                - findLowerBound(
+                    ThresholdSelection.getLowestPlausibleCount(released, 0), events, released)));
   }
 
   /** Wilson's score bound, with the noise of both counts added to the binomial variance. */
@@ -93,9 +97,13 @@ final class SummaryEstimators {
       return;
     }
     double lowerFactor =
-        Math.min(released.getSelectionFactor(1), released.getSelectionFactor(eventSupport));
+        Math.min(
+            ThresholdSelection.getSelectionFactor(released, 1),
+            ThresholdSelection.getSelectionFactor(released, eventSupport));
     double upperFactor =
-        Math.min(released.getSelectionFactor(0), released.getSelectionFactor(nonEventSupport));
+        Math.min(
+            ThresholdSelection.getSelectionFactor(released, 0),
+            ThresholdSelection.getSelectionFactor(released, nonEventSupport));
     double halfWidth =
         computeHalfWidth(
             released, sampling * released.getDesignEffect(), noise * released.getCountVariance(1));
@@ -169,7 +177,7 @@ final class SummaryEstimators {
         StrictMath.exp(
             computeHalfWidth(released, dispersion * released.getDesignEffect() / events, noise));
     cell.set("rate", formatNumber(rate));
-    double lowestRate = released.getLowestPlausibleCount(1) / years;
+    double lowestRate = ThresholdSelection.getLowestPlausibleCount(released, 1) / years;
     cell.set("confidence_interval", formatNumbers(lowestRate / factor, rate * factor));
   }
 

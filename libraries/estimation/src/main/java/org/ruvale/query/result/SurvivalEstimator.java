@@ -6,6 +6,7 @@ import static org.ruvale.query.result.Estimates.formatNumbers;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.measure.Measure;
 import org.ruvale.query.result.CumulativeHazard.Subinterval;
 import tools.jackson.databind.node.ArrayNode;

@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.function.DoubleUnaryOperator;
 import org.hipparchus.special.Erf;
 import org.hipparchus.special.Gamma;
+import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.plan.Noise;
+import org.ruvale.query.plan.Release;
 
 /**
  * Conditional inference for a count that is released only if it passes a threshold. Near the
@@ -22,6 +24,7 @@ record ThresholdSelection(double threshold, Noise noise, int minCount) {
   /** A count this many standard deviations above the threshold is not selected by it. */
   private static final double MAX_DEVIATIONS = 6;
 
+  private static final double MIN_NOISE_SCALE = 1e-3;
   private static final int BISECTION_COUNT = 14;
   private static final int MAX_SUMMAND_COUNT = 200;
 
@@ -31,8 +34,51 @@ record ThresholdSelection(double threshold, Noise noise, int minCount) {
           .maximumSize(10_000)
           .build(CacheLoader.from(key -> key.getKey().compareBounds((double) key.getValue())));
 
+  /**
+   * Returns the factor, from 0 to 1, that corrects the lower bound of a thresholded count for its
+   * selection.
+   */
+  static double getSelectionFactor(Released released, int thresholdIndex) {
+    Release.Threshold threshold = released.release().thresholds().get(thresholdIndex);
+    int minCount = released.thresholds().getMinCellSize();
+    double perPerson = Math.max(1, (threshold.exactThreshold() - 1.0) / Math.max(1, minCount - 1));
+    double variance =
+        threshold.statisticIndexes().stream().mapToDouble(released::getNoiseVariance).sum();
+    return getSelectionFactor(
+        released,
+        threshold.sumStatistics(released.values(), 0) / perPerson,
+        threshold.noisyThreshold() / perPerson,
+        variance / perPerson / perPerson);
+  }
+
+  /** Returns that factor for a count whose own threshold decides whether an estimate is shown. */
+  static double getSelectionFactor(Released released, Released.NoisyCount count) {
+    double limit = released.getDesignEffect();
+    return getSelectionFactor(
+        released,
+        count.value() / limit,
+        count.threshold() / limit,
+        count.noiseVariance() / limit / limit);
+  }
+
+  /** The arguments are in persons. */
+  private static double getSelectionFactor(
+      Released released, double count, double threshold, double noiseVariance) {
+    double scale = Math.sqrt(released.getNoise(0).isGaussian() ? noiseVariance : noiseVariance / 2);
+    return new ThresholdSelection(
+            threshold,
+            released.getNoise(0).withScale(Math.max(MIN_NOISE_SCALE, scale)),
+            released.thresholds().getMinCellSize())
+        .computeFactor(count);
+  }
+
+  /** Returns the non-events (0) or the events (1), times their {@link #getSelectionFactor}. */
+  static long getLowestPlausibleCount(Released released, int index) {
+    return Math.round(released.values()[index] * getSelectionFactor(released, index));
+  }
+
   /** Returns the lower 95% bound of the expected count given its release, over the usual bound. */
-  double computeFactor(double count) {
+  private double computeFactor(double count) {
     if (count - threshold > MAX_DEVIATIONS * Math.sqrt(count + noise.computeVariance())) {
       return 1;
     }

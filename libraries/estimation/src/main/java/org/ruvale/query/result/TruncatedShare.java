@@ -7,6 +7,7 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.Locale;
 import java.util.Map;
+import org.ruvale.query.disclosure.Released;
 import org.ruvale.query.measure.Study;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;

@@ -1,4 +1,4 @@
-package org.ruvale.query.result;
+package org.ruvale.query.disclosure;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,8 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.ruvale.query.disclosure.Mechanism;
-import org.ruvale.query.disclosure.NoisyThresholds;
 import org.ruvale.query.plan.Noise;
 import org.ruvale.query.plan.Release;
 
@@ -20,7 +18,7 @@ import org.ruvale.query.plan.Release;
  *
  * @param fit the output of the measure's Newton fit, if it has one
  */
-record Released(
+public record Released(
     Release release,
     Mechanism.Part part,
     NoisyThresholds thresholds,
@@ -40,49 +38,56 @@ record Released(
    * Returns the most units of one person. Their correlation is not released, and at worst
    * multiplies a sampling variance by this factor.
    */
-  int getDesignEffect() {
+  public int getDesignEffect() {
     return thresholds.getUnitLimit();
   }
 
-  Noise getNoise(int index) {
+  public Noise getNoise(int index) {
     return release.statistics().get(index).noise();
   }
 
-  double getNoiseVariance(int index) {
+  public double getNoiseVariance(int index) {
     return getNoise(index).computeVariance();
   }
 
-  long sumValues(int from, int to) {
+  public long sumValues(int from, int to) {
     return Arrays.stream(values, from, to).sum();
   }
 
   /** Returns the sum, in units, of statistics of the first vector. */
-  double countUnits(BitSet rows) {
+  public double countUnits(BitSet rows) {
     return (double) sumValues(rows) / part.unitWeight();
   }
 
-  long sumValues(BitSet rows) {
+  public long sumValues(BitSet rows) {
     return rows.stream().mapToLong(row -> values[row]).sum();
   }
 
-  Released copyValues() {
+  public Released copyValues() {
     return new Released(release, part, thresholds, passed, values.clone(), flags, fit);
   }
 
   /** Returns the noise variance, in units, of a sum of statistics of the first vector. */
-  double getCountVariance(int termCount) {
+  public double getCountVariance(int termCount) {
     return termCount * getNoiseVariance(0) / part.unitWeight() / part.unitWeight();
   }
 
   /** Returns the threshold, in units, of a sum of statistics of the first vector. */
-  double getThreshold(int termCount) {
+  public double getThreshold(int termCount) {
     return thresholds.getThreshold(
         Collections.nCopies(Math.max(1, termCount), getNoise(0)), (double) part.unitWeight());
   }
 
   /** Whether a noisy sum of statistics of the first vector, in units, is of enough persons. */
-  boolean provesMinimum(double unitCount, int termCount) {
+  public boolean provesMinimum(double unitCount, int termCount) {
     return unitCount >= getThreshold(termCount);
+  }
+
+  /**
+   * Whether the statistic at {@code index}, to which a unit adds at most 1, is of enough persons.
+   */
+  public boolean provesMinimumAt(int index) {
+    return (double) values[index] >= thresholds.getThreshold(List.of(getNoise(index)), 1);
   }
 
   /**
@@ -93,7 +98,7 @@ record Released(
    * @param direction 1 for the distance from the lower bound, and -1 from the upper one
    * @param countIndexes the statistics that add up to the units
    */
-  boolean provesDistance(int sumIndex, int direction, long radius, int... countIndexes) {
+  public boolean provesDistance(int sumIndex, int direction, long radius, int... countIndexes) {
     var addends = new ArrayList<>(List.of(getNoise(sumIndex)));
     double distance = direction * (double) values[sumIndex];
     for (int index : countIndexes) {
@@ -108,14 +113,14 @@ record Released(
    *
    * @param threshold the value from which it proves enough persons
    */
-  record NoisyCount(double value, double noiseVariance, double threshold) {
-    boolean provesMinimum() {
+  public record NoisyCount(double value, double noiseVariance, double threshold) {
+    public boolean provesMinimum() {
       return value >= threshold;
     }
   }
 
   /** {@code coefficients} maps the index of each statistic to its factor. */
-  NoisyCount combineStatistics(Map<Integer, Double> coefficients) {
+  public NoisyCount combineStatistics(Map<Integer, Double> coefficients) {
     var addends = new ArrayList<Noise>();
     double value = 0;
     double variance = 0;
@@ -131,57 +136,19 @@ record Released(
   }
 
   /** Whether a noisy count is distinguishable from zero, which is less than being releasable. */
-  boolean isEstimable(double unitCount, double noiseVariance) {
+  public boolean isEstimable(double unitCount, double noiseVariance) {
     return unitCount
         >= thresholds.getMinCellSize() + MIN_SIGNAL_TO_NOISE * Math.sqrt(noiseVariance);
   }
 
   /** Returns the noisy sum that a threshold has tested, in units or, if it counts them, persons. */
-  double getThresholdedCount(int thresholdIndex) {
+  public double getThresholdedCount(int thresholdIndex) {
     Release.Threshold threshold = release.thresholds().get(thresholdIndex);
     return (double) threshold.sumStatistics(values, 0) / part.unitWeight();
   }
 
-  /**
-   * Returns the factor, from 0 to 1, that corrects the lower bound of a thresholded count for its
-   * {@link ThresholdSelection}.
-   */
-  double getSelectionFactor(int thresholdIndex) {
-    Release.Threshold threshold = release.thresholds().get(thresholdIndex);
-    int minCount = thresholds.getMinCellSize();
-    double perPerson = Math.max(1, (threshold.exactThreshold() - 1.0) / Math.max(1, minCount - 1));
-    double variance =
-        threshold.statisticIndexes().stream().mapToDouble(this::getNoiseVariance).sum();
-    return getSelectionFactor(
-        threshold.sumStatistics(values, 0) / perPerson,
-        threshold.noisyThreshold() / perPerson,
-        variance / perPerson / perPerson);
-  }
-
-  /** Returns that factor for a count whose own threshold decides whether an estimate is shown. */
-  double getSelectionFactor(NoisyCount count) {
-    double limit = getDesignEffect();
-    return getSelectionFactor(
-        count.value / limit, count.threshold / limit, count.noiseVariance / limit / limit);
-  }
-
-  /** The arguments are in persons. */
-  private double getSelectionFactor(double count, double threshold, double noiseVariance) {
-    double scale = Math.sqrt(getNoise(0).isGaussian() ? noiseVariance : noiseVariance / 2);
-    return new ThresholdSelection(
-            threshold,
-            getNoise(0).withScale(Math.max(MIN_NOISE_SCALE, scale)),
-            thresholds.getMinCellSize())
-        .computeFactor(count);
-  }
-
-  /** Returns the non-events (0) or the events (1), times their {@link #getSelectionFactor}. */
-  long getLowestPlausibleCount(int index) {
-    return Math.round(values[index] * getSelectionFactor(index));
-  }
-
   /** Returns the noise variance of a function with this gradient in the first statistics. */
-  double propagateNoise(double... gradient) {
+  public double propagateNoise(double... gradient) {
     return IntStream.range(0, gradient.length)
         .filter(i -> gradient[i] != 0)
         .mapToDouble(i -> gradient[i] * gradient[i] * getNoiseVariance(i))
