@@ -65,4 +65,6 @@ One evaluation of one dense chunk, as MB that a party sends; the memory of its p
 The processor time falls far less than the bytes: from 2.0 to 0.6 s a party for the episodes of 16,384 slots, without TLS and with the new checks.
 For 19 persons it rose, from 0.09 to 0.24 s in single cold runs, which the 13 MB less on the links only partly repay.
 
+`LongHistoryTest` runs five such queries at once beside a patient with 20,000 records, on workers with 1 GB, and checks them against the oracle.
+
 Left over: slot counts above 64 are powers of two, so up to half of a long history's slots are padding.
