@@ -113,13 +113,13 @@ public enum SelfTest {
   PACKED_LANES {
     @Override
     long runProtocol(Party party, PlanePool pool) {
-      var lanes = LanePacking.keepLanes(new long[] {0b10_0101});
+      var lanes = LanePacking.keepLanes(new long[] {0b110_0101});
       Execution execution =
           PACKED_CIRCUITS
               .get(party.getIndex())
               .prepareExecution(lanes.packPlanes(drawPlanes(party, 1, WORD_COUNT)), lanes, pool);
       Execution.runAll(party, List.of(execution));
-      return LocalReplay.digestPlanes(List.of(execution.getOutput(0)));
+      return LocalReplay.digestPlanes(List.of(execution.getOutput(0), execution.getOutput(1)));
     }
   },
 
@@ -187,8 +187,10 @@ public enum SelfTest {
         input.sumRows(Rows.createGather(WORD_COUNT, row -> row % 2 == 0 ? row : Rows.ZERO_ROW));
     Bit parity = input.not().sumProducts(evenRows, Rows.createReduction(WORD_COUNT - 1));
     Bit masked = input.and(Rows.createMask(WORD_COUNT, row -> row % 3 > 0));
+    // One step writes this whole word, so no second error can cancel its error.
+    Bit oneWord = input.sliceRows(1, 17);
     return new SharedCircuit(
-        partyIndex, List.of(input), List.of(masked.xor(parity.and(input)).xor(evenRows)));
+        partyIndex, List.of(input), List.of(masked.xor(parity.and(input)).xor(evenRows), oneWord));
   }
 
   private static long sumLanes(
