@@ -49,7 +49,8 @@ public in each merge, which saves episodes 3 to 5% of their bytes from 64 slots 
 
 Broadcasts, reductions and a tournament's even rows are one run for each row. `RunSeries` joins equally spaced runs, and one `compress` or `expand`
 then moves as many as fit into a word. Row digests cannot follow bits inside a word, so a packed instruction runs twice, and a known-answer test covers
-faults that repeat.
+faults that repeat. The first such test missed the same wrong bit in every call of `addFields`, in 3 of 420 trials, because two steps wrote each word.
+With an output that one step writes, 504 faults injected into the packed code gave no wrong output; 4 changed a message's size, and stalled the parties.
 
 One evaluation of one dense chunk, as MB that a party sends; the memory of its planes falls by the same factor:
 
