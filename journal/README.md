@@ -28,6 +28,8 @@ Each entry has the problem, the options that were tried with their numbers, and 
 - [Loading 42M records](decisions/initial-load.md)
 - [A site's CPU for a record](decisions/site-load.md)
 - [Acknowledging a batch once its mix covers it](decisions/acknowledge-when-covered.md)
+- [Linking long histories](decisions/long-history-linkage.md)
+- [Correcting default dates and identities on read](decisions/corrections-on-read.md)
 - [Epochs on a schedule](decisions/epoch-schedule.md)
 - [Cover and the mix delay](decisions/mix-delay.md)
 - [Dividing the shuffler](decisions/shuffler-tasks.md)

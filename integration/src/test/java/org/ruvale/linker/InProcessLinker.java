@@ -70,6 +70,10 @@ public final class InProcessLinker implements AutoCloseable {
     return metrics.counter("ruvale.linker.comparisons").count();
   }
 
+  public double getSearchedRecordCount() {
+    return metrics.counter("ruvale.linker.searched.records").count();
+  }
+
   public double getClusteredRecordCount() {
     return metrics.counter("ruvale.linker.clustered.records").count();
   }

@@ -3,26 +3,31 @@ package org.ruvale.linkage;
 import static org.ruvale.linkage.EncodingLayout.ENTRY_WORDS;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 
 /**
- * The entries of some encodings, ordered by token and then by record.
+ * The entries of some encodings, ordered by token and then by record. Of consecutive identical
+ * encodings it has only the first two. Each later one has the edges of the second, since a block's
+ * identical entries are all compared with the first of them.
  *
+ * @param weights for each record, how many it stands for: itself and the omitted ones after it
  * @param sources for each entry, its record in the high half and its slot in the low half
  */
-record BlockedEntries(int recordCount, long[] tokens, long[] sources, long[] words) {
+record BlockedEntries(int[] weights, long[] tokens, long[] sources, long[] words) {
   /** Receives the range of one block's entries. */
   interface BlockVisitor {
     void visitBlock(int start, int end);
   }
 
   static BlockedEntries sortEntries(byte[][] encodings) {
+    int[] weights = computeWeights(encodings);
     int entryCount = 0;
-    for (byte[] encoding : encodings) {
-      entryCount += Encodings.countEntries(encoding);
+    for (int record = 0; record < encodings.length; record += weights[record]) {
+      entryCount += Encodings.countEntries(encodings[record]);
     }
     long[] tokens = new long[entryCount];
     long[] sources = new long[entryCount];
-    for (int record = 0, entry = 0; record < encodings.length; record++) {
+    for (int record = 0, entry = 0; record < encodings.length; record += weights[record]) {
       for (int slot = Encodings.countEntries(encodings[record]) - 1; slot >= 0; slot--) {
         tokens[entry] = Encodings.getToken(encodings[record], slot);
         sources[entry++] = (long) record << 32 | slot;
@@ -34,7 +39,31 @@ record BlockedEntries(int recordCount, long[] tokens, long[] sources, long[] wor
       byte[] encoding = encodings[(int) (sources[entry] >>> 32)];
       Encodings.copyEntry(encoding, (int) sources[entry], words, entry * ENTRY_WORDS);
     }
-    return new BlockedEntries(encodings.length, tokens, sources, words);
+    return new BlockedEntries(weights, tokens, sources, words);
+  }
+
+  private static int[] computeWeights(byte[][] encodings) {
+    int[] weights = new int[encodings.length];
+    for (int start = 0, end; start < encodings.length; start = end) {
+      end = start + 1;
+      while (end < encodings.length && Arrays.equals(encodings[start], encodings[end])) {
+        end++;
+      }
+      weights[start] = 1;
+      if (end > start + 1) {
+        weights[start + 1] = end - start - 1;
+      }
+    }
+    return weights;
+  }
+
+  /** Returns the number of records of the entries from {@code start} to before {@code end}. */
+  int countRecords(int start, int end) {
+    int recordCount = 0;
+    for (int entry = start; entry < end; entry++) {
+      recordCount += weights[getRecord(entry)];
+    }
+    return recordCount;
   }
 
   int getRecord(int entry) {

@@ -30,6 +30,16 @@ public final class Encodings {
     return EncodingLayout.getToken((long) WORDS.get(encoding, slot * ENTRY_BYTES));
   }
 
+  /** Returns whether the first entry is that of a patient number, as in every site's encodings. */
+  public static boolean hasPatientEntry(byte[] encoding) {
+    if (countEntries(encoding) == 0) {
+      return false;
+    }
+    long[] words = new long[ENTRY_WORDS];
+    copyEntry(encoding, 0, words, 0);
+    return BlockKind.fromEntry(words, 0) == BlockKind.PATIENT_ID;
+  }
+
   /**
    * Copies the two entries of each common block to {@code words}, until {@code isAccepted} holds
    * for them, and returns whether it did.

@@ -1,5 +1,6 @@
 package org.ruvale.linkage;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.BitSet;
@@ -41,27 +42,35 @@ record MatchGraph(
             });
       }
     });
-    return combineDuplicates(encodings.length, pairs, evidences, sharedIdentities.getRecords());
+    return combineDuplicates(entries.weights(), pairs, evidences, sharedIdentities.getRecords());
   }
 
+  /** Combines the evidence of each pair, and repeats its edge for the omitted records. */
   private static MatchGraph combineDuplicates(
-      int recordCount, LongArrayList pairs, LongArrayList pairEvidences, BitSet sharedRecords) {
+      int[] weights, LongArrayList pairs, LongArrayList pairEvidences, BitSet sharedRecords) {
     LongArrays.quickSort(pairs.elements(), pairEvidences.elements(), 0, pairs.size());
-    int[] lefts = new int[pairs.size()];
-    int[] rights = new int[pairs.size()];
-    int[] evidences = new int[pairs.size()];
-    int edgeCount = 0;
-    for (int index = 0; index < pairs.size(); index++) {
-      long pair = pairs.getLong(index);
-      int evidence = (int) pairEvidences.getLong(index);
-      if (index > 0 && pair == pairs.getLong(index - 1)) {
-        evidences[edgeCount - 1] = Evidence.combine(evidences[edgeCount - 1], evidence);
-      } else {
-        lefts[edgeCount] = (int) (pair >>> 32);
-        rights[edgeCount] = (int) pair;
-        evidences[edgeCount++] = evidence;
+    var lefts = new IntArrayList();
+    var rights = new IntArrayList();
+    var evidences = new IntArrayList();
+    for (int start = 0, end; start < pairs.size(); start = end) {
+      long pair = pairs.getLong(start);
+      int evidence = (int) pairEvidences.getLong(start);
+      for (end = start + 1; end < pairs.size() && pairs.getLong(end) == pair; end++) {
+        evidence = Evidence.combine(evidence, (int) pairEvidences.getLong(end));
+      }
+      int right = (int) pair;
+      for (int record = right; record < right + weights[right]; record++) {
+        lefts.add((int) (pair >>> 32));
+        rights.add(record);
+        evidences.add(evidence);
       }
     }
-    return new MatchGraph(recordCount, edgeCount, lefts, rights, evidences, sharedRecords);
+    return new MatchGraph(
+        weights.length,
+        lefts.size(),
+        lefts.elements(),
+        rights.elements(),
+        evidences.elements(),
+        sharedRecords);
   }
 }

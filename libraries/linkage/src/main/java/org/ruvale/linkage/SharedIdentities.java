@@ -58,7 +58,7 @@ public final class SharedIdentities {
 
   SharedIdentities(BlockedEntries entries, CandidateFilter filter) {
     this.entries = entries;
-    int recordCount = entries.recordCount() < MIN_GROUPS ? 0 : entries.recordCount();
+    int recordCount = entries.weights().length < MIN_GROUPS ? 0 : entries.weights().length;
     patientBlocks = new int[recordCount];
     parents = new int[recordCount];
     if (recordCount > 0) {
@@ -137,13 +137,14 @@ public final class SharedIdentities {
       BlockKind kind = BlockKind.fromEntry(entries.words(), start * ENTRY_WORDS);
       boolean demographic =
           kind.isDemographic() && filter.isBlockUsed(entries.words(), start * ENTRY_WORDS);
+      int blockSize = entries.countRecords(start, end);
       for (int entry = start; entry < end; entry++) {
         int record = entries.getRecord(entry);
         if (kind == BlockKind.PATIENT_ID) {
           patientBlocks[record] = start;
           joinGroups(record, entries.getRecord(start));
-        } else if (demographic && end - start < smallestSizes[record]) {
-          smallestSizes[record] = end - start;
+        } else if (demographic && blockSize < smallestSizes[record]) {
+          smallestSizes[record] = blockSize;
           smallestBlocks[record] = start;
         }
       }
@@ -175,7 +176,8 @@ public final class SharedIdentities {
         int patientIdCount = patientIds.size();
         if (hasDispersedPatientIds(patientIdCounts.values().toIntArray())
             || groupCount >= Math.max(MIN_GROUPS, MIN_GROUPS_PER_PATIENT_ID * patientIdCount)) {
-          records.forEach((int record) -> sharedRecords.set(record));
+          records.forEach(
+              (int record) -> sharedRecords.set(record, record + entries.weights()[record]));
         }
       }
     }

@@ -2,6 +2,8 @@ package org.ruvale.linker.search;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Sets;
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -30,12 +32,17 @@ import org.ruvale.linker.shard.Sharding;
  * one in a whole block only if they have one patient number, or identical entries in the split one.
  * So a batch with one name in all rows forms no large component.
  *
+ * <p>Live records with identical encodings have the same edges, so only the first is expanded.
+ *
  * <p>The search also reports the earlier records that a change gave or cost an edge, unless the
  * edge leads to a new record. The components of those and of the new records are all that changed.
  */
 final class ComponentSearch {
-  /** Blocks with fewer index entries are read in one batch; larger ones through the cache. */
-  private static final int BATCH_LOOKUP_LIMIT = 4 * Block.MAX_WHOLE_BLOCK_RECORDS;
+  /**
+   * Blocks with fewer index entries are read in one batch; larger ones one by one. Nearly every
+   * patient has fewer records.
+   */
+  static final int BATCH_LOOKUP_LIMIT = 4096;
 
   /** A block as this search knows it, once its level's batch of reads has returned. */
   private static final class LoadedBlock {
@@ -54,6 +61,12 @@ final class ComponentSearch {
   private final BitSet sharedIdentityNodes = new BitSet();
   private final IntSet affectedSerials = new IntOpenHashSet();
 
+  /** For the original of each encoding, the first live node that the search has reached with it. */
+  private final Int2IntMap representatives = new Int2IntOpenHashMap();
+
+  /** The representatives that are known to have an edge to their duplicates. */
+  private final BitSet selfCandidates = new BitSet();
+
   /** For each node, the last node that was compared with it, plus 1. */
   private int[] comparisonStamps = new int[0];
 
@@ -70,9 +83,10 @@ final class ComponentSearch {
       reachNode(graph.getOrAddNode(seed));
     }
     while (!frontier.isEmpty()) {
+      graph.loadEncodings(shards);
+      frontier.removeIf((int node) -> joinRepresentative(node));
       int[] nodes = frontier.toIntArray();
       frontier = new IntArrayList();
-      graph.loadEncodings(shards);
       LoadedBlock[][] blocksByNode = loadBlocks(nodes);
       graph.loadEncodings(shards);
       comparisonStamps = IntArrays.grow(comparisonStamps, graph.getNodeCount());
@@ -80,6 +94,32 @@ final class ComponentSearch {
         expandNode(nodes[index], blocksByNode[index]);
       }
     }
+  }
+
+  /**
+   * Returns whether {@code node} needs no expansion, because it now is connected to a live node
+   * with its encoding. Their patient number's block gives that edge, whether it is whole or split.
+   */
+  private boolean joinRepresentative(int node) {
+    if (!view.isLive(graph.getSerial(node))) {
+      return false;
+    }
+    int representative = representatives.computeIfAbsent(graph.getOriginal(node), (int _) -> node);
+    byte[] encoding = graph.getEncoding(node);
+    if (representative == node
+        || !(selfCandidates.get(representative)
+            || (Encodings.hasPatientEntry(encoding)
+                && view.getComponentLinker().isCandidate(encoding, encoding)))) {
+      return false;
+    }
+    selfCandidates.set(representative);
+    expandedNodes.set(node);
+    graph.connectNodes(node, representative);
+    return true;
+  }
+
+  int getReachedCount() {
+    return reachedNodes.cardinality();
   }
 
   long getComparisonCount() {
@@ -156,22 +196,42 @@ final class ComponentSearch {
       }
     }
     int[][] serials = shards.findBlocks(newKeys.toLongArray(), BATCH_LOOKUP_LIMIT);
+    // The split blocks of one patient have the same records, which one batch then reads once.
+    var prefetchedBlocks = new BitSet();
+    for (int index = 0; index < serials.length; index++) {
+      if (serials[index].length > Block.MAX_WHOLE_BLOCK_RECORDS
+          && serials[index].length < BATCH_LOOKUP_LIMIT
+          && !view.getSplitBlocks().containsBlock(newKeys.getLong(index))) {
+        prefetchedBlocks.set(index);
+        for (int serial : serials[index]) {
+          var _ = graph.getOrAddNode(serial);
+        }
+      }
+    }
+    if (!prefetchedBlocks.isEmpty()) {
+      graph.loadEncodings(shards);
+    }
+    ShardReader prefetched = graph.createReader(shards);
     for (int index = 0; index < serials.length; index++) {
       // A block's only member is the record that led here, so it has no edges.
       if (serials[index].length > 1) {
-        fillBlock(newBlocks.get(index), newKeys.getLong(index), serials[index]);
+        fillBlock(
+            newBlocks.get(index),
+            newKeys.getLong(index),
+            serials[index],
+            prefetchedBlocks.get(index) ? prefetched : shards);
       }
     }
     return blocksByNode;
   }
 
-  private void fillBlock(LoadedBlock loaded, long blockKey, int[] serials) {
+  private void fillBlock(LoadedBlock loaded, long blockKey, int[] serials, ShardReader reader) {
     Block block =
         serials.length <= Block.MAX_WHOLE_BLOCK_RECORDS
             ? Block.createWhole(serials, view)
             : view.getSplitBlocks()
                 .loadBlock(
-                    blockKey, serials.length < BATCH_LOOKUP_LIMIT ? serials : null, view, shards);
+                    blockKey, serials.length < BATCH_LOOKUP_LIMIT ? serials : null, view, reader);
     loaded.neighbourhoods = block.neighbourhoods();
     loaded.sharedIdentities = block.sharedIdentities();
     loaded.memberNodes = new int[block.members().length];

@@ -9,15 +9,19 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.ruvale.linkage.EncodingLayout;
+import org.ruvale.linkage.Encodings;
 import org.ruvale.linkage.LinkageModel;
 import org.ruvale.linkage.LinkageStatistics;
 import org.ruvale.linkage.NetworkSize;
 import org.ruvale.linkage.QualityEstimate;
 import org.ruvale.linker.shard.ShardReader;
+import org.ruvale.linker.shard.Sharding;
 import org.ruvale.wire.LinkerFitRequest;
 import org.ruvale.wire.LinkerFitResponse;
 import org.ruvale.wire.LinkerLinkRequest;
@@ -32,6 +36,7 @@ public final class LinkWorker {
   private final SearchMemory memory;
   private final LongSupplier getExpectedPeople;
   private final Counter comparisons;
+  private final Counter searchedRecords;
   private final Counter clusteredRecords;
 
   public LinkWorker(int workerCount, LongSupplier getExpectedPeople, MeterRegistry metrics) {
@@ -39,6 +44,7 @@ public final class LinkWorker {
     this.getExpectedPeople = getExpectedPeople;
     memory = new SearchMemory(Runtime.getRuntime().maxMemory(), workerCount);
     comparisons = metrics.counter("ruvale.linker.comparisons");
+    searchedRecords = metrics.counter("ruvale.linker.searched.records");
     clusteredRecords = metrics.counter("ruvale.linker.clustered.records");
   }
 
@@ -48,15 +54,68 @@ public final class LinkWorker {
 
   public LinkerLinkResponse linkSeeds(LinkerLinkRequest request, View view, ShardReader shards) {
     int[] seeds = Ints.toArray(request.getSeedsList());
+    if (request.getCollectStatistics()) {
+      seeds = removeLaterRecords(seeds, view, shards);
+    }
     try (SearchMemory.Reservation reservation = memory.openReservation()) {
       ComponentSearch search = new ComponentSearch(view, shards, seeds, reservation);
-      return request.getCollectStatistics()
-          ? collectStatistics(search, view, new IntOpenHashSet(seeds))
-          : computeClusters(search, view);
+      LinkerLinkResponse.Builder response =
+          request.getCollectStatistics()
+              ? collectStatistics(search, view, new IntOpenHashSet(seeds))
+              : computeClusters(search, view);
+      searchedRecords.increment(search.getReachedCount());
+      return response.setSearchedRecordCount(search.getReachedCount()).build();
     }
   }
 
-  private static LinkerLinkResponse collectStatistics(
+  /**
+   * Removes most of the live {@code seeds} that are not the lowest serial of their component, and
+   * so add no statistics: those that are a candidate for the previous record of their patient
+   * number. In a split block such a pair can lack a path, and the sample then lacks that component.
+   */
+  private static int[] removeLaterRecords(int[] seeds, View view, ShardReader shards) {
+    byte[][] encodings = shards.readEncodings(seeds);
+    long[] blockKeys = new long[seeds.length];
+    Arrays.setAll(
+        blockKeys,
+        index ->
+            Encodings.countEntries(encodings[index]) == 0
+                ? 0
+                : Sharding.getBlockKey(encodings[index], 0));
+    int[][] blocks = shards.findBlocks(blockKeys, ComponentSearch.BATCH_LOOKUP_LIMIT);
+    int[] previousSerials = new int[seeds.length];
+    Arrays.setAll(previousSerials, index -> findPreviousSerial(blocks[index], seeds[index], view));
+    int[] laterIndexes =
+        IntStream.range(0, seeds.length).filter(index -> previousSerials[index] >= 0).toArray();
+    byte[][] previousEncodings =
+        shards.readEncodings(
+            IntStream.of(laterIndexes).map(index -> previousSerials[index]).toArray());
+    var removedIndexes = new BitSet();
+    for (int rank = 0; rank < laterIndexes.length; rank++) {
+      removedIndexes.set(
+          laterIndexes[rank],
+          view.getComponentLinker()
+              .isCandidate(encodings[laterIndexes[rank]], previousEncodings[rank]));
+    }
+    return IntStream.range(0, seeds.length)
+        .filter(index -> !removedIndexes.get(index))
+        .map(index -> seeds[index])
+        .toArray();
+  }
+
+  /**
+   * Returns the first of the descending {@code serials} that is live and below {@code seed}, or -1.
+   */
+  private static int findPreviousSerial(int[] serials, int seed, View view) {
+    for (int serial : serials) {
+      if (serial < seed && view.isLive(serial)) {
+        return serial;
+      }
+    }
+    return -1;
+  }
+
+  private static LinkerLinkResponse.Builder collectStatistics(
       ComponentSearch search, View view, IntSet seeds) {
     long[] counts = new long[LinkageStatistics.SIZE];
     LinkerLinkResponse.Builder response = LinkerLinkResponse.newBuilder();
@@ -70,10 +129,10 @@ public final class LinkWorker {
         Arrays.stream(serials).sorted().skip(1).forEach(response::addSerials);
       }
     }
-    return response.addAllStatistics(Longs.asList(counts)).build();
+    return response.addAllStatistics(Longs.asList(counts));
   }
 
-  private LinkerLinkResponse computeClusters(ComponentSearch search, View view) {
+  private LinkerLinkResponse.Builder computeClusters(ComponentSearch search, View view) {
     List<int[]> clusters = new ArrayList<>();
     LinkerLinkResponse.Builder response =
         LinkerLinkResponse.newBuilder()
@@ -92,7 +151,7 @@ public final class LinkWorker {
     }
     comparisons.increment((double) search.getComparisonCount());
     clusteredRecords.increment(response.getSerialsCount());
-    return response.build();
+    return response;
   }
 
   public LinkerFitResponse fitModel(LinkerFitRequest request) {

@@ -1,18 +1,30 @@
 package org.ruvale.linker.search;
 
+import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenCustomHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.ruvale.linker.shard.ShardReader;
 
-/** The records that one search has met, numbered from 0 as nodes, with union-find over them. */
+/**
+ * The records that one search has met, numbered from 0 as nodes, with union-find over them.
+ * Identical encodings share one array.
+ */
 final class RecordGraph {
   private final Int2IntOpenHashMap nodesBySerial;
   private final IntArrayList serials = new IntArrayList();
   private final IntArrayList parents = new IntArrayList();
   private final List<byte[]> encodings = new ArrayList<>();
+  private final IntArrayList originals = new IntArrayList();
+
+  @SuppressWarnings({"UndefinedEquals", "ArrayAsKeyOfSetOrMap"}) // The strategy compares contents.
+  private final Object2IntMap<byte[]> originalsByEncoding =
+      new Object2IntOpenCustomHashMap<>(ByteArrays.HASH_STRATEGY);
+
   private final SearchMemory.Reservation memory;
   private long encodingBytes;
 
@@ -45,16 +57,40 @@ final class RecordGraph {
     return encodings.get(node);
   }
 
+  /** Returns the first node with the encoding of {@code node}, which must be loaded. */
+  int getOriginal(int node) {
+    return originals.getInt(node);
+  }
+
   void loadEncodings(ShardReader shards) {
     if (encodings.size() < serials.size()) {
       // Only the seeds are loaded before the size of an encoding is known.
       memory.reserveBytes(encodingBytes * serials.size() / Math.max(1, encodings.size()));
       int[] newSerials = Arrays.copyOfRange(serials.elements(), encodings.size(), serials.size());
       for (byte[] encoding : shards.readEncodings(newSerials)) {
-        encodings.add(encoding);
+        int original = originalsByEncoding.mergeInt(encoding, encodings.size(), Math::min);
+        originals.add(original);
+        encodings.add(original < encodings.size() ? encodings.get(original) : encoding);
         encodingBytes += encoding.length;
       }
     }
+  }
+
+  /** Returns a reader of {@code shards} that has only the loaded encodings, and no need to wait. */
+  ShardReader createReader(ShardReader shards) {
+    return new ShardReader() {
+      @Override
+      public int[][] findBlocks(long[] blockKeys, int limit) {
+        return shards.findBlocks(blockKeys, limit);
+      }
+
+      @Override
+      public byte[][] readEncodings(int[] loadedSerials) {
+        byte[][] result = new byte[loadedSerials.length][];
+        Arrays.setAll(result, index -> getEncoding(nodesBySerial.get(loadedSerials[index])));
+        return result;
+      }
+    };
   }
 
   int findRoot(int node) {

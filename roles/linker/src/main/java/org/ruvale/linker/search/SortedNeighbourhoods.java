@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -104,13 +105,13 @@ final class SortedNeighbourhoods {
       return this;
     }
     Map<byte[], IntArrayList> indexesByEntry = new TreeMap<>(Arrays::compareUnsigned);
+    // The identical encodings of a search share one array.
+    var indexesByEncoding = new IdentityHashMap<byte[], List<IntArrayList>>();
     for (int index = 0; index < serials.length; index++) {
-      for (int slot = Encodings.countEntries(encodings[index]) - 1; slot >= 0; slot--) {
-        if (Sharding.getBlockKey(encodings[index], slot) == blockKey) {
-          indexesByEntry
-              .computeIfAbsent(copyEntry(encodings[index], slot), _ -> new IntArrayList(1))
-              .add(index);
-        }
+      for (IntArrayList indexes :
+          indexesByEncoding.computeIfAbsent(
+              encodings[index], encoding -> listEntryIndexes(blockKey, encoding, indexesByEntry))) {
+        indexes.add(index);
       }
     }
     List<Group> changedGroups = new ArrayList<>();
@@ -131,6 +132,19 @@ final class SortedNeighbourhoods {
     Group[][] newOrders = new Group[orders.length][];
     Arrays.setAll(newOrders, order -> mergeGroups(order, changedGroups));
     return new SortedNeighbourhoods(newOrders, recordCount + serials.length);
+  }
+
+  /** Returns the value in {@code indexesByEntry} of each of an encoding's entries in a block. */
+  private static List<IntArrayList> listEntryIndexes(
+      long blockKey, byte[] encoding, Map<byte[], IntArrayList> indexesByEntry) {
+    List<IntArrayList> lists = new ArrayList<>(1);
+    for (int slot = Encodings.countEntries(encoding) - 1; slot >= 0; slot--) {
+      if (Sharding.getBlockKey(encoding, slot) == blockKey) {
+        lists.add(
+            indexesByEntry.computeIfAbsent(copyEntry(encoding, slot), _ -> new IntArrayList(1)));
+      }
+    }
+    return lists;
   }
 
   /** Returns the group of an entry, which is empty if the block lacks the entry. */

@@ -32,6 +32,13 @@ final class SplitBlockCache {
               (_, entry) -> Ints.saturatedCast(entry.neighbourhoods().estimateBytes()))
           .build();
 
+  /**
+   * Returns whether a load of the block reads only the records that are new since an earlier one.
+   */
+  boolean containsBlock(long blockKey) {
+    return entries.asMap().containsKey(blockKey);
+  }
+
   /** Returns a split block that was loaded for this very view. */
   @Nullable Block findBlock(long blockKey, View view) {
     Entry entry = entries.getIfPresent(blockKey);

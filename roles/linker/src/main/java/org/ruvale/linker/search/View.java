@@ -13,6 +13,7 @@ import org.ruvale.wire.LinkerView;
  */
 public final class View {
   private final LinkerPosition position;
+  private final int serialCount;
   private final int firstNewSerial;
   private final BitSet earlierRemovals;
   private final BitSet removals;
@@ -24,6 +25,7 @@ public final class View {
   /** Creates a view; {@code base} is the view that the message names, if it names one. */
   public View(LinkerView message, @Nullable View base) {
     position = message.getPosition();
+    serialCount = position.getSerialCount();
     firstNewSerial = message.getFirstNewSerial();
     earlierRemovals = readEarlierRemovals(message, base == null ? new BitSet() : base.removals);
     removals = (BitSet) earlierRemovals.clone();
@@ -69,7 +71,7 @@ public final class View {
   }
 
   boolean isLive(int serial) {
-    return serial < position.getSerialCount() && !removals.get(serial);
+    return serial < serialCount && !removals.get(serial);
   }
 
   boolean isNew(int serial) {

@@ -2,6 +2,7 @@ package org.ruvale.linker.shard;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -18,12 +19,22 @@ final class BlockIndex {
 
   /** The index at one moment; {@code runs} are in the order of their serials. */
   record Snapshot(List<SortedRun> runs) {
-    /** Appends up to {@code limit} of a block's serials below {@code serialCount}, latest first. */
-    void findSerials(int key, int serialCount, int limit, IntArrayList output) {
-      int maxSize = (int) Math.min(Integer.MAX_VALUE, (long) output.size() + limit);
-      for (int index = runs.size() - 1; index >= 0; index--) {
-        runs.get(index).findSerials(key, serialCount, maxSize, output);
+    /**
+     * Returns up to {@code limit} of each block's serials below {@code serialCount}, latest first.
+     */
+    int[][] findSerials(int[] keys, int serialCount, int limit) {
+      int[][] ends = new int[runs.size()][];
+      Arrays.setAll(ends, run -> runs.get(run).findEnds(keys, serialCount));
+      int[][] blocks = new int[keys.length][];
+      var serials = new IntArrayList();
+      for (int index = 0; index < keys.length; index++) {
+        serials.clear();
+        for (int run = runs.size() - 1; run >= 0; run--) {
+          runs.get(run).appendSerials(keys[index], ends[run][index], limit, serials);
+        }
+        blocks[index] = serials.toIntArray();
       }
+      return blocks;
     }
   }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -114,16 +115,15 @@ public final class Shard {
   /** Sets {@code output[i]} to the members of {@code blockKeys[i]} for each of {@code indexes}. */
   public void findBlocks(
       LinkerPosition position, long[] blockKeys, IntArrayList indexes, int limit, int[][] output) {
-    IntArrayList serials = new IntArrayList();
+    int[] keys = new int[indexes.size()];
+    Arrays.setAll(keys, i -> Sharding.getKeyInShard(blockKeys[indexes.getInt(i)]));
     lock.readLock().lock();
     try {
       requirePosition(position);
-      BlockIndex.Snapshot index = blockIndex.createSnapshot();
-      for (int i = 0; i < indexes.size(); i++) {
-        int key = Sharding.getKeyInShard(blockKeys[indexes.getInt(i)]);
-        serials.clear();
-        index.findSerials(key, position.getSerialCount(), limit, serials);
-        output[indexes.getInt(i)] = serials.toIntArray();
+      int[][] blocks =
+          blockIndex.createSnapshot().findSerials(keys, position.getSerialCount(), limit);
+      for (int i = 0; i < blocks.length; i++) {
+        output[indexes.getInt(i)] = blocks[i];
       }
     } finally {
       lock.readLock().unlock();

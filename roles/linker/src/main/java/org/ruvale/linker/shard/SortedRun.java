@@ -57,19 +57,46 @@ final class SortedRun {
     return entries.length;
   }
 
-  /** Appends a block's serials below {@code serialCount}, latest first, up to {@code maxSize}. */
-  void findSerials(int key, int serialCount, int maxSize, IntArrayList output) {
-    long end = packEntry(key, serialCount);
-    int bucket = getBucket(end, bucketBits);
-    int start = bucketStarts[bucket];
-    int index = Arrays.binarySearch(entries, start, bucketStarts[bucket + 1], end);
-    for (index = (index >= 0 ? index : -index - 1) - 1;
-        index >= start && entries[index] >> Integer.SIZE == key && output.size() < maxSize;
-        index--) {
-      // A record that has one key twice can put a duplicate of end before index.
-      if (entries[index] < end) {
-        output.add((int) entries[index]);
+  /**
+   * Returns for each key the number of entries that sort before its serial {@code serialCount}.
+   * Each step is a loop over all keys, so that the processor overlaps their cache misses.
+   */
+  int[] findEnds(int[] keys, int serialCount) {
+    int[] lows = new int[keys.length];
+    int[] highs = new int[keys.length];
+    for (int index = 0; index < keys.length; index++) {
+      int bucket = getBucket(packEntry(keys[index], 0), bucketBits);
+      lows[index] = bucketStarts[bucket];
+      highs[index] = bucketStarts[bucket + 1];
+    }
+    for (int remainingBits = -1; remainingBits != 0 && entries.length > 0; ) {
+      remainingBits = 0;
+      for (int index = 0; index < keys.length; index++) {
+        // A step of a binary search without a branch, which would wait for the entry.
+        int low = lows[index];
+        int high = highs[index];
+        int middle = (low + high) >>> 1;
+        long entry = entries[Math.min(middle, entries.length - 1)];
+        long key = keys[index];
+        // The mask is all ones if the entry sorts first. The halves subtract without overflow.
+        int mask =
+            (int) ((((entry >> Integer.SIZE) - key) + (((int) entry - serialCount) >> 31)) >> 63);
+        lows[index] = Math.min(high, low + ((middle + 1 - low) & mask));
+        highs[index] = middle + ((high - middle) & mask);
+        remainingBits |= highs[index] - lows[index];
       }
+    }
+    return lows;
+  }
+
+  /**
+   * Appends a block's serials before the index {@code end}, latest first, up to {@code maxSize}.
+   */
+  void appendSerials(int key, int end, int maxSize, IntArrayList output) {
+    for (int index = end - 1;
+        index >= 0 && entries[index] >> Integer.SIZE == key && output.size() < maxSize;
+        index--) {
+      output.add((int) entries[index]);
     }
   }
 

@@ -2,7 +2,6 @@ package org.ruvale.linker.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -42,12 +41,11 @@ class BlockIndexTest {
       index.addEntries(entries);
       serialCount += Math.ceilDiv(entries.length, 3);
       for (int read = random.nextInt(2) * 20; read > 0; read--) {
-        int key = keys[random.nextBoolean() ? random.nextInt(4) : random.nextInt(keys.length)];
+        int keyIndex = random.nextBoolean() ? random.nextInt(4) : random.nextInt(keys.length);
+        int key = keys[keyIndex];
         int endSerial = random.nextInt(serialCount + 1);
         int limit = random.nextBoolean() ? 5 : Integer.MAX_VALUE;
-        IntArrayList serials = new IntArrayList();
-        index.createSnapshot().findSerials(key, endSerial, limit, serials);
-        assertThat(serials.toIntArray())
+        assertThat(index.createSnapshot().findSerials(keys, endSerial, limit)[keyIndex])
             .isEqualTo(
                 expected.reversed().stream()
                     .filter(entry -> entry.key() == key && entry.serial() < endSerial)

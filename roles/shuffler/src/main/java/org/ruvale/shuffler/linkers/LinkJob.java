@@ -35,6 +35,17 @@ public final class LinkJob {
   private static final int MIN_CHUNK_SEEDS = 64;
 
   private static final int MAX_CHUNK_SEEDS = 4096;
+
+  /**
+   * A seed brings its whole component. Chunks that are in flight together search the same persons
+   * in proportion to their size, and the standard population has about this many for the most
+   * seeds.
+   */
+  private static final int TARGET_CHUNK_RECORDS = 16_384;
+
+  /** A chunk's records vary, so the next one follows them only this fast. */
+  private static final int MAX_CHUNK_GROWTH = 4;
+
   private static final int MAX_FAILURE_COUNT = 5;
   private static final Backoff BACKOFF =
       new Backoff(Duration.ofMillis(100), Duration.ofMillis(400));
@@ -157,7 +168,8 @@ public final class LinkJob {
   }
 
   /** Runs chunks on a linker until none is left or any worker failed, and returns their number. */
-  private int runChunks(String linker, LinkerLinkRequest template, int chunkSize) {
+  private int runChunks(String linker, LinkerLinkRequest template, int maxChunkSize) {
+    int chunkSize = MIN_CHUNK_SEEDS;
     for (int chunkCount = 0; ; chunkCount++) {
       IntArrayList seeds = takeSeeds(chunkSize);
       if (seeds.isEmpty()) {
@@ -165,9 +177,16 @@ public final class LinkJob {
       }
       LinkerLinkRequest request = template.toBuilder().addAllSeeds(seeds).build();
       try {
-        addResponse(
+        LinkerLinkResponse response =
             linkers.callLinker(
-                linker, template.getShardMasksMap().keySet(), stub -> stub.link(request)));
+                linker, template.getShardMasksMap().keySet(), stub -> stub.link(request));
+        addResponse(response);
+        double growth = (double) TARGET_CHUNK_RECORDS / response.getSearchedRecordCount();
+        chunkSize =
+            Math.clamp(
+                (long) (seeds.size() * Math.min(MAX_CHUNK_GROWTH, growth)),
+                MIN_CHUNK_SEEDS,
+                maxChunkSize);
       } catch (StatusRuntimeException e) {
         returnSeeds(seeds, linker, e);
       }
