@@ -53,3 +53,9 @@ Only 2.5 meets both 3 times guessing and 99%. No limit meets 99% with the backlo
 - The precision at 200 sites. Weekly epochs gave 1.4 at 17 sites, and were not run at 200.
 - A withdrawal in a file with additions waits with that file, and one beside acknowledged additions needs the linkers.
 - A batch behind 1,000 deferred ones of its site is not examined, even one of withdrawals.
+
+## The first epoch without a schedule
+
+With an interval of 0, the standard load ran as three epochs in a row, and each clustered most earlier records again. The lease holder now asks the sites
+that have no batch whether they are receiving a file, and waits while one is. A fixed wait would delay every small network, and a flag in the
+nodes' status would show linkers when a site uploads. Encoding then starts only after the last commit. The net gain at full size is not measured.
