@@ -53,6 +53,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** The policy of a real network, with a short interval. Each test leaves no batch unpublished. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @Tag("cluster")
+@Tag("long")
 class EpochScheduleTest {
   private static final Duration INTERVAL = Duration.ofSeconds(3);
   private static final Duration PAUSED_INTERVAL = Duration.ofDays(7);

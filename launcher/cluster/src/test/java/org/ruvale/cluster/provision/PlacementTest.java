@@ -102,7 +102,9 @@ class PlacementTest {
 
   private List<String> admitNodes(Role role, String organizations) throws IOException {
     List<MembershipRequest> requests = createRequests(role, organizations);
-    authority.admitMembers(requests, CertificateAuthority.DEFAULT_VALIDITY);
+    authority.admitMembers(
+        requests.stream().map(request -> request.withMixDelay("none")).toList(),
+        CertificateAuthority.DEFAULT_VALIDITY);
     return requests.stream().map(MembershipRequest::name).toList();
   }
 
