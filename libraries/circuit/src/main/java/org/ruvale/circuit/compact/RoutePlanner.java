@@ -41,17 +41,17 @@ public record RoutePlanner(
    * other chunks need them anyway, and each further one costs some bits; see
    * journal/decisions/query-rounds.md.
    */
-  private static final int FREE_ROUND_COUNT = 100;
+  private static final int FREE_ROUND_COUNT = 85;
 
   private static final double COST_PER_ROUND = 480_000;
 
   /**
    * What {@link CircuitGoal#FEW_ROUNDS} does to a usual record circuit, which saves compiling it.
    */
-  private static final double SHALLOW_BIT_FACTOR = 1.45;
+  private static final double SHALLOW_BIT_FACTOR = 1.5;
 
   private static final double SHALLOW_ROUND_FACTOR = 0.55;
-  private static final int MAX_SAVED_ROUND_COUNT = 33;
+  
 
   private static final int SHUFFLE_ROUND_COUNT = 4;
 
@@ -97,12 +97,8 @@ public record RoutePlanner(
   private Estimate estimateRoute(Route route, @Nullable Capacity capacity, CircuitGoal goal) {
     boolean isShallow = goal == CircuitGoal.FEW_ROUNDS;
     double roundCount =
-        isShallow
-            ? Math.max(
-                SHALLOW_ROUND_FACTOR * recordCircuitRounds,
-                recordCircuitRounds - MAX_SAVED_ROUND_COUNT)
-            : recordCircuitRounds;
-    double sentBits = 0;
+        recordCircuitRounds * (isShallow ? SHALLOW_ROUND_FACTOR : 1);
+double sentBits = 0;
     double localCost = 0;
     long laneCount = (long) wordCount * Long.SIZE;
     GroupSchedule schedule = route.schedule();
