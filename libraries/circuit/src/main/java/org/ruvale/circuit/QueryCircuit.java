@@ -334,14 +334,38 @@ public final class QueryCircuit {
   }
 
   /**
-   * Returns this party's replicated shares of the plan's output. The noise is a function of the
-   * three operators' keys, the plan's digest and {@code epochContentDigest}.
+   * Returns additive shares of the noise of {@link #release}. It is a function of the three
+   * operators' keys, the plan's digest and {@code epochContentDigest}, so it can be sampled beside
+   * the batches.
    *
-   * @param partial the sum of the totals of {@link #evaluateJobs}
    * @param operatorNoiseKey a long-lived key that only this party's operator knows
    */
+  public long[] sampleReleaseNoise(
+      Party party, SecretBytes operatorNoiseKey, byte[] epochContentDigest) {
+    long[] noise =
+        LocalReplay.computeSums(
+            party,
+            nested ->
+                new ReleaseProgram(plan)
+                    .sampleNoise(
+                        nested,
+                        exchangeNoiseKeys(
+                            nested, NOISE_LABEL, operatorNoiseKey, epochContentDigest)));
+    return finishStage(party, noise, EnumSet.of(SelfTest.NOISE, SelfTest.GAUSSIAN_NOISE));
+  }
+
+  /** Runs {@link #sampleReleaseNoise}, and then the release. */
   public SharedPlane release(
       Party party, long[] partial, SecretBytes operatorNoiseKey, byte[] epochContentDigest) {
+    return release(party, partial, sampleReleaseNoise(party, operatorNoiseKey, epochContentDigest));
+  }
+
+  /**
+   * Returns this party's replicated shares of the plan's output.
+   *
+   * @param partial the sum of the totals of {@link #evaluateJobs}
+   */
+  public SharedPlane release(Party party, long[] partial, long[] noise) {
     checkArgument(
         partial.length == getPartialLength(),
         "partial has %s totals, expected %s",
@@ -350,12 +374,12 @@ public final class QueryCircuit {
     SharedPlane output =
         LocalReplay.runProtocol(
             party,
-            nested -> {
-              PairKeys keys =
-                  exchangeNoiseKeys(nested, NOISE_LABEL, operatorNoiseKey, epochContentDigest);
-              return new ReleaseProgram(plan)
-                  .evaluate(nested, tally.finishTotals(nested, partial), keys);
-            },
+            nested ->
+                new ReleaseProgram(plan)
+                    .evaluate(
+                        nested,
+                        tally.finishTotals(nested, partial),
+                        SumChecksum.removeChecksum(noise)),
             plane -> LocalReplay.digestPlanes(List.of(plane)));
     party.getSyndrome().addPlane(output);
     return finishStage(party, output, Set.of(SelfTest.NOISE));

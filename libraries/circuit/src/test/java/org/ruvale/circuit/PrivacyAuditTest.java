@@ -201,7 +201,9 @@ class PrivacyAuditTest {
               byte[] key = new byte[PairKeys.KEY_BYTES];
               Arrays.fill(key, (byte) party.getIndex());
               long[] share = party.getIndex() == 0 ? totals : new long[totals.length];
-              return program.evaluate(party, share, party.exchangeKeys(key)).own();
+              return program
+                  .evaluate(party, share, program.sampleNoise(party, party.exchangeKeys(key)))
+                  .own();
             });
     return IntStream.range(0, shares.getFirst().length)
         .mapToLong(word -> shares.get(0)[word] ^ shares.get(1)[word] ^ shares.get(2)[word])

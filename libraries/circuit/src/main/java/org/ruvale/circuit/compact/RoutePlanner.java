@@ -51,7 +51,6 @@ public record RoutePlanner(
   private static final double SHALLOW_BIT_FACTOR = 1.5;
 
   private static final double SHALLOW_ROUND_FACTOR = 0.55;
-  
 
   private static final int SHUFFLE_ROUND_COUNT = 4;
 
@@ -96,9 +95,8 @@ public record RoutePlanner(
 
   private Estimate estimateRoute(Route route, @Nullable Capacity capacity, CircuitGoal goal) {
     boolean isShallow = goal == CircuitGoal.FEW_ROUNDS;
-    double roundCount =
-        recordCircuitRounds * (isShallow ? SHALLOW_ROUND_FACTOR : 1);
-double sentBits = 0;
+    double roundCount = recordCircuitRounds * (isShallow ? SHALLOW_ROUND_FACTOR : 1);
+    double sentBits = 0;
     double localCost = 0;
     long laneCount = (long) wordCount * Long.SIZE;
     GroupSchedule schedule = route.schedule();

@@ -56,12 +56,8 @@ public final class ReleaseProgram {
    * output, and they are otherwise uniformly random.
    *
    * @param totals additive shares modulo 2^64, in (group, total) order
+   * @param noise from {@link #sampleNoise}
    */
-  public SharedPlane evaluate(Party party, long[] totals, PairKeys noiseKeys) {
-    return evaluate(party, totals, sampleNoise(party, noiseKeys));
-  }
-
-  /** The same with {@code noise} from {@link #sampleNoise}. */
   public SharedPlane evaluate(Party party, long[] totals, long[] noise) {
     Lanes lanes = new Lanes(party.getIndex() == 0 ? 1 : 0, totals, noise);
     List<SharedPlane> planes = RingConversion.convertToPlanes(party, lanes.values);

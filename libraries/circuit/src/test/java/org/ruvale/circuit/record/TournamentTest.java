@@ -35,9 +35,12 @@ class TournamentTest {
     }
   }
 
-  private static void assertWinners(int slotCount, long[][] planes, boolean findsLargest, CircuitGoal goal) {
+  private static void assertWinners(
+      int slotCount, long[][] planes, boolean findsLargest, CircuitGoal goal) {
     BitVector inputs = BitVector.generate(KEY_WIDTH + 1, _ -> Bit.input(slotCount));
-    var tournament = new Tournament(slotCount, inputs.getBit(KEY_WIDTH), inputs.resize(KEY_WIDTH), findsLargest, goal);
+    var tournament =
+        new Tournament(
+            slotCount, inputs.getBit(KEY_WIDTH), inputs.resize(KEY_WIDTH), findsLargest, goal);
     List<Bit> outputs = new ArrayList<>(tournament.getWinningKey().bits());
     outputs.add(tournament.getSelection().oneHot());
 
@@ -48,7 +51,8 @@ class TournamentTest {
       int winner = -1;
       for (int slot = 0; slot < slotCount; slot++) {
         if ((planes[KEY_WIDTH][slot] >>> lane & 1) == 1
-            && (winner < 0 || (getKey(planes, slot, lane) < getKey(planes, winner, lane)) != findsLargest)) {
+            && (winner < 0
+                || (getKey(planes, slot, lane) < getKey(planes, winner, lane)) != findsLargest)) {
           winner = slot;
         }
       }

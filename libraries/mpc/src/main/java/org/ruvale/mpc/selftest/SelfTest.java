@@ -123,6 +123,14 @@ public enum SelfTest {
     }
   },
 
+  GAUSSIAN_NOISE {
+    @Override
+    long runProtocol(Party party, PlanePool pool) {
+      PairKeys keys = party.exchangeKeys(new byte[PairKeys.KEY_BYTES]);
+      return LocalReplay.digestWords(DiscreteGaussian.sample(party, keys, new double[] {2}, 3)[0]);
+    }
+  },
+
   /** Covers the release's division and conversions too. */
   NOISE {
     @Override

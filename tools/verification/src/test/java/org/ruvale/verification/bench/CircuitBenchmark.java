@@ -191,7 +191,9 @@ public final class CircuitBenchmark {
       }
     }
     long[] totals = new long[circuit.getPartialLength()];
-    meter.runBatch(roundsByStep[3], () -> circuit.release(party, totals, key, DIGEST));
+    long[] noise =
+        meter.runBatch(roundsByStep[2], () -> circuit.sampleReleaseNoise(party, key, DIGEST));
+    meter.runBatch(roundsByStep[3], () -> circuit.release(party, totals, noise));
 
     return new Run(
         "",

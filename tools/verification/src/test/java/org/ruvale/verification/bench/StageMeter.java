@@ -20,7 +20,7 @@ final class StageMeter implements Link {
     SHUFFLE("ShuffleCompaction.", "AdditiveTable."),
     RECORDS("RecordProgram."),
     TALLY("TallyProgram.addTotals"),
-    NOISE("mpc.noise.", "sampleReleaseNoise"),
+    NOISE("sampleReleaseNoise"),
     RELEASE("");
 
     private final ImmutableList<String> markers;
