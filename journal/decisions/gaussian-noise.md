@@ -60,6 +60,18 @@ At epsilon 1, release 0.3.0 against this design. Bytes and rounds are of the rel
 | 11 covariates | 84.6 to 51.5 | 1,583 to 502 | 117 to 413 | 30 |
 | 31 covariates | 479 to 216 | 9,679 to 2,143 | 821 to 2,721 | 34 |
 
+Less variance is not better in every respect. These are 1,000 cohorts each at epsilon 1, with the pool off and on: the coverage, the released share, and the widest interval against R's.
+
+| linear regression | persons | Laplace | Gaussian |
+|---|---|---|---|
+| 4 covariates, just past the break-even | 1,000 | 100% of 33%, 15.3 | 99% of 26%, 13.5 |
+| | 5,000 | 97% of 100%, 5.57 | 97% of 100%, 5.58 |
+| 9 covariates, some rare | 1,000 | none | 100% of 20%, 61.6 |
+| | 5,000 | 100% of 50%, 40.6 | 98% of 58%, 10.7 |
+| | 50,000 | 95% of 100%, 4.74 | 96% of 100%, 3.21 |
+
+The first row releases less. A likely cause, not tested: at equal variance, Laplace noise is more often near 0, and so more often leaves a marginal fit stable.
+
 Of the standard load, only linear regressions change: at most by 1.9 MB and 37 ms of processor time for each party. A query with both
 distributions runs the two samplers in turn, which adds 8 rounds. If wide Gaussian noise in many groups becomes common, the deconvolved table is the next step.
 
