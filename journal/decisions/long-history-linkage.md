@@ -39,6 +39,9 @@ One run each, and two where two are given, on 32 cores at a load of 100 to 160. 
 | EHR, after | 97 | 2.5M | 15 | 21 |
 | standard, before | 97 | 1.79M | 18 | 2.2 |
 | standard, after, but for the same two | 66 and 70 | 1.58M | 14 and 19 | 1.8 and 2.0 |
+| standard, after | 64 | 1.57M | 12 | 2.3 |
+
+The sites' limits on inlining saved 22 core-s of compilation here, but made the linkers' code 8% slower. That is a loss at full size, so linkers do not have them.
 
 ## What remains
 

@@ -13,10 +13,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 
 /** The fraction of a network's population that carries each given and family name. Immutable. */
 public final class NameTable {
   private static final List<String> HEADER = List.of("kind", "name", "frequency");
+  private static final List<String> KINDS = List.of("given", "family");
+  private static final Pattern FREQUENCY =
+      Pattern.compile("(\\d{1,15}(\\.\\d*)?|\\.\\d+)([eE]-?\\d{1,2})?");
   private static final Supplier<NameTable> BUILT_IN = Suppliers.memoize(NameTable::loadBuiltIn);
 
   private final Long2DoubleOpenHashMap frequencies = new Long2DoubleOpenHashMap();
@@ -91,8 +95,8 @@ public final class NameTable {
   private static Row parseRow(CsvRecord record) {
     List<String> fields = record.getFields();
     if (fields.size() != HEADER.size()
-        || !fields.get(0).matches("given|family")
-        || !fields.get(2).matches("(\\d{1,15}(\\.\\d*)?|\\.\\d+)([eE]-?\\d{1,2})?")) {
+        || !KINDS.contains(fields.get(0))
+        || !FREQUENCY.matcher(fields.get(2)).matches()) {
       throw new IllegalArgumentException(
           "name table line %d: expected kind (given or family), name and a non-negative frequency"
               .formatted(record.getStartingLineNumber()));
