@@ -72,7 +72,7 @@ final class StoredRows {
         """
             .formatted(batch, firstRowKey >> 32 << 32, firstRowKey));
     long changeCount = database.queryLong("SELECT count(*) FROM changes");
-    long copyCount = changeCount == 0 ? 0 : insertCopies(firstRowKey);
+    long copyCount = changeCount == 0 ? 0 : insertCopies(batch, firstRowKey);
     String order =
         "FROM row_order WHERE row_key >= %d AND row_key < %d AND correcting_batch_row IS NULL"
             .formatted(firstRowKey, firstRowKey + changeCount + copyCount);
@@ -106,9 +106,10 @@ final class StoredRows {
 
   /**
    * Repeats the last rows that the site has copied into the batch at {@code firstRowKey}. Whatever
-   * the site's reason, a copy equals its original, except that it may remove or restore the age.
+   * the site's reason, a copy equals its original, except that it may remove or restore the age. A
+   * withdrawal is copied only if the file in the table {@code batch} repeats it.
    */
-  private long insertCopies(long firstRowKey) {
+  private long insertCopies(String batch, long firstRowKey) {
     long siteKey = firstRowKey >> 32 << 32;
     String copies =
         "FROM row_order WHERE row_key >> 32 = %d AND correcting_batch_row = %d"
@@ -123,10 +124,11 @@ final class StoredRows {
                 AND record_id IN (SELECT record_id %1$s)
               QUALIFY row_key = max(row_key) OVER (PARTITION BY record_id)) live
           JOIN (%1$s) stored USING (record_id)
-        WHERE (file_age IS NOT NULL OR NOT has_age)
+        WHERE (NOT deleted OR record_id IN (SELECT record_id FROM %4$s WHERE deleted))
+          AND (file_age IS NOT NULL OR NOT has_age)
           AND record_id NOT IN (SELECT record_id FROM changes)
         """
-            .formatted(copies, siteKey, firstRowKey);
+            .formatted(copies, siteKey, firstRowKey, batch);
     long dateCount =
         database.queryLong(
             "SELECT count(DISTINCT birth_date) " + originals + " AND has_age = (c_age IS NULL)");

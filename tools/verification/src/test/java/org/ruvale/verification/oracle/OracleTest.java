@@ -138,6 +138,17 @@ class OracleTest {
   }
 
   @Test
+  void withdrawalThatAFileRepeatsMayBeCopied() throws IOException {
+    setRowOrder("1,1,\n2,1,\n3,0,\n2,0,\n4,0,\n2,0,4\n");
+    addBatch("a", "2,true,,,,,,,\n");
+    addBatch("a", "4,,,,,,,,\n2,true,,,,,,,\n");
+    long[] persons = {1, NO_PERSON, 2, NO_PERSON, 3, NO_PERSON};
+    oracle.addEpoch(new EpochLinks(2, new long[][] {persons, {1, 2, 2}}));
+    assertThat(oracle.evaluateQuery("measure: {type: count}", 2).listGroups())
+        .containsExactly(new GroupCounts(List.of(), 3, 0));
+  }
+
+  @Test
   void copiesMayChangeTheAgesOfOnlyAFewBirthDates() throws IOException {
     setRowOrder("1,1,\n2,1,\n3,0,\n4,1,\n5,1,\n1,0,5\n2,0,5\n4,0,5\n5,0,5\n6,0,\n");
     addBatch("a", "4,,1954-04-04,F,,2025-06-01,,,\n5,,1955-05-05,F,,2025-06-01,,,\n");
